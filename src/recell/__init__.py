@@ -1,0 +1,1 @@
+"""A replay engine for notebooks whose cells fan out large distributed computations."""

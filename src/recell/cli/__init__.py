@@ -1,0 +1,1 @@
+"""The `recell` command, with one module per subcommand."""

@@ -1,0 +1,1 @@
+"""Subcommands. Module `name` (or `name_`, for a keyword) defines `recell name` as `command`."""

@@ -1,0 +1,26 @@
+"""Options and output helpers that several subcommands share."""
+
+import os
+
+import click
+import msgspec
+
+
+def _select_cluster(context: click.Context, parameter: click.Parameter, path: str | None) -> None:
+    if path is not None:
+        os.environ["RECELL_CLUSTER"] = os.path.abspath(path)
+
+
+cluster_option = click.option(
+    "--cluster",
+    metavar="FILE",
+    envvar="RECELL_CLUSTER",
+    expose_value=False,
+    callback=_select_cluster,
+    help="Cluster file. Default: $RECELL_CLUSTER, or the embedded cluster.",
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
+
+
+def print_json(document: object) -> None:
+    click.echo(msgspec.json.format(msgspec.json.encode(document)))

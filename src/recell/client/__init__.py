@@ -1,0 +1,1 @@
+"""Sessions, the task API and graph evaluation."""

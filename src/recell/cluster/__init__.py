@@ -1,0 +1,1 @@
+"""Coordination, placement, replication, garbage collection and the store client."""

@@ -1,0 +1,1 @@
+"""Task queues, claims and the worker."""

@@ -1,0 +1,1 @@
+"""Canonical serialization of values, and identity of code and environment."""

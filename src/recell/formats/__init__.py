@@ -1,0 +1,1 @@
+"""Digests, Merkle trees, versioned records and errors."""

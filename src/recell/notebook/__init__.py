@@ -1,0 +1,1 @@
+"""Cell records, namespace tracking, checkpoints, the headless runner and the Jupyter kernel."""

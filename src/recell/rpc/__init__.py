@@ -1,0 +1,1 @@
+"""Authenticated, framed request and response transport."""

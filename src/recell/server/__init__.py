@@ -1,0 +1,1 @@
+"""Node assembly, launchers and the dashboard."""

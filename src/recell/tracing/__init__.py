@@ -1,0 +1,1 @@
+"""Observation and revalidation of file, environment and network access."""

@@ -1,0 +1,66 @@
+"""Chunk compression: Zstandard, after a byte shuffle where that helps."""
+
+import enum
+
+import zstandard
+
+from recell.formats.digest import Buffer
+from recell.formats.errors import CorruptDataError
+
+MIN_COMPRESSED_SIZE = 32 * 1024
+SAMPLE_SIZE = 8 * 1024
+# A chunk is stored raw unless a sample shrinks to this fraction (journal/chunks-and-compression.md).
+MAX_COMPRESSED_FRACTION = 0.75
+
+
+class Codec(enum.IntEnum):
+    """Encoding of a blob's data. A nonzero value is the element size of the byte shuffle."""
+
+    RAW = 0
+    ZSTD = 1
+    SHUFFLE4_ZSTD = 4
+    SHUFFLE8_ZSTD = 8
+
+
+def compress_data(data: Buffer) -> tuple[Codec, Buffer]:
+    """Encode `data` with the codec that shrinks a sample of it most."""
+    if len(data) < MIN_COMPRESSED_SIZE:
+        return Codec.RAW, data
+    compressor = zstandard.ZstdCompressor(level=1)
+    sample = bytes(data[len(data) // 2 : len(data) // 2 + SAMPLE_SIZE])
+    sample_size, codec = min(
+        (len(compressor.compress(_shuffle_bytes(sample, codec))), codec) for codec in Codec if codec
+    )
+    if sample_size > SAMPLE_SIZE * MAX_COMPRESSED_FRACTION:
+        return Codec.RAW, data
+    compressed = compressor.compress(_shuffle_bytes(bytes(data), codec))
+    return (codec, compressed) if len(compressed) < len(data) else (Codec.RAW, data)
+
+
+def decompress_data(codec: Codec, data: Buffer, size: int) -> Buffer:
+    """Invert `compress_data`, allocating at most `size` bytes for the output."""
+    if codec == Codec.RAW:
+        return data
+    try:
+        if zstandard.frame_content_size(data) != size:
+            raise CorruptDataError(f"Compressed frame does not declare the expected size of {size} bytes")
+        shuffled = zstandard.ZstdDecompressor().decompress(data)
+    except zstandard.ZstdError as error:
+        raise CorruptDataError(f"Compressed frame is invalid: {error}") from error
+    return _unshuffle_bytes(shuffled, codec)
+
+
+def _shuffle_bytes(data: bytes, element_size: int) -> bytes:
+    return b"".join([data[index::element_size] for index in range(element_size)])
+
+
+def _unshuffle_bytes(shuffled: bytes, element_size: int) -> Buffer:
+    if element_size == 1:
+        return shuffled
+    data = bytearray(len(shuffled))
+    offset = 0
+    for index in range(element_size):
+        plane_size = len(range(index, len(data), element_size))
+        data[index::element_size] = shuffled[offset : offset + plane_size]
+        offset += plane_size
+    return data

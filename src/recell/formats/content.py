@@ -1,0 +1,87 @@
+"""Contents: self-verifying references to serialized values and files.
+
+A `Content` is plain bytes, so that a million of them hash, compare and travel cheaply. It is
+`0x00 + frame` for a tiny payload, or `0x01 + root digest + size` for one stored as blobs
+(merkle.py). Equal payloads have equal contents. The empty string means "no content".
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Protocol, TypeAlias
+
+import msgspec
+
+from recell.formats.blob import hash_node
+from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
+
+Content: TypeAlias = bytes
+
+NO_CONTENT: Content = b""
+INLINE_TAG = b"\x00"
+STORED_TAG = b"\x01"
+MAX_INLINE_SIZE = 512
+
+
+class Payload(msgspec.Struct):
+    """Byte buffers to store, and the concatenated root digests of the contents that they reference.
+
+    Each frame is C-contiguous. A payload is inline if it has one frame of at most
+    MAX_INLINE_SIZE bytes and no links.
+    """
+
+    frames: Sequence[Buffer]
+    links: bytes = b""
+
+
+class Links(msgspec.Struct, frozen=True):
+    """Part of a value whose `digests` the serializer appends to `Payload.links`.
+
+    It is a marker only: it may be deserialized with empty `digests`.
+    """
+
+    digests: bytes = b""
+
+
+class ContentStore(Protocol):
+    """Blocking access to contents. Reads raise ContentMissingError, and writes are durable on return."""
+
+    def put(self, payloads: Sequence[Payload]) -> list[Content]: ...
+
+    def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
+        """Return each content's frames. Frames after the first are writable and unshared."""
+
+    def put_file(self, path: str) -> Content:
+        """Store the bytes of the file at `path` as a one-frame payload, in bounded memory."""
+
+    def get_file(self, content: Content, path: str) -> None:
+        """Write a one-frame content to `path`, in bounded memory and not atomically."""
+
+    def find_missing(self, contents: Sequence[Content]) -> list[Content]:
+        """Confirm every blob that `contents` reach, and return the contents that are incomplete."""
+
+
+def make_stored_content(digest: Digest, size: int) -> Content:
+    return STORED_TAG + digest + size.to_bytes(8, "little")
+
+
+def is_stored(content: Content) -> bool:
+    return content[:1] == STORED_TAG
+
+
+def get_digest(content: Content) -> Digest:
+    """Return the digest that identifies `content`: its root blob's, if it is stored."""
+    return content[1 : 1 + DIGEST_SIZE] if is_stored(content) else hash_node(b"", content)
+
+
+def get_size(content: Content) -> int:
+    """Return the total size of the frames, excluding linked contents."""
+    return int.from_bytes(content[-8:], "little") if is_stored(content) else max(len(content) - 1, 0)
+
+
+def get_roots(contents: Iterable[Content]) -> list[Digest]:
+    """Return the root digests of those `contents` that are stored as blobs."""
+    return [content[1 : 1 + DIGEST_SIZE] for content in contents if content[:1] == STORED_TAG]
+
+
+def pack_links(contents: Iterable[Content]) -> bytes:
+    """Return the `Payload.links` that keep `contents` alive."""
+    return b"".join(dict.fromkeys(get_roots(contents)))

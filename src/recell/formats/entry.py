@@ -1,0 +1,68 @@
+"""Index keys and entries.
+
+A key holds an ordered list of entries with distinct variants. Publishing appends an entry unless its
+variant is present, and a reader uses the oldest entry whose observations match its own view.
+"""
+
+import enum
+from typing import TypeAlias
+
+import msgspec
+
+from recell.formats.content import NO_CONTENT, Content, get_roots
+from recell.formats.digest import DIGEST_SIZE, Digest, hash_parts
+
+Key: TypeAlias = bytes
+
+KEY_SIZE = 1 + DIGEST_SIZE
+SHARED_NAMESPACE = ""
+
+# `Entry.flags`: the result is known only by digest (lost, thin or cheap to recompute). The entry does
+# not count as saved, and GC and fsck tolerate the absence of its result's blobs.
+DIGEST_ONLY = 1
+# `Entry.flags`: the work drew from an unseeded random generator.
+NONDETERMINISTIC = 2
+
+
+class EntryKind(enum.IntEnum):
+    """The first byte of a key. GC sweeps CELL and CELL_READS in its first phase, the rest in its second."""
+
+    TASK = 1
+    CELL = 2
+    CELL_READS = 3
+    FILE_DIGEST = 4
+    SUPERSEDED = 5
+    SUMMARY = 6
+
+
+class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """One saved outcome of a task or cell.
+
+    `variant` identifies the observed inputs (trace.compute_variant) and is empty if there are none.
+    `observations` is a record of type list[Observation], and `effects` one of type Effects.
+    `tasks` is a cell's task tree (task_tree.py). `duration` is the execution time in seconds.
+    """
+
+    variant: bytes
+    result: Content
+    observations: Content = NO_CONTENT
+    effects: Content = NO_CONTENT
+    duration: float = 0.0
+    flags: int = 0
+    tasks: Content = NO_CONTENT
+
+    def get_contents(self) -> tuple[Content, ...]:
+        return (self.result, self.observations, self.effects, self.tasks)
+
+    def get_roots(self) -> list[Digest]:
+        """Return the digests of the blobs that this entry references directly."""
+        return get_roots(self.get_contents())
+
+
+def make_key(kind: EntryKind, fingerprint: Digest, namespace: str = SHARED_NAMESPACE) -> Key:
+    """Return the index key of `fingerprint`. Store nodes are unaware of namespaces."""
+    return bytes([kind]) + (hash_parts(namespace.encode(), fingerprint) if namespace else fingerprint)
+
+
+def get_kind(key: Key) -> EntryKind:
+    return EntryKind(key[0])

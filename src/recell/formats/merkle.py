@@ -1,0 +1,188 @@
+"""The Merkle tree of a payload.
+
+A payload of at most CHUNK_SIZE bytes with few links is one blob: its body holds the frames and its
+children are the links. A larger one has a root whose children are its chunks followed by its links.
+A child list longer than MAX_CHILD_COUNT is replaced by branch blobs with empty bodies, `depth` times.
+
+The chunks encode a sequence of segments, each starting a new chunk: the frame size table followed
+by the small frames, then each large frame. An array therefore has the same chunks in every value.
+"""
+
+import itertools
+import os
+import struct
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import BinaryIO
+
+import msgspec
+
+from recell.formats.blob import Node, create_node
+from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload, make_stored_content
+from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
+from recell.formats.errors import FormatVersionError
+
+CHUNK_SIZE = 1024 * 1024
+MIN_LARGE_FRAME_SIZE = 64 * 1024
+MAX_CHILD_COUNT = 32 * 1024
+MIN_PARALLEL_CHUNK_COUNT = 8
+MAX_HASH_THREADS = 8
+
+_SINGLE_BLOB_LAYOUT = 2
+_CHUNKED_LAYOUT = 3
+_SINGLE_BLOB_HEADER = struct.Struct("<B3xI")  # layout, frame count
+_CHUNKED_HEADER = struct.Struct("<BBQQ")  # layout, depth, frame count, chunk count
+
+
+class ContentTree(msgspec.Struct):
+    """A content and its nodes, children before parents. The nodes alias the payload's buffers."""
+
+    content: Content
+    nodes: list[Node]
+
+
+class ChunkedLayout(msgspec.Struct, frozen=True):
+    """After `depth` levels of branches, the first `chunk_count` descendants are the chunks."""
+
+    depth: int
+    frame_count: int
+    chunk_count: int
+
+
+def build_tree(payload: Payload) -> ContentTree:
+    """Hash `payload` without copying its large frames."""
+    frames = [memoryview(frame).cast("B") if memoryview(frame).nbytes else b"" for frame in payload.frames]
+    sizes = [len(frame) for frame in frames]
+    size = sum(sizes)
+    if len(frames) == 1 and size <= MAX_INLINE_SIZE and not payload.links:
+        return ContentTree(INLINE_TAG + frames[0], [])
+    size_table = _pack_sizes(sizes)
+    if len(size_table) + size <= CHUNK_SIZE and len(payload.links) <= MAX_CHILD_COUNT * DIGEST_SIZE:
+        header = _SINGLE_BLOB_HEADER.pack(_SINGLE_BLOB_LAYOUT, len(frames))
+        root = create_node(b"".join([header, size_table, *frames]), payload.links)
+        return ContentTree(make_stored_content(root.digest, size), [root])
+
+    first_segment = b"".join([size_table, *(frame for frame in frames if len(frame) < MIN_LARGE_FRAME_SIZE)])
+    segments = [memoryview(first_segment), *(frame for frame in frames if len(frame) >= MIN_LARGE_FRAME_SIZE)]
+    chunks = _hash_chunks([chunk for segment in segments for chunk in _split_segment(memoryview(segment))])
+    tree = _build_root([chunk.digest for chunk in chunks], len(frames), size, payload.links)
+    return ContentTree(tree.content, chunks + tree.nodes)
+
+
+class StreamTree:
+    """Yields the nodes of a one-frame payload read from a buffered stream, in bounded memory.
+
+    `content` is set when iteration ends, and equals what `build_tree` gives for the same bytes.
+    """
+
+    content: Content
+
+    def __init__(self, stream: BinaryIO) -> None:
+        self._stream = stream
+
+    def __iter__(self) -> Iterator[Node]:
+        body = self._stream.read(CHUNK_SIZE)
+        if len(body) < CHUNK_SIZE:
+            tree = build_tree(Payload([body]))
+        else:
+            digests, size = [], 0
+            while body:
+                chunk = create_node(body)
+                yield chunk
+                digests.append(chunk.digest)
+                size += len(body)
+                body = self._stream.read(CHUNK_SIZE) if len(body) == CHUNK_SIZE else b""
+            size_table = create_node(_pack_sizes([size]))
+            yield size_table
+            tree = _build_root([size_table.digest, *digests], 1, size, b"")
+        self.content = tree.content
+        yield from tree.nodes
+
+
+def hash_stream(stream: BinaryIO) -> Content:
+    """Return the content that storing the rest of `stream` would give."""
+    tree = StreamTree(stream)
+    for _ in tree:
+        pass
+    return tree.content
+
+
+def read_root(root: Node) -> list[Buffer] | ChunkedLayout:
+    """Return the frames of a single-blob payload, or the layout of a chunked one."""
+    body = memoryview(root.body)
+    if body[0] == _CHUNKED_LAYOUT:
+        return ChunkedLayout(*_CHUNKED_HEADER.unpack(body)[1:])
+    if body[0] != _SINGLE_BLOB_LAYOUT:
+        raise FormatVersionError(f"Content {root.digest.hex()} has layout {body[0]}; upgrade recell")
+    _, frame_count = _SINGLE_BLOB_HEADER.unpack_from(body)
+    start = _SINGLE_BLOB_HEADER.size + 8 * frame_count
+    if frame_count == 1:
+        return [body[start:]]
+    sizes = struct.unpack_from(f"<{frame_count}Q", body, _SINGLE_BLOB_HEADER.size)
+    offsets = itertools.accumulate(sizes, initial=start)
+    return [bytearray(body[begin:end]) for begin, end in itertools.pairwise(offsets)]
+
+
+class FrameAssembler:
+    """Rebuilds the frames of a chunked payload from its chunk bodies, given in order."""
+
+    def __init__(self, layout: ChunkedLayout) -> None:
+        self._frame_count = layout.frame_count
+        self._first_segment = bytearray()
+        self._destinations: Iterator[memoryview] | None = None
+        self.frames: list[Buffer] = []
+
+    def add_chunk(self, body: Buffer) -> None:
+        if self._destinations is not None:
+            next(self._destinations)[:] = body
+            return
+        self._first_segment += body
+        offset = 8 * self._frame_count
+        if len(self._first_segment) < offset:
+            return
+        sizes = struct.unpack_from(f"<{self._frame_count}Q", self._first_segment)
+        if len(self._first_segment) < offset + sum(size for size in sizes if size < MIN_LARGE_FRAME_SIZE):
+            return
+        destinations = []
+        for size in sizes:
+            if size < MIN_LARGE_FRAME_SIZE:
+                self.frames.append(self._first_segment[offset : offset + size])
+                offset += size
+            else:
+                self.frames.append(bytearray(size))
+                destinations += _split_segment(memoryview(self.frames[-1]))
+        self._destinations = iter(destinations)
+
+
+def _pack_sizes(sizes: Sequence[int]) -> bytes:
+    return struct.pack(f"<{len(sizes)}Q", *sizes)
+
+
+def _split_segment(segment: memoryview) -> list[memoryview]:
+    return [segment[offset : offset + CHUNK_SIZE] for offset in range(0, len(segment), CHUNK_SIZE)]
+
+
+def _hash_chunks(bodies: list[memoryview]) -> list[Node]:
+    if len(bodies) < MIN_PARALLEL_CHUNK_COUNT:
+        return [create_node(body) for body in bodies]
+    # The pool is per call because a shared one would not survive fork.
+    with ThreadPoolExecutor(min(MAX_HASH_THREADS, os.cpu_count() or 1)) as pool:
+        return list(pool.map(create_node, bodies))
+
+
+def _build_root(chunk_digests: list[Digest], frame_count: int, size: int, links: bytes) -> ContentTree:
+    children = b"".join(chunk_digests) + links
+    nodes: list[Node] = []
+    depth = 0
+    step = MAX_CHILD_COUNT * DIGEST_SIZE
+    while len(children) > step:
+        branches = [
+            create_node(b"", children[start : start + step]) for start in range(0, len(children), step)
+        ]
+        nodes += branches
+        children = b"".join(branch.digest for branch in branches)
+        depth += 1
+    root = create_node(
+        _CHUNKED_HEADER.pack(_CHUNKED_LAYOUT, depth, frame_count, len(chunk_digests)), children
+    )
+    return ContentTree(make_stored_content(root.digest, size), [*nodes, root])

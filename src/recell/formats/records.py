@@ -1,0 +1,42 @@
+"""Versioned MessagePack records that are stored as contents."""
+
+import functools
+from collections.abc import Iterable, Sequence
+from typing import Any, TypeVar
+
+import msgspec
+
+from recell.formats.content import Content, Payload, pack_links
+from recell.formats.digest import Buffer
+from recell.formats.errors import CorruptDataError, FormatVersionError
+
+RECORD_VERSION = 1
+
+T = TypeVar("T")
+
+_VERSION_PREFIX = bytes([RECORD_VERSION])
+
+
+def encode_record(record: object, references: Iterable[Content] = ()) -> Payload:
+    """Return the payload of `record`. `references` lists the contents that it must keep alive."""
+    return Payload([_VERSION_PREFIX + msgspec.msgpack.encode(record)], pack_links(references))
+
+
+def decode_record(frames: Sequence[Buffer], record_type: type[T]) -> T:
+    """Invert `encode_record`. Never runs code, so it is safe on foreign data."""
+    frame = memoryview(frames[0])
+    if frame[:1] != _VERSION_PREFIX:
+        raise FormatVersionError(
+            f"Record has format version {int.from_bytes(frame[:1])}, "
+            f"but this release reads version {RECORD_VERSION}; upgrade recell"
+        )
+    try:
+        record: T = _create_decoder(record_type).decode(frame[1:])  # type: ignore[arg-type]
+    except msgspec.DecodeError as error:
+        raise CorruptDataError(f"Record is not a valid {record_type}: {error}") from error
+    return record
+
+
+@functools.cache
+def _create_decoder(record_type: Any) -> "msgspec.msgpack.Decoder[Any]":
+    return msgspec.msgpack.Decoder(record_type)

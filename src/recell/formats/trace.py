@@ -1,0 +1,74 @@
+"""Records of what a task or cell read and wrote outside its arguments."""
+
+import enum
+from collections.abc import Iterable
+
+import msgspec
+
+from recell.formats.content import NO_CONTENT, Content
+from recell.formats.digest import hash_parts
+
+
+class View(msgspec.Struct, frozen=True):
+    """How one client sees files and the environment. It is sent to workers and never stored.
+
+    `directory` is the notebook's directory, `roots` maps data root names to absolute paths.
+    """
+
+    directory: str
+    working_directory: str
+    roots: dict[str, str] = {}
+    ignored_paths: list[str] = []
+    immutable_url_prefixes: list[str] = []
+    environ: dict[str, str] = {}
+
+
+class ObservationKind(enum.IntEnum):
+    FILE = 1
+    PROBE = 2
+    LISTING = 3
+    ENVIRONMENT_VARIABLE = 4
+    URL = 5
+    DISTRIBUTION = 6
+
+
+class Observation(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
+    """The `state` in which work found `subject`, a root-relative path, a name or a URL.
+
+    `signature` is the file's stat signature. It is a validation hint and not part of any identity.
+    """
+
+    kind: ObservationKind
+    subject: str
+    state: bytes
+    signature: bytes = b""
+
+
+class EffectKind(enum.IntEnum):
+    WRITE = 1
+    DELETE = 2
+    MAKE_DIRECTORY = 3
+    SYMLINK = 4
+
+
+class FileEffect(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """One change to the root-relative `path`."""
+
+    kind: EffectKind
+    path: str
+    content: Content = NO_CONTENT
+    mode: int = 0
+
+
+class Effects(msgspec.Struct, omit_defaults=True):
+    """What a hit replays: file changes in order, and a task's captured output."""
+
+    files: list[FileEffect] = []
+    stdout: str = ""
+    stderr: str = ""
+
+
+def compute_variant(observations: Iterable[Observation]) -> bytes:
+    """Return the identity of a set of observations, or b"" for the empty set."""
+    identities = sorted({(item.kind, item.subject, item.state) for item in observations})
+    return hash_parts(msgspec.msgpack.encode(identities)) if identities else b""

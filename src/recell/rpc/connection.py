@@ -1,0 +1,306 @@
+"""One authenticated connection, over which both sides can call and notify each other."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Awaitable, Callable
+from typing import Any, cast
+
+import msgspec
+
+from recell.formats.errors import AuthenticationError, RecellError
+from recell.rpc import frames
+from recell.rpc.address import join_address
+from recell.rpc.channel import SecureChannel, compute_binding
+from recell.rpc.credential import Credential, Identity
+from recell.rpc.errors import (
+    ConnectionLostError,
+    ProtocolError,
+    RemoteError,
+    RpcTimeoutError,
+    decode_error,
+    encode_error,
+)
+from recell.rpc.handlers import HandlerTable
+from recell.rpc.method import Method, Request, Response
+
+DEFAULT_TIMEOUT = 60.0
+
+MAX_ACTIVE_REQUEST_BYTES = 256 << 20
+"""A server stops reading from a peer whose unanswered requests exceed this size."""
+
+_REQUEST_OVERHEAD_BYTES = 16 << 10
+_WRITE_BUFFER_BYTES = 4 << 20
+_COALESCE_BYTES = 16 << 10
+_CONNECTION_ERROR_ID = 0
+# A peer that lost power sends no reset. These options close its connections after about 20 s.
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5, "TCP_USER_TIMEOUT": 20_000}
+
+_logger = logging.getLogger(__name__)
+_encode = msgspec.msgpack.encode
+_handler_tasks: set[asyncio.Task[None]] = set()  # The event loop references tasks only weakly.
+
+
+class Connection(asyncio.Protocol):
+    """A connection from `ConnectionPool.get`, or the `peer` that a handler receives.
+
+    Messages arrive in the order in which they were sent. Use it only on its event loop's thread.
+    """
+
+    identity: Identity
+    """The peer's verified identity."""
+    address = "unconnected peer"
+    """The peer's `host:port`."""
+
+    def __init__(
+        self,
+        credential: Credential,
+        handlers: HandlerTable,
+        on_authenticated: Callable[["Connection"], None],
+        *,
+        server_side: bool,
+    ) -> None:
+        """`on_authenticated` runs before any message is handled, and refuses the peer by raising."""
+        self._credential = credential
+        self._handlers = handlers
+        self._on_authenticated = on_authenticated
+        self._server_side = server_side
+        self._loop = asyncio.get_running_loop()
+        self._parser = frames.FrameParser()
+        self._last_request_id = 0
+        self._pending_calls: dict[int, asyncio.Future[memoryview]] = {}
+        self._close_callbacks: list[Callable[[], object]] = []
+        self._close_error: RecellError | None = None
+        self._active_request_bytes = 0
+        self._is_reading = True
+        self._writable = asyncio.Event()
+        self._writable.set()
+
+    @property
+    def is_closed(self) -> bool:
+        return self._close_error is not None
+
+    @property
+    def is_encrypted(self) -> bool:
+        return self._channel.is_encrypted
+
+    async def call(
+        self, method: Method[Request, Response], request: Request, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> Response:
+        """Send `request` and return the response, or raise the handler's `RecellError`.
+
+        The request is queued before the first suspension, so the caller bounds its calls in flight. Raises
+        `ConnectionLostError` or `RpcTimeoutError` (both `ClusterUnavailableError`) if the outcome is unknown.
+        """
+        self.raise_if_closed()
+        request_id = self._last_request_id = self._last_request_id + 1
+        self._send_frame(frames.REQUEST, request_id, method.encoded_name, _encode(request))
+        future = self._pending_calls[request_id] = self._loop.create_future()
+        timer = None
+        if timeout is not None:
+            timer = self._loop.call_later(timeout, self._expire_call, future, method.name, timeout)
+        try:
+            return method.decode_response(await future)
+        finally:
+            del self._pending_calls[request_id]
+            if timer is not None:
+                timer.cancel()
+
+    def notify(self, method: Method[Request, Any], request: Request) -> None:
+        """Send `request` and expect no response. Never blocks, and does nothing on a closed connection."""
+        self._send_frame(frames.NOTIFICATION, 0, method.encoded_name, _encode(request))
+
+    async def drain(self) -> None:
+        """Wait until the send buffer has room or the connection is closed."""
+        await self._writable.wait()
+
+    def add_close_callback(self, callback: Callable[[], object]) -> None:
+        """Schedule `callback()` once when the connection closes, or now if it is closed."""
+        if self.is_closed:
+            self._loop.call_soon(callback)
+        else:
+            self._close_callbacks.append(callback)
+
+    def remove_close_callback(self, callback: Callable[[], object]) -> None:
+        if callback in self._close_callbacks:
+            self._close_callbacks.remove(callback)
+
+    def raise_if_closed(self) -> None:
+        """Raise a copy of the error that closed the connection, if any."""
+        if self._close_error is not None:
+            raise _copy_error(self._close_error)
+
+    def close(self) -> None:
+        """Fail the pending calls, and close the socket once the queued messages are sent."""
+        self._close_with_error(ConnectionLostError("connection closed"))
+
+    def refuse_peer(self, error: RecellError) -> None:
+        """Close the connection, so that the peer's calls raise `error`."""
+        self._send_frame(frames.ERROR, _CONNECTION_ERROR_ID, b"", encode_error(error))
+        self._close_with_error(error)
+
+    # asyncio.Protocol
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        local, remote = transport.get_extra_info("sockname"), transport.get_extra_info("peername")
+        if self.is_closed or not local or not remote:
+            transport.close()
+            return
+        self.address = join_address(*remote[:2])
+        self._transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
+        _enable_keepalive(transport.get_extra_info("socket"))
+        binding = compute_binding(remote, local) if self._server_side else compute_binding(local, remote)
+        self._channel = SecureChannel(self._credential, self._server_side, binding)
+        if not self._server_side:
+            self.data_received(b"")
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            data = self._channel.decrypt_data(data) if self._channel.identity else self._run_handshake(data)
+            for frame in self._parser.parse_frames(data):
+                if self._close_error is None:
+                    self._dispatch_frame(frame)
+        except RecellError as error:
+            _logger.info("closing the connection with %s: %s", self.address, error)
+            if isinstance(error, AuthenticationError | ProtocolError) and self._channel.identity:
+                self.refuse_peer(error)
+            else:
+                self._close_with_error(error)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._close_with_error(ConnectionLostError(f"connection lost ({exc or 'closed by the peer'})"))
+
+    def pause_writing(self) -> None:
+        if not self.is_closed:
+            self._writable.clear()
+            self._update_reading()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
+        self._update_reading()
+
+    # Internals
+
+    def _run_handshake(self, data: bytes) -> bytes:
+        try:
+            data = self._channel.decrypt_data(data)
+        finally:
+            self._transport.write(self._channel.take_output())
+        if self._channel.identity is not None:
+            self.identity = self._channel.identity
+            self._on_authenticated(self)
+        return data
+
+    def _send_frame(self, kind: int, request_id: int, method_name: bytes, body: bytes) -> None:
+        header = frames.encode_header(kind, request_id, method_name, len(body))
+        if self._transport.is_closing():
+            return
+        encrypt_data = self._channel.encrypt_data
+        if len(body) < _COALESCE_BYTES:
+            self._transport.writelines(encrypt_data(header + body))
+        else:
+            self._transport.writelines(encrypt_data(header) + encrypt_data(body))
+
+    def _dispatch_frame(self, frame: frames.Frame) -> None:
+        if frame.kind in (frames.REQUEST, frames.NOTIFICATION):
+            self._start_request(frame)
+            return
+        error = decode_error(frame.body) if frame.kind == frames.ERROR else None
+        future = self._pending_calls.get(frame.request_id)
+        if error is not None and frame.request_id == _CONNECTION_ERROR_ID:
+            self._close_with_error(error)
+        elif future is None or future.done():
+            return
+        elif error is not None:
+            future.set_exception(error)
+        else:
+            future.set_result(frame.body)
+
+    def _start_request(self, frame: frames.Frame) -> None:
+        request_id = frame.request_id if frame.kind == frames.REQUEST else None
+        try:
+            result = self._handlers.invoke_handler(frame.method_name, frame.body, self)
+            if not hasattr(result, "__await__"):
+                self._send_response(request_id, frame.method_name, result)
+                return
+        except Exception as error:
+            self._send_error(request_id, frame.method_name, error)
+            return
+        size = len(frame.body) + _REQUEST_OVERHEAD_BYTES
+        self._active_request_bytes += size
+        self._update_reading()
+        task = self._loop.create_task(self._finish_request(request_id, frame.method_name, result, size))
+        _handler_tasks.add(task)
+        task.add_done_callback(_handler_tasks.discard)
+
+    async def _finish_request(
+        self, request_id: int | None, method_name: bytes, result: Awaitable[Any], size: int
+    ) -> None:
+        try:
+            self._send_response(request_id, method_name, await result)
+        except asyncio.CancelledError:
+            self._send_error(request_id, method_name, ConnectionLostError("the peer cancelled the request"))
+            raise
+        except Exception as error:
+            self._send_error(request_id, method_name, error)
+        finally:
+            self._active_request_bytes -= size
+            self._update_reading()
+
+    def _send_response(self, request_id: int | None, method_name: bytes, response: Any) -> None:
+        if request_id is not None:
+            self._send_frame(frames.RESPONSE, request_id, method_name, _encode(response))
+
+    def _send_error(self, request_id: int | None, method_name: bytes, error: Exception) -> None:
+        name = method_name.decode(errors="replace")
+        if not isinstance(error, RecellError):
+            _logger.error("the handler of %s failed", name, exc_info=error)
+            error = RemoteError(f"{name} failed on the peer: {type(error).__name__}: {error}")
+        if request_id is None:
+            _logger.info("notification %s from %s failed: %s", name, self.address, error)
+        else:
+            self._send_frame(frames.ERROR, request_id, b"", encode_error(error))
+
+    def _update_reading(self) -> None:
+        # Only servers pause: two peers that both wait for the other to read would deadlock.
+        should_read = self._writable.is_set() and self._active_request_bytes <= MAX_ACTIVE_REQUEST_BYTES
+        if should_read == self._is_reading or not self._server_side or self._transport.is_closing():
+            return
+        self._is_reading = should_read
+        if should_read:
+            self._transport.resume_reading()
+        else:
+            self._transport.pause_reading()
+
+    def _expire_call(self, future: asyncio.Future[memoryview], method_name: str, timeout: float) -> None:
+        if not future.done():
+            message = f"{self.address}: no response to {method_name} within {timeout:g} s"
+            future.set_exception(RpcTimeoutError(message))
+
+    def _close_with_error(self, error: RecellError) -> None:
+        if self._close_error is not None:
+            return
+        error.args = (f"{self.address}: {error}",)
+        self._close_error = error
+        if hasattr(self, "_transport"):
+            self._transport.close()
+        self._writable.set()
+        for future in self._pending_calls.values():
+            if not future.done():
+                future.set_exception(_copy_error(error))
+        for callback in self._close_callbacks:
+            self._loop.call_soon(callback)
+        self._close_callbacks.clear()
+
+
+def _copy_error(error: RecellError) -> RecellError:
+    # Raising one instance repeatedly would accumulate tracebacks, and the requests in their frames.
+    return decode_error(encode_error(error))
+
+
+def _enable_keepalive(connected_socket: socket.socket) -> None:
+    connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _KEEPALIVE_OPTIONS.items():
+        if hasattr(socket, name):
+            connected_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

@@ -1,0 +1,44 @@
+"""The table of methods that one side of a connection serves."""
+
+from collections.abc import Awaitable, Callable, Collection
+from typing import TYPE_CHECKING, Any
+
+from recell.formats.errors import PermissionDeniedError
+from recell.rpc.errors import ProtocolError
+from recell.rpc.method import Method, Request, Response
+
+if TYPE_CHECKING:
+    from recell.rpc.connection import Connection
+
+
+class HandlerTable:
+    """Base of `Server` and `ConnectionPool`: both sides of a connection can serve methods."""
+
+    def __init__(self) -> None:
+        self._handlers: dict[bytes, tuple[Method[Any, Any], Callable[..., Any], Collection[str] | None]] = {}
+
+    def register(
+        self,
+        method: Method[Request, Response],
+        handler: "Callable[[Request, Connection], Awaitable[Response] | Response]",
+        roles: Collection[str] | None = None,
+    ) -> None:
+        """Serve calls and notifications of `method` with `handler(request, peer)`, for peers in `roles`.
+
+        A plain function runs as its message arrives. A coroutine function runs in a task of its own: tasks
+        start in arrival order and are not cancelled when the peer disconnects. A `RecellError` reaches the
+        caller with its type; any other exception is logged and arrives as `RemoteError`.
+        """
+        self._handlers[method.encoded_name] = (method, handler, roles)
+
+    def invoke_handler(self, method_name: bytes, body: memoryview, peer: "Connection") -> Any:
+        """Authorize and decode a request, and return its handler's result or awaitable."""
+        if method_name not in self._handlers:
+            raise ProtocolError(f"unknown method {method_name.decode(errors='replace')!r}")
+        method, handler, roles = self._handlers[method_name]
+        if roles is not None and peer.identity.role not in roles:
+            raise PermissionDeniedError(
+                f"{method.name} requires the role {' or '.join(roles)}; "
+                f"{peer.identity.user} has the role {peer.identity.role}"
+            )
+        return handler(method.decode_request(body), peer)

@@ -1,0 +1,74 @@
+"""Accepts authenticated connections and serves registered methods."""
+
+import asyncio
+from collections.abc import Collection
+
+from recell.formats.errors import AuthenticationError, ClusterError
+from recell.rpc.address import join_address, split_address
+from recell.rpc.connection import Connection
+from recell.rpc.credential import Credential, create_tls_context
+from recell.rpc.handlers import HandlerTable
+
+HANDSHAKE_TIMEOUT = 30.0
+
+
+class Server(HandlerTable):
+    """Call `register` for each method, then `await start(address)`."""
+
+    def __init__(self, credential: Credential) -> None:
+        super().__init__()
+        self.credential = credential
+        """Presented on new connections. Assign a renewed credential at any time."""
+        self.peers: set[Connection] = set()
+        """The open, authenticated connections."""
+        self._handshake_timers: dict[Connection, asyncio.TimerHandle] = {}
+        self._revoked_serials: Collection[str] = ()
+        self._listener: asyncio.Server | None = None
+
+    async def start(self, address: str) -> str:
+        """Listen on `address`, and return it with the bound port in place of port 0."""
+        host, port = split_address(address)
+        create_tls_context(self.credential, True)  # Report an invalid credential now.
+        loop = asyncio.get_running_loop()
+        try:
+            self._listener = await loop.create_server(self._create_connection, host, port, backlog=4096)
+        except OSError as error:
+            raise ClusterError(f"cannot listen on {address}: {error}") from None
+        return join_address(host, self._listener.sockets[0].getsockname()[1])
+
+    def close(self) -> None:
+        """Stop listening and close every connection."""
+        if self._listener is not None:
+            self._listener.close()
+        for connection in [*self.peers, *self._handshake_timers]:
+            connection.close()
+
+    def set_revoked_serials(self, serials: Collection[str]) -> None:
+        """Refuse the certificates with these serial numbers, on open connections too."""
+        self._revoked_serials = frozenset(serials)
+        for peer in list(self.peers):
+            try:
+                self._check_revocation(peer)
+            except AuthenticationError as error:
+                peer.refuse_peer(error)
+
+    def _create_connection(self) -> Connection:
+        connection = Connection(self.credential, self, self._admit_peer, server_side=True)
+        loop = asyncio.get_running_loop()
+        self._handshake_timers[connection] = loop.call_later(HANDSHAKE_TIMEOUT, connection.close)
+        connection.add_close_callback(lambda: self._remove_connection(connection))
+        return connection
+
+    def _admit_peer(self, peer: Connection) -> None:
+        self._check_revocation(peer)
+        self._handshake_timers.pop(peer).cancel()
+        self.peers.add(peer)
+
+    def _check_revocation(self, peer: Connection) -> None:
+        if peer.identity.serial in self._revoked_serials:
+            raise AuthenticationError(f"the credential of {peer.identity.user} has been revoked")
+
+    def _remove_connection(self, connection: Connection) -> None:
+        self.peers.discard(connection)
+        if timer := self._handshake_timers.pop(connection, None):
+            timer.cancel()

@@ -1,0 +1,93 @@
+"""The linearizable key-value store that holds the placement map, notebook refs, pins and sessions."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from recell.cluster.config import CoordinatorConfig
+from recell.formats.errors import InvalidInputError, LimitExceededError
+
+MAX_OPERATIONS = 128
+"""Limit on a transaction's conditions, and on its writes plus prefixes. This is etcd's default."""
+MAX_TRANSACTION_BYTES = 1 << 20
+
+
+class Record(msgspec.Struct, frozen=True):
+    value: bytes
+    revision: int
+    """Revision of the transaction that last wrote the key. Always positive."""
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """Records as of one revision, in key order."""
+
+    revision: int
+    records: dict[str, Record]
+
+    def get_value(self, key: str) -> bytes | None:
+        record = self.records.get(key)
+        return None if record is None else record.value
+
+    def get_revision(self, key: str) -> int:
+        """Return the condition under which `key` is unchanged: its revision, or 0 if it is absent."""
+        record = self.records.get(key)
+        return 0 if record is None else record.revision
+
+    def select_prefix(self, prefix: str) -> dict[str, Record]:
+        """Return the records under `prefix`, by the rest of their keys."""
+        return {key[len(prefix) :]: record for key, record in self.records.items() if key.startswith(prefix)}
+
+
+class Coordinator(ABC):
+    """Snapshot reads and conditional transactions. There are no leases or watches: poll a small key.
+
+    Both operations raise `ClusterUnavailableError` within a few seconds if there is no quorum. A transaction
+    that raises it may have been applied, or may still be applied later. Writes are never applied twice.
+    """
+
+    async def read(self, *prefixes: str) -> Snapshot:
+        """Return the current records whose keys start with any of `prefixes`. A whole key is a prefix too."""
+        snapshot = await self.transact({}, {}, prefixes)
+        assert snapshot is not None
+        return snapshot
+
+    async def transact(
+        self,
+        conditions: Mapping[str, int],
+        writes: Mapping[str, bytes | None],
+        read_prefixes: Sequence[str] = (),
+    ) -> Snapshot | None:
+        """Apply `writes` atomically (None deletes) if each key in `conditions` has that revision (0: absent).
+
+        Returns None, with nothing written, if a condition fails. Otherwise returns the records under
+        `read_prefixes` as of this transaction, whose revision is that of the written keys.
+        """
+        if max(len(conditions), len(writes) + len(read_prefixes)) > MAX_OPERATIONS:
+            raise LimitExceededError(f"coordinator transaction exceeds {MAX_OPERATIONS} operations")
+        if sum(len(key) + len(value or b"") for key, value in writes.items()) > MAX_TRANSACTION_BYTES:
+            raise LimitExceededError(f"coordinator transaction exceeds {MAX_TRANSACTION_BYTES} bytes")
+        return await self._execute_transaction(dict(conditions), dict(writes), tuple(read_prefixes))
+
+    @abstractmethod
+    async def _execute_transaction(
+        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
+    ) -> Snapshot | None: ...
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+
+def open_coordinator(config: CoordinatorConfig, cluster_id: str) -> Coordinator:
+    """Return the coordinator that `config` describes. Clusters that share an etcd differ in `cluster_id`."""
+    if config.endpoints:
+        from recell.cluster.coordinator_etcd import EtcdCoordinator
+
+        return EtcdCoordinator(config.endpoints, config.credential, f"/recell/{cluster_id}/")
+    if config.path:
+        from recell.cluster.coordinator_sqlite import SqliteCoordinator
+
+        return SqliteCoordinator(config.path)
+    raise InvalidInputError(
+        "the cluster file has no [coordinator] section; use a store node's or the admin's"
+    )

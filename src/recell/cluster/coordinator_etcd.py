@@ -1,0 +1,155 @@
+"""The coordinator of a multi-machine cluster: etcd, through its JSON gateway."""
+
+import asyncio
+import base64
+import http.client
+import select
+import threading
+import time
+import urllib.parse
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import msgspec
+
+from recell.cluster.coordinator import Coordinator, Record, Snapshot
+from recell.formats.errors import ClusterUnavailableError
+from recell.rpc.credential import Credential, create_tls_context
+
+_READ_TIMEOUT = 1.0
+_WRITE_TIMEOUT = 3.0
+_RETRY_DURATION = 4.0
+_RETRY_INTERVAL = 0.05
+
+
+class EtcdCoordinator(Coordinator):
+    """Uses one member until it fails, then the next. Every key is stored under `key_prefix`."""
+
+    def __init__(self, endpoints: Sequence[str], credential: Credential | None, key_prefix: str) -> None:
+        self._endpoints = endpoints
+        self._tls_context = None if credential is None else create_tls_context(credential, False)
+        self._key_prefix = key_prefix.encode()
+        self._endpoint_index = 0
+        self._idle_connections: list[list[http.client.HTTPConnection]] = [[] for _ in endpoints]
+        self._lock = threading.Lock()
+        self._executor = ThreadPoolExecutor(32, thread_name_prefix="coordinator")
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+        with self._lock:
+            for connections in self._idle_connections:
+                while connections:
+                    connections.pop().close()
+
+    async def _execute_transaction(
+        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
+    ) -> Snapshot | None:
+        request = self._encode_transaction(conditions, writes, read_prefixes)
+        response = await asyncio.get_running_loop().run_in_executor(
+            self._executor,
+            self._post_with_failover,
+            request,
+            bool(writes),
+            time.monotonic() + _RETRY_DURATION,
+        )
+        if not response.get("succeeded"):
+            return None
+        records = {
+            base64.b64decode(item["key"])[len(self._key_prefix) :].decode(): Record(
+                base64.b64decode(item.get("value", "")), int(item["mod_revision"])
+            )
+            for result in response.get("responses", ())
+            for item in result.get("response_range", {}).get("kvs", ())
+        }
+        return Snapshot(int(response["header"]["revision"]), dict(sorted(records.items())))
+
+    def _encode_transaction(
+        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
+    ) -> bytes:
+        def encode_key(key: str) -> bytes:
+            return self._key_prefix + key.encode()
+
+        comparisons = [
+            {"key": encode_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+            for key, revision in conditions.items()
+        ]
+        operations: list[dict[str, Any]] = [
+            {"request_delete_range": {"key": encode_key(key)}}
+            if value is None
+            else {"request_put": {"key": encode_key(key), "value": value}}
+            for key, value in writes.items()
+        ]
+        operations += [
+            {"request_range": {"key": encode_key(prefix), "range_end": encode_key(prefix) + b"\xff"}}
+            for prefix in read_prefixes
+        ]
+        # etcd evaluates a transaction with no operations on the local member, without a quorum.
+        operations = operations or [{"request_range": {"key": self._key_prefix, "count_only": True}}]
+        return msgspec.json.encode({"compare": comparisons, "success": operations})
+
+    def _post_with_failover(self, request: bytes, has_writes: bool, deadline: float) -> dict[str, Any]:
+        """Retry reads until `deadline`, and writes only while no member can have received them."""
+        failure = "too many concurrent requests"
+        while time.monotonic() < deadline:
+            index = self._endpoint_index
+            connection = None
+            try:
+                connection = self._acquire_connection(index)
+                response = _post_transaction(
+                    connection, request, _WRITE_TIMEOUT if has_writes else _READ_TIMEOUT
+                )
+            except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
+                failure = f"{self._endpoints[index]}: {error}"
+                with self._lock:
+                    if self._endpoint_index == index:
+                        self._endpoint_index = (index + 1) % len(self._endpoints)
+                if connection is not None:
+                    connection.close()
+                    if has_writes:
+                        break
+                time.sleep(_RETRY_INTERVAL)
+            else:
+                with self._lock:
+                    self._idle_connections[index].append(connection)
+                return response
+        raise ClusterUnavailableError(f"etcd is unavailable ({failure})")
+
+    def _acquire_connection(self, index: int) -> http.client.HTTPConnection:
+        with self._lock:
+            while self._idle_connections[index]:
+                connection = self._idle_connections[index].pop()
+                if _is_reusable(connection):
+                    return connection
+                connection.close()
+        url = urllib.parse.urlsplit(self._endpoints[index])
+        if url.scheme == "https":
+            connection = http.client.HTTPSConnection(
+                url.netloc, timeout=_READ_TIMEOUT, context=self._tls_context
+            )
+        else:
+            connection = http.client.HTTPConnection(url.netloc, timeout=_READ_TIMEOUT)
+        connection.connect()
+        return connection
+
+
+def _is_reusable(connection: http.client.HTTPConnection) -> bool:
+    """An idle connection is readable only if the server has closed it."""
+    if connection.sock is None:
+        return False
+    poller = select.poll()
+    poller.register(connection.sock, select.POLLIN)
+    return not poller.poll(0)
+
+
+def _post_transaction(
+    connection: http.client.HTTPConnection, request: bytes, timeout: float
+) -> dict[str, Any]:
+    connection.sock.settimeout(timeout)
+    # With this header a member that has no leader fails at once instead of after its request timeout.
+    connection.request("POST", "/v3/kv/txn", request, {"Grpc-Metadata-hasleader": "true"})
+    response = connection.getresponse()
+    body = response.read()
+    if response.status != 200:
+        raise http.client.HTTPException(f"status {response.status}: {body[:200].decode(errors='replace')}")
+    return msgspec.json.decode(body, type=dict[str, Any])

@@ -1,0 +1,87 @@
+"""The identity of a cell's source, computed without importing IPython."""
+
+import ast
+import io
+import re
+import sys
+import tokenize
+import warnings
+
+from recell.formats.digest import Digest, hash_parts
+
+_KEY_VERSION = b"cell-1"
+# Cell magics whose body is Python.
+_PYTHON_CELL_MAGIC = re.compile(r"\s*(%%(?:time|timeit|capture|prun)\b.*)\n?")
+_ESCAPED_LINE = re.compile(r"(\s*(?:[\w.,\s]+=\s*)?)([%!].*)")
+_MAGIC_PLACEHOLDER = "__recell_magic__"
+_LAYOUT_TOKENS = (tokenize.COMMENT, tokenize.NL, tokenize.NEWLINE, tokenize.ENDMARKER)
+
+
+class CellSource:
+    """A cell's `text`, and a `digest` that ignores its comments and spacing.
+
+    The digest of a cell that does not parse, such as a `%%bash` cell, covers its exact text.
+    """
+
+    def __init__(self, text: str) -> None:
+        self.text = text
+        headers, body = [], text
+        while match := _PYTHON_CELL_MAGIC.match(body):
+            headers.append(match[1].rstrip())
+            body = body[match.end() :]
+        self._tree = _parse_with_magics(body)
+        if self._tree is None:
+            normalized = repr(text)
+        else:
+            normalized = repr((headers, ast.dump(self._tree), _suppresses_output(body)))
+        self.is_empty = self._tree is not None and not self._tree.body and not headers
+        python_version = "{}.{}".format(*sys.version_info).encode()
+        self.digest: Digest = hash_parts(_KEY_VERSION, python_version, normalized.encode())
+
+    def predict_names(self) -> tuple[set[str], set[str]]:
+        """Return the names that the cell loads and those that it binds, outside function bodies."""
+        loaded: set[str] = set()
+        bound: set[str] = set()
+        pending: list[ast.AST] = [self._tree] if self._tree else []
+        while pending:
+            node = pending.pop()
+            if isinstance(node, ast.Name):
+                (loaded if isinstance(node.ctx, ast.Load) else bound).add(node.id)
+            elif isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
+                bound.add(node.name)
+            elif isinstance(node, ast.alias):
+                bound.add(node.asname or node.name.partition(".")[0])
+            elif not isinstance(node, ast.Lambda):
+                pending.extend(ast.iter_child_nodes(node))
+        return loaded, bound
+
+
+def _parse_with_magics(text: str) -> ast.Module | None:
+    """Parse `text`, replacing each line that fails as a magic or shell escape with a placeholder call."""
+    if text.lstrip().startswith("%%"):
+        return None
+    lines = text.split("\n")
+    while True:
+        try:
+            with warnings.catch_warnings(action="ignore"):
+                return ast.parse("\n".join(lines))
+        except SyntaxError as error:
+            index = (error.lineno or 0) - 1
+            match = _ESCAPED_LINE.fullmatch(lines[index]) if 0 <= index < len(lines) else None
+            if match is None or match[2].endswith("\\"):
+                return None
+            lines[index] = f"{match[1]}{_MAGIC_PLACEHOLDER}({match[2].rstrip()!r})"
+        except (ValueError, RecursionError):
+            return None
+
+
+def _suppresses_output(text: str) -> bool:
+    """Return whether `text` ends with a semicolon, which hides the value of its last expression."""
+    if ";" not in text:
+        return False
+    try:
+        tokens = list(tokenize.generate_tokens(io.StringIO(text).readline))
+    except (tokenize.TokenError, SyntaxError):
+        return re.search(r";\s*(#.*\s*)*\Z", text) is not None
+    strings = [token.string for token in tokens if token.type not in _LAYOUT_TOKENS]
+    return strings[-1:] == [";"]

@@ -1,0 +1,139 @@
+"""What the store holds about a cell and a notebook. Decoding these records never runs code."""
+
+import enum
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import msgspec
+
+from recell.formats.content import NO_CONTENT, Content, Payload
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.records import encode_record
+
+
+class Variable(msgspec.Struct, omit_defaults=True):
+    """The description of one value.
+
+    `error` says why the value is not serializable; `digest` then identifies the execution that left it.
+    `global_names` are the globals that its notebook functions use, and `modules` the modules it references.
+    """
+
+    digest: Digest
+    type_name: str
+    size: int = 0
+    preview: str = ""
+    error: str = ""
+    global_names: list[str] = []
+    modules: list[str] = []
+    has_definitions: bool = False
+
+
+class Group(msgspec.Struct, omit_defaults=True):
+    """Variables that share mutable objects, and so are saved and loaded together.
+
+    `content` holds the serializable members: the value if there is one, otherwise the list of values.
+    """
+
+    variables: dict[str, Variable]
+    content: Content = NO_CONTENT
+
+    def list_stored_names(self) -> list[str]:
+        return [name for name, variable in self.variables.items() if not variable.error]
+
+    def compute_identity(self) -> Digest:
+        members = (name.encode() + variable.digest for name, variable in self.variables.items())
+        return hash_parts(self.content, *members)
+
+
+class ReadKind(enum.IntEnum):
+    """The aspect of the kernel's state that a cell depends on."""
+
+    VALUE = 1  # The value of the variable `name`, or its absence.
+    PRESENCE = 2  # Whether `name` is bound.
+    ALIASES = 3  # The variables that share objects with `name`, which the cell may have mutated.
+    SHARING = 4  # Which of the space-separated variables in `name` share objects.
+    NAMES = 5  # The set of bound names.
+    DEFINITIONS = 6  # Every variable that holds a notebook class or function.
+    SETTING = 7  # The process setting `name`.
+    LOCAL_MODULE = 8  # The source of the local module `name`.
+    IMPORT = 9  # Whether an earlier cell imported the module `name`.
+    LOCATION = 10  # The absolute path of the notebook's directory.
+
+
+class Read(NamedTuple):
+    kind: ReadKind
+    name: str = ""
+
+
+class Dependency(msgspec.Struct, array_like=True, frozen=True):
+    """The `state` in which a cell found `read`, with a short `preview` for explanations."""
+
+    read: Read
+    state: bytes
+    preview: str = ""
+
+
+class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
+    """A change to the process that is restored by repeating it: an import or a configuration statement.
+
+    `arguments` is the packed dictionary of the variables that `statement` uses.
+    """
+
+    module: str = ""
+    statement: str = ""
+    arguments: bytes = b""
+
+
+class Message(msgspec.Struct, array_like=True):
+    """One Jupyter output message."""
+
+    type: str
+    content: dict[str, Any]
+
+
+class CellRecord(msgspec.Struct, omit_defaults=True):
+    """What a cell read and how it changed the kernel. It is the `result` of a CELL entry.
+
+    `code` is the digest of the normalized source. `outputs` is a record of type list[Message].
+    An empty value in `settings` resets that setting to its default.
+    """
+
+    code: Digest
+    dependencies: list[Dependency] = []
+    groups: list[Group] = []
+    deleted_names: list[str] = []
+    settings: dict[str, bytes] = {}
+    setup: list[SetupAction] = []
+    outputs: Content = NO_CONTENT
+    task_count: int = 0
+    volatile_reasons: list[str] = []
+    has_widgets: bool = False
+
+    def encode(self) -> Payload:
+        return encode_record(self, [self.outputs, *(group.content for group in self.groups)])
+
+    def list_written_names(self) -> list[str]:
+        return [name for group in self.groups for name in group.variables] + self.deleted_names
+
+
+class NotebookSource(msgspec.Struct, omit_defaults=True):
+    """`Checkpoint.source`: the notebook and the local modules that it imported.
+
+    `notebook` is the file without outputs. `cells` has the source of each code cell, injected parameters
+    included. `modules` maps paths, relative to the notebook's directory, to file contents.
+    """
+
+    file_name: str
+    notebook: bytes
+    cells: list[str] = []
+    modules: dict[str, bytes] = {}
+
+
+def compute_cell_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -> Digest:
+    """Return the fingerprint of the CELL entry for `code` executed against `dependencies`."""
+    return hash_parts(code, msgspec.msgpack.encode([(item.read, item.state) for item in dependencies]))
+
+
+def is_external(name: str) -> bool:
+    """Return whether the variable `name` lives outside the notebook's namespace, as `module:attribute`."""
+    return ":" in name

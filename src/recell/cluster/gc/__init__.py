@@ -1,0 +1,1 @@
+"""Concurrent garbage collection across the store nodes."""

@@ -1,0 +1,75 @@
+"""The epoch stamps that order a primary's confirmations against GC's deletions."""
+
+from collections.abc import Collection
+
+import msgspec
+
+from recell.formats.errors import SessionExpiredError
+
+GC_STATE_KEY = "gc/state"
+# The epoch of a request outside any session. It is never refused, and protects nothing from later cycles.
+NO_SESSION_EPOCH = 0
+MAX_STAMP_COUNT = 2_000_000
+
+
+class GcState(msgspec.Struct, frozen=True):
+    """`epoch` counts GC cycles. `horizon` is the lowest session epoch when the last cycle began."""
+
+    epoch: int = 1
+    horizon: int = 1
+
+
+def decode_gc_state(value: bytes | None) -> GcState:
+    """Decode the coordinator's value at GC_STATE_KEY, which is absent before the first cycle."""
+    return GcState() if value is None else msgspec.msgpack.decode(value, type=GcState)
+
+
+class GcGuard:
+    """Remembers, in memory only, the highest epoch at which each index key or blob digest was used.
+
+    Every object counts as stamped with at least the floor epoch. Raising the floor is always safe,
+    and covers the stamps that a restart, a promotion or MAX_STAMP_COUNT loses.
+    """
+
+    def __init__(self) -> None:
+        self.state = GcState(epoch=0, horizon=0)
+        self._floor = 0
+        self._stamps: dict[int, set[bytes]] = {}
+        self._recently_used: set[bytes] = set()
+
+    def observe(self, state: GcState, *, promoted: bool = False) -> None:
+        """Adopt `state` from the coordinator snapshot that also gave this node its placement."""
+        if promoted or not self._floor:
+            self._floor = max(self._floor, state.epoch)
+        if state.epoch > self.state.epoch:
+            self.state = state
+            self._stamps = {epoch: names for epoch, names in self._stamps.items() if epoch >= state.horizon}
+
+    def check_epoch(self, epoch: int) -> None:
+        """Raise SessionExpiredError if GC may have deleted what a session of `epoch` confirmed."""
+        if NO_SESSION_EPOCH < epoch < self.state.horizon:
+            raise SessionExpiredError(f"Session epoch {epoch} is below the GC horizon {self.state.horizon}")
+
+    def stamp(self, names: Collection[bytes], epoch: int) -> None:
+        """Protect the keys or digests in `names` while a session of `epoch` or lower is registered."""
+        self.check_epoch(epoch)
+        self._stamps.setdefault(epoch or self.state.epoch, set()).update(names)
+        if len(self._recently_used) < MAX_STAMP_COUNT:
+            self._recently_used.update(names)
+        if sum(map(len, self._stamps.values())) > MAX_STAMP_COUNT:
+            self._floor = max(self._floor, *self._stamps)
+            self._stamps.clear()
+
+    def select_unstamped(self, names: Collection[bytes]) -> set[bytes]:
+        """Return the `names` stamped below the horizon. The caller deletes them before it yields."""
+        if self._floor >= self.state.horizon:
+            return set()
+        unstamped = set(names)
+        for stamped in self._stamps.values():
+            unstamped = unstamped - stamped
+        return unstamped
+
+    def take_recently_used(self) -> set[bytes]:
+        """Return the names stamped since the last call, for updating their last-use times."""
+        names, self._recently_used = self._recently_used, set()
+        return names

@@ -1,0 +1,292 @@
+"""One node's records, blobs and metadata, as a synchronous log-structured store."""
+
+import dataclasses
+import itertools
+import logging
+import time
+import uuid
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+from recell.formats.blob import Blob
+from recell.formats.digest import Buffer, Digest
+from recell.formats.entry import EntryKind, Key
+from recell.formats.errors import CorruptDataError, StorageFullError
+from recell.formats.pack import encode_record_header, parse_record
+from recell.storage.files import PackFiles
+from recell.storage.index import Index
+from recell.storage.log import GROUP_HEADER_SIZE, Changes, LogPosition, encode_group
+from recell.storage.recovery import recover_table
+from recell.storage.rows import (
+    ALL_PREFIXES,
+    BLOB_PREFIX,
+    DISK_ID_KEY,
+    LOCATION,
+    LOG_POSITION,
+    LOG_POSITION_KEY,
+    METADATA_PREFIX,
+    USE_TIME_SIZE,
+    Location,
+)
+from recell.storage.table import Steps
+
+PACK_SIZE = 64 * 1024 * 1024
+# Space that new writes must leave for deletions, index flushes and compaction.
+RESERVED_BYTES = 4 * PACK_SIZE
+SCAN_LIMIT = 1024
+
+logger = logging.getLogger(__name__)
+
+
+@dataclasses.dataclass
+class PendingGroup:
+    """Writes that are not durable. Sealing turns `buffers` from blob records into the whole group."""
+
+    start: LogPosition
+    size: int = GROUP_HEADER_SIZE
+    write_position: int = 0
+    buffers: list[Buffer] = dataclasses.field(default_factory=list)
+    changes: Changes = dataclasses.field(default_factory=dict)
+    blobs: dict[Digest, Blob] = dataclasses.field(default_factory=dict)
+
+
+class StorageEngine:
+    """Writes are visible at once and become durable in order. All calls come from one thread.
+
+    Each write advances `write_position`, and survives a crash once `durable_position` reaches that
+    value. The writes between two calls of `begin_commit` are atomic. A `prefixes` parameter selects
+    by the first two bytes of a digest, as a big-endian integer.
+    """
+
+    def __init__(
+        self,
+        files: PackFiles,
+        index: Index,
+        *,
+        pack_size: int = PACK_SIZE,
+        get_time: Callable[[], float] = time.time,
+        create_disk_id: Callable[[], str] = lambda: uuid.uuid4().hex,
+    ) -> None:
+        self.files = files
+        self.pack_size = pack_size
+        self.get_time = get_time
+        self.write_position = 0
+        self.durable_position = 0
+        self.on_write: Callable[[], None] = lambda: None
+        # Blobs that failed verification and were dropped, until they are stored again.
+        self.corrupt_digests: set[Digest] = set()
+        self.table = recover_table(files, index)
+        self._open_group = PendingGroup(LogPosition(self.table.durable_position.pack + 1, 0))
+        self._sealed_group: PendingGroup | None = None
+        self._is_pack_ending = False
+        (disk_id,) = self.table.get([DISK_ID_KEY])
+        self.disk_id = disk_id.decode() if disk_id else create_disk_id()
+        if not disk_id:
+            self._write_disk_id()
+            self.commit()
+
+    def get_records(self, keys: Sequence[Key]) -> list[bytes | None]:
+        return [value and value[USE_TIME_SIZE:] for value in self.table.get(keys)]
+
+    def put_records(self, records: Iterable[tuple[Key, bytes]]) -> None:
+        """Insert or overwrite `records`, and set their last-use time."""
+        use_time = int(self.get_time()).to_bytes(USE_TIME_SIZE)
+        self._write({key: use_time + value for key, value in records})
+
+    def delete_records(self, keys: Iterable[Key]) -> None:
+        self._write(dict.fromkeys(keys))
+
+    def scan_records(
+        self,
+        prefixes: range = ALL_PREFIXES,
+        after: Key = b"",
+        limit: int = SCAN_LIMIT,
+        kinds: Iterable[EntryKind] = EntryKind,
+    ) -> list[tuple[Key, bytes]]:
+        """Return, in key order, the first `limit` records whose keys follow `after`."""
+        rows: list[tuple[bytes, bytes]] = []
+        for kind in sorted(kinds):
+            rows += self._scan(bytes([kind]), prefixes, after, limit - len(rows))
+        return [(key, value[USE_TIME_SIZE:]) for key, value in rows]
+
+    def select_unused(self, keys: Sequence[Key], duration: float) -> list[Key]:
+        """Return the `keys` whose records exist and were last put at least `duration` seconds ago."""
+        # Times are truncated to seconds. A duration of 0 ignores them, in case the clock went back.
+        cutoff = self.get_time() - duration - 1 if duration else float("inf")
+        return [
+            key
+            for key, value in zip(keys, self.table.get(keys), strict=True)
+            if value and int.from_bytes(value[:USE_TIME_SIZE]) <= cutoff
+        ]
+
+    def get_metadata(self, name: str) -> bytes | None:
+        return self.table.get([METADATA_PREFIX + name.encode()])[0]
+
+    def set_metadata(self, name: str, value: bytes | None) -> None:
+        self._write({METADATA_PREFIX + name.encode(): value})
+
+    def find_missing(self, digests: Sequence[Digest]) -> list[Digest]:
+        rows = self.table.get([BLOB_PREFIX + digest for digest in digests])
+        return [digest for digest, row in zip(digests, rows, strict=True) if row is None]
+
+    def put_blobs(self, blobs: Iterable[Blob]) -> None:
+        """Store the absent `blobs`. The caller has verified them, and leaves their buffers unchanged."""
+        blobs_by_digest = {blob.digest: blob for blob in blobs}
+        self.append_blobs([blobs_by_digest[digest] for digest in self.find_missing(list(blobs_by_digest))])
+
+    def append_blobs(self, blobs: Iterable[Blob]) -> None:
+        """Write a new copy of each blob, which replaces any stored one."""
+        group = self._open_group
+        pack, group_offset = group.start
+        changes: Changes = {}
+        for blob in blobs:
+            header = encode_record_header(blob)
+            size = len(header) + len(blob.data)
+            location = LOCATION.pack(pack, group_offset + group.size, size, len(blob.children))
+            changes[BLOB_PREFIX + blob.digest] = location
+            group.buffers += (header, blob.data)
+            group.size += size
+            group.blobs[blob.digest] = blob
+            self.corrupt_digests.discard(blob.digest)
+        self._write(changes)
+
+    def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
+        """Return each verified blob, or None if it is absent or corrupt. Blocks on the disk."""
+        blobs, locations = self.locate_blobs(digests)
+        blobs.update(self.verify_records(locations, read_records(self.files, locations)))
+        return list(map(blobs.get, digests))
+
+    def locate_blobs(self, digests: Sequence[Digest]) -> tuple[dict[Digest, Blob], dict[Digest, Location]]:
+        """Return the blobs that are still in memory, and the locations of those on disk."""
+        blobs, locations = {}, {}
+        open_blobs = self._open_group.blobs
+        sealed_blobs = self._sealed_group.blobs if self._sealed_group else {}
+        rows = self.table.get([BLOB_PREFIX + digest for digest in digests])
+        for digest, row in zip(digests, rows, strict=True):
+            if row is None:
+                continue
+            if blob := open_blobs.get(digest) or sealed_blobs.get(digest):
+                blobs[digest] = blob
+            else:
+                locations[digest] = Location._make(LOCATION.unpack(row))
+        return blobs, locations
+
+    def verify_records(
+        self, locations: Mapping[Digest, Location], records: Mapping[Digest, Buffer]
+    ) -> dict[Digest, Blob]:
+        """Return the intact blobs among `records`, which were read from `locations`.
+
+        An invalid blob is dropped and added to `corrupt_digests`, unless it moved after it was located.
+        """
+        blobs = {}
+        for digest, record in records.items():
+            try:
+                blob = parse_record(record)
+                if blob.digest != digest:
+                    raise CorruptDataError(f"The record holds blob {blob.digest.hex()}")
+                blobs[digest] = blob
+            except CorruptDataError as error:
+                if self.locate_blobs([digest])[1].get(digest) == locations[digest]:
+                    logger.error("Dropping blob %s at %s: %s", digest.hex(), locations[digest], error)
+                    self.delete_blobs([digest])
+                    self.corrupt_digests.add(digest)
+        return blobs
+
+    def delete_blobs(self, digests: Iterable[Digest]) -> None:
+        digests = list(digests)
+        self.corrupt_digests.difference_update(digests)
+        self._write({BLOB_PREFIX + digest: None for digest in digests})
+
+    def scan_digests(
+        self, prefixes: range = ALL_PREFIXES, after: Digest = b"", limit: int = SCAN_LIMIT
+    ) -> list[Digest]:
+        """Return, in order, the first `limit` blob digests that follow `after`."""
+        return [key[1:] for key, _ in self._scan(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)]
+
+    def scan_locations(
+        self, prefixes: range = ALL_PREFIXES, after: Digest = b"", limit: int = SCAN_LIMIT
+    ) -> dict[Digest, Location]:
+        """Like `scan_digests`, with each blob's location."""
+        rows = self._scan(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)
+        return {key[1:]: Location._make(LOCATION.unpack(value)) for key, value in rows}
+
+    def check_free_space(self) -> None:
+        """Raise StorageFullError if the node must refuse new data."""
+        free_bytes = self.files.get_free_bytes() - self.pending_bytes
+        if free_bytes < RESERVED_BYTES:
+            raise StorageFullError(
+                f"A store node's disk has {max(free_bytes, 0) >> 20} MiB free and needs "
+                f"{RESERVED_BYTES >> 20} MiB; run `recell gc`, free disk space or add a store node"
+            )
+
+    @property
+    def pending_bytes(self) -> int:
+        return self._open_group.size + (self._sealed_group.size if self._sealed_group else 0)
+
+    def end_pack(self) -> None:
+        """Make the open group the last of its pack."""
+        self._is_pack_ending = True
+        self._write_disk_id()
+
+    def begin_commit(self) -> Callable[[], None]:
+        """Seal the open group, and return the blocking call that writes it, on any thread.
+
+        Call `finish_commit` after that succeeds. If it fails, the next commit rewrites the same group.
+        """
+        if self._sealed_group is None:
+            self._sealed_group = self._seal_group()
+        group = self._sealed_group
+        return lambda: self.files.write(*group.start, group.buffers)
+
+    def finish_commit(self) -> None:
+        group, self._sealed_group = self._sealed_group, None
+        assert group is not None
+        self.table.mark_durable(group.changes, LogPosition(group.start.pack, group.start.offset + group.size))
+        self.durable_position = group.write_position
+
+    def commit(self) -> None:
+        """Block until every write is durable."""
+        while self.durable_position < self.write_position:
+            self.begin_commit()()
+            self.finish_commit()
+
+    def flush_index(self) -> Steps:
+        """Move durable changes from memory to the index, which shortens the log that recovery reads."""
+        return self.table.flush(
+            lambda: (self._sealed_group.changes if self._sealed_group else {}) | self._open_group.changes
+        )
+
+    def _seal_group(self) -> PendingGroup:
+        group = self._open_group
+        link = {LOG_POSITION_KEY: LOG_POSITION.pack(*self.table.durable_position)}
+        group.buffers = encode_group(group.start, group.buffers, {**group.changes, **link})
+        group.size = sum(map(len, group.buffers))
+        group.write_position = self.write_position
+        start = LogPosition(group.start.pack, group.start.offset + group.size)
+        if self._is_pack_ending or start.offset >= self.pack_size:
+            start, self._is_pack_ending = LogPosition(start.pack + 1, 0), False
+        self._open_group = PendingGroup(start)
+        return group
+
+    def _write(self, changes: Changes) -> None:
+        if changes:
+            self._open_group.changes.update(changes)
+            self.table.apply(changes)
+            self.write_position += 1
+            self.on_write()
+
+    def _write_disk_id(self) -> None:
+        self._write({DISK_ID_KEY: self.disk_id.encode()})
+
+    def _scan(self, space: bytes, prefixes: range, after: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        start = max(space + prefixes.start.to_bytes(2), after + b"\0")
+        return self.table.scan(start, space + (prefixes.stop - 1).to_bytes(2) + b"\xff" * 31, limit)
+
+
+def read_records(files: PackFiles, locations: Mapping[Digest, Location]) -> dict[Digest, Buffer]:
+    """Read the records at `locations` in disk order. Blocks, and may run on any thread."""
+    records: dict[Digest, Buffer] = {}
+    ordered = sorted(zip(locations.values(), locations, strict=True))
+    for pack, items in itertools.groupby(ordered, lambda item: item[0].pack):
+        extents = {digest: (location.offset, location.size) for location, digest in items}
+        records.update(zip(extents, files.read(pack, list(extents.values())), strict=True))
+    return records

@@ -1,0 +1,124 @@
+"""The pack files of one data directory. Every fsync of a pack or directory is in this module."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Protocol
+
+from recell.formats.digest import Buffer
+from recell.formats.errors import InvalidInputError
+
+# Writes of this size bypass the page cache's retention (journal/storage-log.md).
+MIN_UNCACHED_WRITE_SIZE = 4 * 1024 * 1024
+
+
+class PackFiles(Protocol):
+    """Numbered files. Methods may be called from any thread."""
+
+    def list_packs(self) -> dict[int, int]:
+        """Return the size of each pack by number."""
+
+    def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
+        """Write `buffers` durably, creating the pack if necessary."""
+
+    def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
+        """Read each (offset, size). Bytes that are absent or unreadable give a short result."""
+
+    def truncate(self, pack: int, size: int) -> None:
+        """Cut the pack to `size` bytes and make those durable."""
+
+    def remove(self, pack: int) -> None: ...
+
+    def get_free_bytes(self) -> int: ...
+
+
+class PackDirectory:
+    """PackFiles on a local file system, locked against a second process."""
+
+    def __init__(self, directory: Path) -> None:
+        create_directory(directory)
+        self._directory = directory
+        self._descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self.close()
+            raise InvalidInputError(f"{directory} is in use by another store node") from None
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def list_packs(self) -> dict[int, int]:
+        sizes = {}
+        for path in self._directory.glob("[0-9]*.pack"):
+            with contextlib.suppress(FileNotFoundError):
+                sizes[int(path.stem)] = path.stat().st_size
+        return sizes
+
+    def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
+        descriptor = os.open(self._get_path(pack), os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            data = memoryview(b"".join(buffers))
+            written_size = 0
+            while written_size < len(data):
+                written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
+            sync_file(descriptor)
+            if len(data) >= MIN_UNCACHED_WRITE_SIZE and hasattr(os, "posix_fadvise"):
+                os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
+        finally:
+            os.close(descriptor)
+        if offset == 0:
+            os.fsync(self._descriptor)
+
+    def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
+        try:
+            descriptor = os.open(self._get_path(pack), os.O_RDONLY)
+        except FileNotFoundError:
+            return [b""] * len(extents)
+        try:
+            return [os.pread(descriptor, size, offset) for offset, size in extents]
+        finally:
+            os.close(descriptor)
+
+    def truncate(self, pack: int, size: int) -> None:
+        with open(self._get_path(pack), "r+b") as file:
+            file.truncate(size)
+            sync_file(file.fileno())
+        os.fsync(self._descriptor)
+
+    def remove(self, pack: int) -> None:
+        os.unlink(self._get_path(pack))
+        os.fsync(self._descriptor)
+
+    def get_free_bytes(self) -> int:
+        status = os.fstatvfs(self._descriptor)
+        return status.f_bavail * status.f_frsize
+
+    def _get_path(self, pack: int) -> str:
+        return f"{self._directory}/{pack:08d}.pack"
+
+
+def sync_file(descriptor: int) -> None:
+    if hasattr(fcntl, "F_FULLFSYNC"):
+        # fsync on macOS does not flush the drive's cache.
+        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+    else:
+        os.fdatasync(descriptor)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents durably."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)

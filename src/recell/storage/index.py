@@ -1,0 +1,126 @@
+"""The on-disk ordered map into which the log's changes are flushed."""
+
+import contextlib
+import errno
+import itertools
+import shutil
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Protocol
+from zlib import crc32
+
+import lmdb
+
+from recell.formats.errors import CorruptDataError
+from recell.storage.files import create_directory, sync_directory
+
+INITIAL_MAP_SIZE = 1 << 30
+# The CRC-32 of any message followed by its own little-endian CRC-32.
+_CRC_RESIDUE = 0x2144DF1C
+
+
+class Index(Protocol):
+    """Reads raise CorruptDataError on damage. Only `commit` may run on another thread."""
+
+    def get(self, keys: Sequence[bytes]) -> list[bytes | None]: ...
+
+    def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        """Return the first `limit` rows with start <= key < stop."""
+
+    def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
+        """Add `rows` to the open transaction. A value of None deletes the row."""
+
+    def commit(self) -> None:
+        """Apply the staged rows atomically and durably."""
+
+    def clear(self) -> None:
+        """Replace the index with an empty one."""
+
+
+class LmdbIndex:
+    """An Index in LMDB, with a CRC on each row because LMDB has no checksums.
+
+    LMDB's own locking is off, so that a transaction staged on the event loop can commit on another
+    thread. That is safe because no read transaction outlives a call on the staging thread.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._environment: lmdb.Environment | None = None
+        self._transaction: lmdb.Transaction | None = None
+
+    def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
+        with self._open() as environment, environment.begin() as transaction:
+            values = list(map(transaction.get, keys))
+        return [
+            value if value is None else _strip_crc(key, value)
+            for key, value in zip(keys, values, strict=True)
+        ]
+
+    def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        with self._open() as environment, environment.begin() as transaction:
+            cursor = transaction.cursor()
+            if not cursor.set_range(start):
+                return []
+            rows = itertools.takewhile(lambda row: row[0] < stop, itertools.islice(cursor, limit))
+            return [(key, _strip_crc(key, value)) for key, value in rows]
+
+    def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
+        with self._open() as environment:
+            transaction, self._transaction = self._transaction, None
+            if transaction is None:
+                _grow_map(environment)
+                transaction = environment.begin(write=True)
+            try:
+                for key, value in rows:
+                    if value is None:
+                        transaction.delete(key)
+                    else:
+                        transaction.put(key, value + crc32(value, crc32(key)).to_bytes(4, "little"))
+            except lmdb.Error:
+                transaction.abort()
+                raise
+            self._transaction = transaction
+
+    def commit(self) -> None:
+        transaction, self._transaction = self._transaction, None
+        if transaction is not None:
+            with self._open():
+                transaction.commit()
+
+    def clear(self) -> None:
+        self.close()
+        shutil.rmtree(self._directory)
+
+    def close(self) -> None:
+        if self._environment is not None:
+            self._environment.close()
+        self._environment = self._transaction = None
+
+    @contextlib.contextmanager
+    def _open(self) -> Iterator["lmdb.Environment"]:
+        """Yield the environment, and translate LMDB's errors."""
+        try:
+            if self._environment is None:
+                create_directory(self._directory)
+                self._environment = lmdb.open(
+                    str(self._directory), INITIAL_MAP_SIZE, mode=0o700, lock=False, max_spare_txns=0
+                )
+                sync_directory(self._directory)
+            yield self._environment
+        except (lmdb.CorruptedError, lmdb.InvalidError, lmdb.PageNotFoundError) as error:
+            raise CorruptDataError(f"Index {self._directory} is corrupt: {error}") from error
+        except lmdb.DiskError as error:
+            raise OSError(errno.ENOSPC, str(error), str(self._directory)) from error
+
+
+def _grow_map(environment: "lmdb.Environment") -> None:
+    info = environment.info()
+    if 2 * info["last_pgno"] * environment.stat()["psize"] > info["map_size"]:
+        environment.set_mapsize(2 * info["map_size"])
+
+
+def _strip_crc(key: bytes, value: bytes) -> bytes:
+    if crc32(value, crc32(key)) != _CRC_RESIDUE:
+        raise CorruptDataError(f"Index row {key.hex()} does not match its CRC")
+    return value[:-4]

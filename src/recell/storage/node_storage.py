@@ -1,0 +1,161 @@
+"""The storage engine on an event loop: group fsync, index flushes and reads on threads."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import os
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from recell.formats.blob import Blob
+from recell.formats.digest import Digest
+from recell.formats.errors import StorageFullError
+from recell.storage.engine import StorageEngine, read_records
+from recell.storage.files import PackDirectory
+from recell.storage.index import LmdbIndex
+
+MAX_UNFLUSHED_ROWS = 200_000
+MAX_UNFLUSHED_PACKS = 16
+MAINTENANCE_INTERVAL = 0.5
+IDLE_INTERVALS_BEFORE_FLUSH = 6
+DISK_THREAD_COUNT = 16
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class AsyncStorage:
+    """Makes the writes to `engine` durable in the background while `run` is running."""
+
+    def __init__(self, engine: StorageEngine) -> None:
+        self.engine = engine
+        # Called whenever `engine.durable_position` advances.
+        self.on_durable: Callable[[], None] = lambda: None
+        self._waiters: list[tuple[int, asyncio.Future[None]]] = []
+        self._commit_requested = asyncio.Event()
+        self._flush_lock = asyncio.Lock()
+        self._commit_count = 0
+        engine.on_write = self._commit_requested.set
+
+    async def run_blocking(self, function: Callable[[], T]) -> T:
+        """Run disk I/O off the event loop."""
+        return await asyncio.to_thread(function)
+
+    async def run(self) -> None:
+        """Run until cancelled. Raises if the disk fails or the index is corrupt: the node must exit."""
+        tasks = [asyncio.create_task(self._commit_groups()), asyncio.create_task(self._maintain_index())]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def sync(self) -> None:
+        """Return when every earlier write is durable.
+
+        After StorageFullError the writes stay visible, and become durable when there is space.
+        """
+        if self.engine.durable_position < self.engine.write_position:
+            future = asyncio.get_running_loop().create_future()
+            self._waiters.append((self.engine.write_position, future))
+            self._commit_requested.set()
+            await future
+
+    async def read_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
+        """Return each verified blob, or None if it is absent or corrupt."""
+        blobs, locations = self.engine.locate_blobs(digests)
+        while locations:
+            records = await self.run_blocking(functools.partial(read_records, self.engine.files, locations))
+            blobs.update(self.engine.verify_records(locations, records))
+            # Compaction may have moved a blob during the read.
+            moved_blobs, locations = self.engine.locate_blobs(sorted(locations.keys() - blobs.keys()))
+            blobs.update(moved_blobs)
+        return list(map(blobs.get, digests))
+
+    async def flush_index(self) -> None:
+        async with self._flush_lock:
+            with contextlib.closing(self.engine.flush_index()) as steps:
+                for step in steps:
+                    await (asyncio.sleep(0) if step is None else self.run_blocking(step))
+
+    def get_metrics(self) -> dict[str, float]:
+        return {
+            "storage_pack_bytes": sum(self.engine.files.list_packs().values()),
+            "storage_free_bytes": self.engine.files.get_free_bytes(),
+            "storage_corrupt_blobs": len(self.engine.corrupt_digests),
+            "storage_fsyncs_total": self._commit_count,
+        }
+
+    async def _commit_groups(self) -> None:
+        while True:
+            if self.engine.durable_position == self.engine.write_position:
+                self._commit_requested.clear()
+                await self._commit_requested.wait()
+                continue
+            try:
+                await self.run_blocking(self.engine.begin_commit())
+            except OSError as error:
+                _raise_unless_disk_full(error)
+                self._fail_waiters(StorageFullError(f"A store node's disk is full: {error}"))
+                await asyncio.sleep(MAINTENANCE_INTERVAL)
+                continue
+            self.engine.finish_commit()
+            self._commit_count += 1
+            self._wake_waiters()
+            self.on_durable()
+
+    def _wake_waiters(self) -> None:
+        for position, future in self._waiters:
+            if position <= self.engine.durable_position and not future.done():
+                future.set_result(None)
+        self._waiters = [waiter for waiter in self._waiters if not waiter[1].done()]
+
+    def _fail_waiters(self, error: StorageFullError) -> None:
+        for _, future in self._waiters:
+            if not future.done():
+                future.set_exception(error)
+        self._waiters = []
+
+    async def _maintain_index(self) -> None:
+        table = self.engine.table
+        idle_interval_count = 0
+        while table.corruption is None:
+            position = table.durable_position
+            await asyncio.sleep(MAINTENANCE_INTERVAL)
+            idle_interval_count = idle_interval_count + 1 if position == table.durable_position else 0
+            if (
+                table.unflushed_row_count >= MAX_UNFLUSHED_ROWS
+                or table.durable_position.pack - table.flushed_position.pack >= MAX_UNFLUSHED_PACKS
+                or (table.unflushed_row_count and idle_interval_count >= IDLE_INTERVALS_BEFORE_FLUSH)
+            ):
+                try:
+                    await self.flush_index()
+                except OSError as error:
+                    _raise_unless_disk_full(error)
+        raise table.corruption
+
+
+class NodeStorage(AsyncStorage):
+    """The storage in one data directory. Construction blocks while it recovers from a crash."""
+
+    def __init__(self, directory: str | os.PathLike[str]) -> None:
+        with contextlib.ExitStack() as resources:
+            files = resources.enter_context(contextlib.closing(PackDirectory(Path(directory, "packs"))))
+            self._index = resources.enter_context(contextlib.closing(LmdbIndex(Path(directory, "index"))))
+            super().__init__(StorageEngine(files, self._index))
+            self._resources = resources.pop_all()
+        self._executor = ThreadPoolExecutor(DISK_THREAD_COUNT, "recell-disk")
+
+    async def run_blocking(self, function: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+    def close(self) -> None:
+        """Release the directory, after `run` has ended. A corrupt index is left to be rebuilt."""
+        self._executor.shutdown()
+        if self.engine.table.corruption is not None:
+            self._index.clear()
+        self._resources.close()

@@ -1,0 +1,89 @@
+"""Rebuilding a node's table from its index and the tail of its log."""
+
+import contextlib
+import logging
+
+from recell.formats.errors import CorruptDataError
+from recell.formats.pack import PACK_HEADER, check_pack_header, parse_record
+from recell.storage.files import PackFiles
+from recell.storage.index import Index
+from recell.storage.log import Group, LogPosition, read_groups
+from recell.storage.rows import BLOB_PREFIX, DISK_ID_KEY, LOCATION, LOG_POSITION, LOG_POSITION_KEY
+from recell.storage.table import Table
+
+GROUPS_PER_SALVAGE_COMMIT = 256
+
+logger = logging.getLogger(__name__)
+
+
+def recover_table(files: PackFiles, index: Index) -> Table:
+    """Return the table of every durable group, and remove a torn write from the end of the log.
+
+    If durable changes are lost, the table has only the blobs: they verify themselves, whereas a
+    record may be one that a lost change replaced. It then has no disk identity either.
+    """
+    _check_format_version(files)
+    try:
+        table = _replay_log(files, index)
+    except CorruptDataError as error:
+        logger.error("Storage is damaged; keeping its blobs under a new disk identity: %s", error)
+        table = _salvage_blobs(files, index)
+    end = table.durable_position
+    for pack, size in files.list_packs().items():
+        if pack == end.pack:
+            files.truncate(pack, min(size, end.offset))
+        elif pack > end.pack:
+            files.remove(pack)
+    return table
+
+
+def _check_format_version(files: PackFiles) -> None:
+    if packs := files.list_packs():
+        with contextlib.suppress(CorruptDataError):
+            check_pack_header(files.read(max(packs), [(0, len(PACK_HEADER))])[0])
+
+
+def _replay_log(files: PackFiles, index: Index) -> Table:
+    position, _ = index.get([LOG_POSITION_KEY, DISK_ID_KEY])
+    table = Table(index, LogPosition(*LOG_POSITION.unpack(position)) if position else LogPosition(0, 0))
+    previous = Group(table.flushed_position, table.flushed_position, {})
+    for group in read_groups(files, table.flushed_position):
+        if group.changes.pop(LOG_POSITION_KEY) != LOG_POSITION.pack(*previous.end):
+            raise CorruptDataError(f"Log groups between {previous.end} and {group.start} are unreadable")
+        _apply_group(table, previous)
+        previous = group
+    if _has_intact_blobs(files, previous):
+        _apply_group(table, previous)
+    return table
+
+
+def _apply_group(table: Table, group: Group) -> None:
+    table.apply(group.changes)
+    table.mark_durable(group.changes, group.end)
+
+
+def _has_intact_blobs(files: PackFiles, group: Group) -> bool:
+    extents = [LOCATION.unpack(value)[1:3] for _, value in _get_blob_rows(group) if value]
+    try:
+        for record in files.read(group.start.pack, extents):
+            parse_record(record)
+    except CorruptDataError:
+        return False
+    return True
+
+
+def _salvage_blobs(files: PackFiles, index: Index) -> Table:
+    index.clear()
+    end = LogPosition(0, 0)
+    for group_count, group in enumerate(read_groups(files, end), 1):
+        index.stage(_get_blob_rows(group))
+        end = group.end
+        if group_count % GROUPS_PER_SALVAGE_COMMIT == 0:
+            index.commit()
+    index.stage([(LOG_POSITION_KEY, LOG_POSITION.pack(*end))])
+    index.commit()
+    return Table(index, end)
+
+
+def _get_blob_rows(group: Group) -> list[tuple[bytes, bytes | None]]:
+    return [(key, value) for key, value in group.changes.items() if key.startswith(BLOB_PREFIX)]

@@ -1,0 +1,28 @@
+"""The key spaces and value layouts of index rows.
+
+A record's row key is its index key, whose kind byte is below the other prefixes. Its value is the
+last-use time followed by the caller's bytes.
+"""
+
+import struct
+from typing import NamedTuple
+
+BLOB_PREFIX = b"b"
+METADATA_PREFIX = b"m"
+DISK_ID_KEY = b"s/disk-id"
+# In a group: the end of the preceding group. In the index: the log position that its rows reflect.
+LOG_POSITION_KEY = b"s/log-position"
+
+ALL_PREFIXES = range(1 << 16)
+USE_TIME_SIZE = 5
+LOCATION = struct.Struct("<IQII")
+LOG_POSITION = struct.Struct("<IQ")
+
+
+class Location(NamedTuple):
+    """A blob's record: `size` bytes at `offset` of `pack`."""
+
+    pack: int
+    offset: int
+    size: int
+    children_size: int

@@ -1,0 +1,121 @@
+"""An in-memory disk for the real storage engine, with crashes that tear and lose unsynced writes."""
+
+import asyncio
+import errno
+import itertools
+import random
+from collections.abc import Callable, Sequence
+
+from recell.storage.engine import StorageEngine
+from recell.storage.node_storage import AsyncStorage
+
+SECTOR_SIZE = 512
+
+_disk_numbers = itertools.count()
+
+
+class PowerLoss(BaseException):
+    """Raised by the disk operation that `SimulatedDisk.operations_until_power_loss` selects."""
+
+
+class SimulatedDisk:
+    """Implements both PackFiles and Index. Disk identities derive from `name`, for seeded runs."""
+
+    def __init__(self, name: str | None = None, seed: int = 0) -> None:
+        self.name = name or f"disk-{next(_disk_numbers)}"
+        self.packs: dict[int, bytearray] = {}
+        self.rows: dict[bytes, bytes] = {}
+        self.free_bytes = 1 << 40
+        self.operations_until_power_loss: int | None = None
+        self._random = random.Random(seed)
+        self._staged: dict[bytes, bytes | None] = {}
+        self._identity_numbers = itertools.count()
+        self._engine: StorageEngine | None = None
+
+    def open_engine(self, pack_size: int = 64 * 1024, get_time: Callable[[], float] = lambda: 0.0):
+        self._staged.clear()
+        self._engine = StorageEngine(
+            self,
+            self,
+            pack_size=pack_size,
+            get_time=get_time,
+            create_disk_id=lambda: f"{self.name}-{next(self._identity_numbers)}",
+        )
+        return self._engine
+
+    def crash(self, rng: random.Random) -> None:
+        """Lose power. The open engine's next group is absent, torn or complete. Discard that engine."""
+        engine, self._engine, self._random = self._engine, None, rng
+        if engine and engine.durable_position < engine.write_position and rng.random() < 0.5:
+            self.operations_until_power_loss = 0
+            try:
+                engine.begin_commit()()
+            except (PowerLoss, OSError):
+                self.operations_until_power_loss = None
+
+    def list_packs(self):
+        return {pack: len(data) for pack, data in self.packs.items()}
+
+    def write(self, pack, offset, buffers):
+        data = bytearray(b"".join(buffers))
+        is_full = len(data) > self.free_bytes
+        if is_full or (self.operations_until_power_loss == 0 and self._random.random() < 0.7):
+            sector = self._random.randrange(0, len(data), SECTOR_SIZE)
+            data[sector : sector + SECTOR_SIZE] = bytes(SECTOR_SIZE)
+            del data[self._random.choice([len(data), self._random.randrange(len(data))]) :]
+        self.packs.setdefault(pack, bytearray())[offset : offset + len(data)] = data
+        if is_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        self._count_operation()
+
+    def read(self, pack, extents):
+        return [bytes(self.packs.get(pack, b"")[offset : offset + size]) for offset, size in extents]
+
+    def truncate(self, pack, size):
+        self._count_operation()
+        del self.packs[pack][size:]
+
+    def remove(self, pack):
+        self._count_operation()
+        del self.packs[pack]
+
+    def get_free_bytes(self):
+        return self.free_bytes
+
+    def get(self, keys: Sequence[bytes]):
+        return list(map(self.rows.get, keys))
+
+    def scan(self, start, stop, limit):
+        return sorted(row for row in self.rows.items() if start <= row[0] < stop)[:limit]
+
+    def stage(self, rows):
+        self._staged.update(rows)
+
+    def commit(self):
+        self._count_operation()
+        self.rows = {key: value for key, value in (self.rows | self._staged).items() if value is not None}
+        self._staged.clear()
+
+    def clear(self):
+        self.rows, self._staged = {}, {}
+
+    def _count_operation(self) -> None:
+        if self.operations_until_power_loss == 0:
+            self.operations_until_power_loss = None
+            raise PowerLoss
+        if self.operations_until_power_loss is not None:
+            self.operations_until_power_loss -= 1
+
+
+class SimulatedStorage(AsyncStorage):
+    """AsyncStorage without threads: each disk operation runs between two sleeps of `get_delay()`."""
+
+    def __init__(self, engine: StorageEngine, get_delay: Callable[[], float] = lambda: 0.0) -> None:
+        super().__init__(engine)
+        self._get_delay = get_delay
+
+    async def run_blocking(self, function):
+        await asyncio.sleep(self._get_delay())
+        result = function()
+        await asyncio.sleep(self._get_delay())
+        return result

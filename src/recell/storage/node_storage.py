@@ -159,3 +159,9 @@ class NodeStorage(AsyncStorage):
         if self.engine.table.corruption is not None:
             self._index.clear()
         self._resources.close()
+
+
+def _raise_unless_disk_full(error: OSError) -> None:
+    if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        raise error
+    logger.warning("Disk is full; the write will be retried: %s", error)

@@ -1,0 +1,145 @@
+"""Access to the catalog: GC sessions, notebook refs, pins, imports and the audit record."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+from typing import Protocol
+
+from recell.cluster import catalog_messages as messages
+from recell.cluster.catalog_messages import (
+    AuditEvent,
+    ImportRecord,
+    NotebookNotFoundError,
+    NotebookRef,
+    Pin,
+    PinKind,
+    Run,
+    SessionToken,
+)
+from recell.cluster.gc.guard import NO_SESSION_EPOCH
+from recell.formats.content import NO_CONTENT, Content
+from recell.formats.entry import SHARED_NAMESPACE
+from recell.formats.errors import ClusterError, ClusterUnavailableError, SessionExpiredError
+from recell.rpc.method import Method, Request, Response
+
+CLOSE_TIMEOUT = 2.0
+
+
+class CatalogTransport(Protocol):
+    """The part of StoreClient that the catalog uses."""
+
+    gc_epoch: int
+
+    async def call_any(self, method: Method[Request, Response], request: Request) -> Response: ...
+
+
+class CatalogClient:
+    """Every operation is idempotent, so the transport may repeat it on another store node."""
+
+    def __init__(self, store: CatalogTransport) -> None:
+        self.session: SessionToken | None = None
+        self._store = store
+        self._renewal: asyncio.Task[None] | None = None
+        self._client_id = os.urandom(8).hex()
+        self._commit_numbers = itertools.count(1)
+
+    async def open_session(self) -> None:
+        """Register a session, keep it alive and set the store's `gc_epoch`.
+
+        GC spares what the store client writes or confirms from now until the session closes or expires.
+        After SessionExpiredError, call this again and reconfirm everything that a commit will reference.
+        """
+        session = await self._store.call_any(messages.OPEN_SESSION, os.urandom(16).hex())
+        previous = self._replace_session(session)
+        await self._unregister_session(previous)
+
+    async def close_session(self) -> None:
+        await self._unregister_session(self._replace_session(None))
+
+    async def commit(
+        self,
+        name: str,
+        checkpoint: Content,
+        run_id: str,
+        namespace: str = SHARED_NAMESPACE,
+        import_record: ImportRecord | None = None,
+    ) -> None:
+        """Make `checkpoint` the head of `name`, in place of any earlier checkpoint of `run_id`.
+
+        The open session must have written or confirmed all that `checkpoint` references; if it is no longer
+        registered, this raises SessionExpiredError. `import_record` is saved in the same transaction.
+        """
+        if self.session is None:
+            raise SessionExpiredError(f"Committing {name!r} needs an open session")
+        run = Run(name, run_id, checkpoint, namespace, self._client_id, next(self._commit_numbers))
+        await self._store.call_any(messages.COMMIT, messages.CommitRequest(self.session, run, import_record))
+
+    async def check_writable(self, name: str) -> None:
+        """Raise the error that a commit would raise if `name` is invalid or belongs to another user."""
+        await self._store.call_any(messages.CHECK_WRITABLE, name)
+
+    async def get_head(self, name: str) -> Run | None:
+        return await self._store.call_any(messages.GET_HEAD, name)
+
+    async def get_log(self, name: str) -> list[Run]:
+        """Return the runs of `name`, newest first. The list is empty if there is no such notebook."""
+        return await self._store.call_any(messages.GET_LOG, name)
+
+    async def list_notebooks(self) -> list[NotebookRef]:
+        return await self._store.call_any(messages.LIST_NOTEBOOKS, None)
+
+    async def prune(self, name: str, keep_count: int) -> int:
+        """Drop all but the last `keep_count` runs and return how many were dropped. 0 deletes `name`."""
+        if await self.get_head(name) is None:
+            raise NotebookNotFoundError(f"There is no notebook named {name!r}; see `recell list`")
+        return await self._store.call_any(messages.PRUNE, messages.PruneRequest(name, keep_count))
+
+    async def pin(
+        self, pin_id: str, kind: PinKind, name: str, checkpoint: Content = NO_CONTENT, location: str = ""
+    ) -> Pin:
+        """Pin `checkpoint` of `name` (default: its head), replacing any pin with `pin_id`.
+
+        Raises NotebookNotFoundError unless a run of `name` still has that checkpoint.
+        """
+        return await self._store.call_any(
+            messages.PIN, messages.PinRequest(pin_id, kind, name, checkpoint, location)
+        )
+
+    async def unpin(self, pin_id: str, outcome: str = "finished") -> None:
+        """Remove a pin if it exists. `outcome` goes into an export's audit event."""
+        await self._store.call_any(messages.UNPIN, messages.UnpinRequest(pin_id, outcome))
+
+    async def list_pins(self) -> list[Pin]:
+        return await self._store.call_any(messages.LIST_PINS, None)
+
+    async def list_imports(self) -> list[ImportRecord]:
+        return await self._store.call_any(messages.LIST_IMPORTS, None)
+
+    async def list_audit_events(self) -> list[AuditEvent]:
+        """Return the recorded deletions, exports, imports and GC cycles, oldest first."""
+        return await self._store.call_any(messages.LIST_AUDIT_EVENTS, None)
+
+    def _replace_session(self, session: SessionToken | None) -> SessionToken | None:
+        if self._renewal is not None:
+            self._renewal.cancel()
+        previous, self.session = self.session, session
+        self._store.gc_epoch = session.epoch if session else NO_SESSION_EPOCH
+        self._renewal = asyncio.create_task(self._renew_session(session)) if session else None
+        return previous
+
+    async def _unregister_session(self, session: SessionToken | None) -> None:
+        if session is not None:
+            # A session that cannot be closed expires after SESSION_TIMEOUT.
+            with contextlib.suppress(ClusterError, TimeoutError):
+                await asyncio.wait_for(
+                    self._store.call_any(messages.CLOSE_SESSION, session.session_id), CLOSE_TIMEOUT
+                )
+
+    async def _renew_session(self, session: SessionToken) -> None:
+        # The session's next request reports any error that ends this loop.
+        with contextlib.suppress(ClusterError):
+            while True:
+                await asyncio.sleep(messages.SESSION_RENEWAL_INTERVAL)
+                with contextlib.suppress(ClusterUnavailableError):
+                    await self._store.call_any(messages.RENEW_SESSION, session)

@@ -1,0 +1,136 @@
+"""The catalog's records and RPC methods. Times are Unix seconds, and no safety property depends on them."""
+
+import enum
+
+import msgspec
+
+from recell.formats.content import NO_CONTENT, Content
+from recell.formats.entry import SHARED_NAMESPACE
+from recell.formats.errors import InvalidInputError
+from recell.rpc.method import Method
+
+SESSION_RENEWAL_INTERVAL = 10.0
+SESSION_TIMEOUT = 60.0
+MAX_NAME_LENGTH = 512
+
+
+class NotebookNotFoundError(InvalidInputError):
+    """The catalog has no such notebook, or the notebook has no such checkpoint."""
+
+
+class SessionToken(msgspec.Struct, frozen=True):
+    session_id: str
+    epoch: int
+
+
+class SessionRecord(msgspec.Struct, frozen=True):
+    user: str
+    epoch: int
+    expires_at: float
+
+
+class Run(msgspec.Struct, frozen=True):
+    """The last checkpoint that one run of notebook `name` committed.
+
+    `commit_number` orders the commits of the client `client_id`. The catalog sets `user` and `committed_at`.
+    """
+
+    name: str
+    run_id: str
+    checkpoint: Content
+    namespace: str = SHARED_NAMESPACE
+    client_id: str = ""
+    commit_number: int = 0
+    user: str = ""
+    committed_at: float = 0.0
+
+
+class NotebookRef(msgspec.Struct, frozen=True):
+    owner: str
+    head: Run
+
+
+class PinKind(enum.Enum):
+    EXPORT = "export"
+    KERNEL = "kernel"
+
+
+class Pin(msgspec.Struct, frozen=True):
+    """A GC root that outlives the deletion of `run`. An export's pin never expires."""
+
+    pin_id: str
+    kind: PinKind
+    run: Run
+    location: str
+    user: str
+    created_at: float
+
+
+class ImportRecord(msgspec.Struct, frozen=True):
+    """The bundle at `location`, imported as `name`. `details` is a GC root that the catalog never reads.
+
+    While `is_attached`, the store may lack content of the checkpoints in `namespace`. GC removes the
+    record once no run or pin uses the namespace.
+    """
+
+    namespace: str
+    name: str
+    location: str
+    details: Content = NO_CONTENT
+    is_attached: bool = False
+
+
+class AuditEvent(msgspec.Struct, frozen=True):
+    time: float
+    user: str
+    action: str
+    name: str
+    detail: str
+
+
+class CommitRequest(msgspec.Struct):
+    session: SessionToken
+    run: Run
+    import_record: ImportRecord | None = None
+
+
+class PinRequest(msgspec.Struct):
+    pin_id: str
+    kind: PinKind
+    name: str
+    checkpoint: Content
+    location: str
+
+
+class UnpinRequest(msgspec.Struct):
+    pin_id: str
+    outcome: str
+
+
+class PruneRequest(msgspec.Struct):
+    name: str
+    keep_count: int
+
+
+OPEN_SESSION = Method("catalog.open_session", str, SessionToken)
+RENEW_SESSION = Method("catalog.renew_session", SessionToken, None)
+CLOSE_SESSION = Method("catalog.close_session", str, None)
+COMMIT = Method("catalog.commit", CommitRequest, None)
+GET_HEAD: Method[str, Run | None] = Method("catalog.get_head", str, Run | None)
+GET_LOG = Method("catalog.get_log", str, list[Run])
+LIST_NOTEBOOKS = Method("catalog.list_notebooks", None, list[NotebookRef])
+CHECK_WRITABLE = Method("catalog.check_writable", str, None)
+PRUNE = Method("catalog.prune", PruneRequest, int)
+PIN = Method("catalog.pin", PinRequest, Pin)
+UNPIN = Method("catalog.unpin", UnpinRequest, None)
+LIST_PINS = Method("catalog.list_pins", None, list[Pin])
+LIST_IMPORTS = Method("catalog.list_imports", None, list[ImportRecord])
+LIST_AUDIT_EVENTS = Method("catalog.list_audit_events", None, list[AuditEvent])
+
+
+def validate_name(name: str) -> None:
+    if not 0 < len(name) <= MAX_NAME_LENGTH or any(character < " " for character in name):
+        raise InvalidInputError(
+            f"Notebook name {name[:MAX_NAME_LENGTH]!r} must have 1 to {MAX_NAME_LENGTH} characters "
+            "and no control characters"
+        )

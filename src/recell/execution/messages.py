@@ -1,0 +1,104 @@
+"""What a client submits to the task queues, and the outcomes that it receives."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from recell.formats.arguments import Argument
+from recell.formats.content import NO_CONTENT, Content
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry, Key
+from recell.formats.trace import View
+
+
+class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Everything that the calls of one `map` or `submit` share. It is held in memory only.
+
+    `function` is the stored payload of a FunctionSnapshot. `environment` maps each distribution that
+    it needs to a version, and `preload_modules` are imported once, before task processes are forked.
+    `retries` counts the attempts after a failed one, and `timeout` limits each attempt, in seconds.
+    If `cache` is false, every call executes and its outcome is Volatile.
+    """
+
+    name: str
+    function: Content
+    view: View
+    environment: dict[str, str] = {}
+    preload_modules: list[str] = []
+    shared_keywords: dict[str, Argument] = {}
+    retries: int = 0
+    timeout: float | None = None
+    cache: bool = True
+
+
+class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """One call of a group's function: `function(*arguments, **group.shared_keywords)`.
+
+    The call is answered from the index if `key` has an entry that is not DIGEST_ONLY and whose
+    variant is not in `rejected_variants`. `force` skips that check, to recompute lost content.
+    """
+
+    key: Key
+    arguments: Sequence[Argument]
+    rejected_variants: Sequence[bytes] = ()
+    force: bool = False
+
+
+class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """The committed entry list of call `index`. The receiver validates it against its own view.
+
+    `executed` is true for the one call that caused the execution. `computed` is set on that call if
+    the index kept a different entry with the same variant: a lost race, or a forced recomputation.
+    Its contents are stored, so it can replace the indexed entry.
+    """
+
+    index: int
+    entries: list[Entry]
+    executed: bool = False
+    computed: Entry | None = None
+
+
+class Volatile(msgspec.Struct, array_like=True, gc=False):
+    """An execution that must not be reused. The contents of `entry` are stored, but it is not indexed."""
+
+    index: int
+    entry: Entry
+    reasons: list[str]
+
+
+class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Why a call has no result.
+
+    `exception` is the serialized exception. It is empty if the task raised none (a crash, no matching
+    worker) or if it cannot be serialized. `message` is always set, and names the task in the first case.
+    """
+
+    message: str
+    exception: Content = NO_CONTENT
+    traceback: str = ""
+    argument_reprs: list[str] = []
+    stdout: str = ""
+    stderr: str = ""
+
+
+class Failed(msgspec.Struct, array_like=True):
+    """Call `index` failed on its last attempt. Failures are never saved."""
+
+    index: int
+    failure: Failure
+
+
+class InputMissing(msgspec.Struct, array_like=True, gc=False):
+    """Call `index` needs contents, named by root digest, that the store does not hold."""
+
+    index: int
+    digests: list[Digest]
+
+
+class Outcomes(msgspec.Struct, omit_defaults=True):
+    """A batch of final outcomes. Each call of a submission is in exactly one batch."""
+
+    saved: list[Saved] = []
+    volatile: list[Volatile] = []
+    failed: list[Failed] = []
+    input_missing: list[InputMissing] = []

@@ -86,7 +86,7 @@ def add_data_arguments(parser: argparse.ArgumentParser) -> None:
         "--files",
         type=parse_file_count,
         default=DEFAULT_FILE_COUNT,
-        help="number of 34 kB files, and of tasks in each large cell (default: %(default)s; try 40000)",
+        help="number of 36 kB files, and of tasks in each large cell (default: %(default)s; try 40000)",
     )
     parser.add_argument("--seed", type=int, default=0, help="random seed (default: %(default)s)")
 

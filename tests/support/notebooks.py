@@ -1,0 +1,178 @@
+"""Runs notebooks through the command line and judges them from outside the engine.
+
+    project = Project(tmp_path)
+    project.check(["x = 1", "y = 2", "print(x)"], executed=[1, 2, 3])
+    project.check(["x = 5", "y = 2", "print(x)"], executed=[1, 3])
+
+Every cell gets a first statement that appends to a log in an ignored directory. It also makes the
+cell unique to its Project, so tests that share a cluster never restore each other's cells. To count
+and isolate a task in the same way, write `COUNT("label")` in its body.
+"""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+_REFERENCE_RUNNER = Path(__file__).with_name("reference_runner.py")
+_COUNT_CALL = re.compile(r"\bCOUNT\(")
+_PYTHON_MAGIC_HEADERS = re.compile(r"(%%(time|capture)\b.*\n)*")
+_CELL_LABEL = "cell:"
+
+
+@dataclass
+class RunResult:
+    """`executed` has cell indexes, from 1, in order of execution. `counts` has the COUNT labels."""
+
+    process: subprocess.CompletedProcess
+    report: dict
+    outputs: list[list[dict]]
+    executed: list[int]
+    counts: Counter
+
+    @property
+    def texts(self) -> list[str]:
+        """The standard output and plain-text displays of each cell."""
+        return ["".join(_get_output_text(output) for output in outputs) for outputs in self.outputs]
+
+    @property
+    def statuses(self) -> list[str]:
+        return [cell["status"] for cell in self.report["cells"]]
+
+    def get_reason(self, index: int) -> str:
+        return self.report["cells"][index - 1]["reason"]
+
+
+class Project:
+    """A directory with one notebook. Needs RECELL_CLUSTER, which the `cluster` fixture sets."""
+
+    def __init__(self, root: Path, directory_name: str = "project") -> None:
+        self.root = root
+        self.directory = root / directory_name
+        self.notebook_path = self.directory / "analysis.ipynb"
+        self.name = f"tester/{os.urandom(8).hex()}"
+        self.log_directory = root / "logs"
+        self.environment = {"RECELL_IGNORE_PATHS": str(self.log_directory)}
+        self._log_path = self.log_directory / "executions.log"
+        self._sources: list[str] = []
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self.log_directory.mkdir(exist_ok=True)
+
+    def copy_for_colleague(self, directory_name: str = "colleague") -> "Project":
+        """Return a copy at another path, with another name and an empty client cache."""
+        colleague = Project(self.root, directory_name)
+        shutil.copytree(self.directory, colleague.directory, symlinks=True, dirs_exist_ok=True)
+        home = self.root / f"{directory_name}-home"
+        colleague.environment = {**self.environment, "RECELL_HOME": str(home), "USER": directory_name}
+        colleague._sources = self._sources
+        return colleague
+
+    def write_file(self, relative_path: str, content: str | bytes) -> Path:
+        """Write a data file or a local module. Text may use COUNT."""
+        path = self.directory / relative_path
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(self._expand_counts(content).encode() if isinstance(content, str) else content)
+        return path
+
+    def write_notebook(self, cells: Sequence[str]) -> None:
+        self._sources = [self.instrument_cell(cell) for cell in cells]
+        self.notebook_path.write_text(json.dumps(build_notebook(self._sources)))
+
+    def instrument_cell(self, source: str) -> str:
+        """Return `source` with the statement that logs its executions."""
+        headers = _PYTHON_MAGIC_HEADERS.match(source)[0]
+        body = source.removeprefix(headers)
+        if body.startswith("%%"):
+            return source
+        counter = f"COUNT('{_CELL_LABEL}%d' % (get_ipython().execution_count - 1));"
+        return self._expand_counts(f"{headers}{counter}\n{body}")
+
+    def run_command(self, *arguments: str, exit_code: int | None = 0) -> subprocess.CompletedProcess:
+        """Run `recell` with `arguments` in the project's directory."""
+        return self.run_python("-m", "recell", *arguments, exit_code=exit_code)
+
+    def run_python(self, *arguments: str, exit_code: int | None = 0) -> subprocess.CompletedProcess:
+        process = subprocess.run(
+            [sys.executable, "-P", *map(str, arguments)],
+            cwd=self.directory,
+            env={**os.environ, **self.environment},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=300,
+        )
+        assert exit_code in (None, process.returncode), process.stdout + process.stderr
+        return process
+
+    def run(self, cells: Sequence[str] | None = None, *arguments: str, exit_code: int = 0) -> RunResult:
+        """Write `cells`, if given, and run the notebook with `recell run` and further `arguments`."""
+        if cells is not None:
+            self.write_notebook(cells)
+        report_path = self.log_directory / f"{self.directory.name}-report.json"
+        output_path = self.log_directory / f"{self.directory.name}-output.ipynb"
+        self.take_counts()
+        options = ["--name", self.name, "--report", report_path, "-o", output_path]
+        process = self.run_command("run", self.notebook_path, *options, *arguments, exit_code=exit_code)
+        output_cells = json.loads(output_path.read_text())["cells"]
+        outputs = [cell["outputs"] for cell in output_cells if cell["cell_type"] == "code"]
+        return RunResult(process, json.loads(report_path.read_text()), outputs, *self.take_counts())
+
+    def take_counts(self) -> tuple[list[int], Counter]:
+        """Return the executed cell indexes and the COUNT labels logged since the last call."""
+        labels = self._log_path.read_text().splitlines() if self._log_path.exists() else []
+        self._log_path.write_text("")
+        indexes = [int(label.removeprefix(_CELL_LABEL)) for label in labels if label.startswith(_CELL_LABEL)]
+        return indexes, Counter(label for label in labels if not label.startswith(_CELL_LABEL))
+
+    def run_reference(self) -> list[str]:
+        """Return each cell's text from plain IPython, with tasks as local calls, in a copy of the directory."""
+        with tempfile.TemporaryDirectory(dir=self.root) as directory:
+            shutil.copytree(
+                self.directory, directory, symlinks=True, dirs_exist_ok=True, ignore=_ignore_caches
+            )
+            exchange_path = self.log_directory / "reference.json"
+            exchange_path.write_text(json.dumps(self._sources))
+            self.run_python(_REFERENCE_RUNNER, directory, exchange_path)
+            return json.loads(exchange_path.read_text())
+
+    def check(self, cells: Sequence[str] | None = None, executed: Sequence[int] | None = None) -> RunResult:
+        """Run the notebook; assert that its outputs equal a fresh run's and that only `executed` ran."""
+        if cells is not None:
+            self.write_notebook(cells)
+        expected = self.run_reference()
+        result = self.run()
+        reasons = {cell["index"]: cell["reason"] for cell in result.report["cells"] if cell["reason"]}
+        assert result.texts == expected, f"outputs {result.texts}, expected {expected}; reasons: {reasons}"
+        if executed is not None:
+            assert result.executed == list(executed), f"executed {result.executed}, not {executed}: {reasons}"
+        return result
+
+    def _expand_counts(self, source: str) -> str:
+        append = f"(lambda label: open({str(self._log_path)!r}, 'ab', 0).write(b'%s\\n' % label.encode()))("
+        return _COUNT_CALL.sub(lambda match: append, source)
+
+
+def build_notebook(sources: Sequence[str]) -> dict:
+    cells = [
+        {"cell_type": "code", "source": source, "metadata": {}, "outputs": [], "execution_count": None}
+        for source in sources
+    ]
+    return {"cells": cells, "metadata": {}, "nbformat": 4, "nbformat_minor": 4}
+
+
+def _ignore_caches(directory: str, names: list[str]) -> list[str]:
+    return ["__pycache__"]
+
+
+def _get_output_text(output: dict) -> str:
+    if output["output_type"] == "stream":
+        return "".join(output["text"]) if output["name"] == "stdout" else ""
+    text = output.get("data", {}).get("text/plain")
+    return "".join(text) + "\n" if text else ""

@@ -15,7 +15,7 @@ from recell.rpc.credential import Credential
 
 CONFIG_VERSION = 1
 
-NodeRole = Literal["store", "worker"]
+NodeRole = Literal["store", "worker", "etcd"]
 
 
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -24,13 +24,17 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     id: Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,63}\Z")]
     roles: tuple[NodeRole, ...]
     address: str
-    """`host:port` at which the node listens. A worker may use port 0."""
+    """`host:port` at which the node listens. A worker may use port 0. etcd also uses the next port."""
     machine: str = ""
     """Failure domain: replicas go to different machines. `load_config` defaults it to the address's host."""
     data_dir: str = ""
     """`load_config` resolves it against the cluster file's directory, and defaults it to `data/<id>`."""
     slots: Annotated[int, msgspec.Meta(ge=1)] = 1
     """Number of tasks that a worker runs concurrently."""
+
+    @property
+    def host(self) -> str:
+        return split_address(self.address)[0]
 
 
 class CoordinatorConfig(
@@ -44,11 +48,23 @@ class CoordinatorConfig(
     """Client certificate for etcd. It has a separate CA, so that users' credentials cannot reach etcd."""
 
 
+class LauncherConfig(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
+    """How `recell cluster` reaches hosts. With no `remote_shell`, every node runs on this machine."""
+
+    remote_shell: str = ""
+    python: str = ""
+    """The interpreter on the hosts. Defaults to the path of the launcher's interpreter."""
+
+
 class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The contents of a cluster file. Each user and node has a copy with its own credential."""
 
     version: int = CONFIG_VERSION
     cluster_id: str
+    node_id: str = ""
+    """In a node's file, the node that `recell node` runs."""
     replicas: Annotated[int, msgspec.Meta(ge=1, le=3)] = 2
     """Number of durable copies before a write is acknowledged. 1 only for a single store node."""
     partition_count: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 64
@@ -56,11 +72,16 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """The nodes known when the file was written. The placement map lists the current store nodes."""
     coordinator: CoordinatorConfig = CoordinatorConfig()
     """Empty in the files of users and workers."""
+    launcher: LauncherConfig = LauncherConfig()
     credential: Credential
 
     @property
     def store_nodes(self) -> list[NodeConfig]:
         return [node for node in self.nodes if "store" in node.roles]
+
+    @property
+    def etcd_nodes(self) -> list[NodeConfig]:
+        return [node for node in self.nodes if "etcd" in node.roles]
 
     @property
     def store_addresses(self) -> list[str]:
@@ -70,7 +91,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     @property
     def is_single_machine(self) -> bool:
         """Whether one host holds all copies."""
-        return len({split_address(address)[0] for address in self.store_addresses}) == 1
+        return len({node.host for node in self.store_nodes}) == 1
 
     def get_node(self, node_id: str) -> NodeConfig:
         for node in self.nodes:
@@ -98,17 +119,26 @@ def load_config(path: str | os.PathLike[str]) -> ClusterConfig:
         )
     try:
         config = _normalize_config(msgspec.convert(document, ClusterConfig, strict=False), path.parent)
-        _validate_config(config)
+        validate_config(config)
     except (msgspec.ValidationError, InvalidInputError) as error:
         raise InvalidInputError(f"cluster file {path} is invalid: {error}") from None
     return config
 
 
-def save_config(config: ClusterConfig, path: str | os.PathLike[str]) -> None:
-    """Write a cluster file atomically, readable only by its owner."""
+def save_config(config: ClusterConfig, path: str | os.PathLike[str], root: Path | None = None) -> None:
+    """Write a cluster file atomically with mode 0600. Paths below `root` become relative, so it can move."""
     import tomli_w
 
-    text = tomli_w.dumps(msgspec.to_builtins(config), multiline_strings=True)
+    def shorten_path(target: str) -> str:
+        return os.path.relpath(target, Path(path).parent) if root and root in Path(target).parents else target
+
+    config = replace(
+        config,
+        nodes=tuple(replace(node, data_dir=shorten_path(node.data_dir)) for node in config.nodes),
+        coordinator=replace(config.coordinator, path=shorten_path(config.coordinator.path)),
+    )
+    document = {name: value for name, value in msgspec.to_builtins(config).items() if value}
+    text = tomli_w.dumps(document, multiline_strings=True)
     write_private_file(Path(path), f"# recell cluster file. It contains a private key.\n{text}")
 
 
@@ -131,7 +161,8 @@ def _normalize_config(config: ClusterConfig, directory: Path) -> ClusterConfig:
     return replace(config, nodes=nodes, coordinator=coordinator)
 
 
-def _validate_config(config: ClusterConfig) -> None:
+def validate_config(config: ClusterConfig) -> None:
+    """Check the constraints that involve several fields."""
     if not config.store_nodes:
         raise InvalidInputError("no node has the role 'store'")
     fixed_addresses = [node.address for node in config.nodes if split_address(node.address)[1]]

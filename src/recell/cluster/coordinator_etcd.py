@@ -17,6 +17,8 @@ from recell.cluster.coordinator import Coordinator, Record, Snapshot
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.credential import Credential, create_tls_context
 
+GATEWAY_ERRORS = (OSError, http.client.HTTPException, msgspec.DecodeError)
+
 _READ_TIMEOUT = 1.0
 _WRITE_TIMEOUT = 3.0
 _RETRY_DURATION = 4.0
@@ -96,10 +98,10 @@ class EtcdCoordinator(Coordinator):
             connection = None
             try:
                 connection = self._acquire_connection(index)
-                response = _post_transaction(
-                    connection, request, _WRITE_TIMEOUT if has_writes else _READ_TIMEOUT
+                response = post_request(
+                    connection, "kv/txn", request, _WRITE_TIMEOUT if has_writes else _READ_TIMEOUT
                 )
-            except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
+            except GATEWAY_ERRORS as error:
                 failure = f"{self._endpoints[index]}: {error}"
                 with self._lock:
                     if self._endpoint_index == index:
@@ -142,12 +144,13 @@ def _is_reusable(connection: http.client.HTTPConnection) -> bool:
     return not poller.poll(0)
 
 
-def _post_transaction(
-    connection: http.client.HTTPConnection, request: bytes, timeout: float
+def post_request(
+    connection: http.client.HTTPConnection, path: str, request: bytes, timeout: float
 ) -> dict[str, Any]:
+    """Send a JSON request on an open connection to the gateway. Raises one of `GATEWAY_ERRORS`."""
     connection.sock.settimeout(timeout)
     # With this header a member that has no leader fails at once instead of after its request timeout.
-    connection.request("POST", "/v3/kv/txn", request, {"Grpc-Metadata-hasleader": "true"})
+    connection.request("POST", f"/v3/{path}", request, {"Grpc-Metadata-hasleader": "true"})
     response = connection.getresponse()
     body = response.read()
     if response.status != 200:

@@ -1,14 +1,99 @@
-"""Chooses the cluster that a client uses."""
+"""Chooses the cluster that a client uses, and starts the embedded cluster on demand.
 
+The embedded cluster has one store node, and one worker for each Python environment that uses it.
+"""
+
+import hashlib
 import os
+import stat
+import sys
+from pathlib import Path
 
-from recell.cluster.config import ClusterConfig, load_config
+from msgspec.structs import replace
+
+from recell.cluster.config import ClusterConfig, NodeConfig, load_config
+from recell.cluster.deployment import machine
+from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.locks import hold_lock
+from recell.cluster.deployment.processes import get_node_pid, start_nodes, stop_nodes
 from recell.formats.errors import InvalidInputError
+
+STORE_ID = "store-0"
+DEFAULT_IDLE_TIMEOUT = 600
+_LOCAL_SCRATCH_DIRECTORY = Path("/var/tmp")
 
 
 def resolve_cluster(path: str | os.PathLike[str] | None = None) -> ClusterConfig:
-    """Load the cluster file at `path` or `$RECELL_CLUSTER`."""
+    """Load the cluster file at `path` or `$RECELL_CLUSTER`. With neither, start the embedded cluster.
+
+    Call this before installing a seccomp filter in the calling thread: the nodes would inherit it.
+    """
     path = path or os.environ.get("RECELL_CLUSTER")
-    if not path:
-        raise InvalidInputError("RECELL_CLUSTER is not set")
-    return load_config(path)
+    return load_config(path) if path else _start_embedded_cluster()
+
+
+def find_cluster_directory(path: str | None = None) -> ClusterDirectory:
+    """Return `path`, or else the directory of `$RECELL_CLUSTER`, or else that of the embedded cluster."""
+    if not path and (cluster_file := os.environ.get("RECELL_CLUSTER")):
+        path = os.path.dirname(cluster_file) or os.curdir
+    return ClusterDirectory(path) if path else get_embedded_directory()
+
+
+def get_home_directory() -> Path:
+    return Path(os.path.abspath(os.path.expanduser(os.environ.get("RECELL_HOME") or "~/.recell")))
+
+
+def get_embedded_directory() -> ClusterDirectory:
+    """Return `$RECELL_HOME/cluster`, or a local directory if that is on a network file system.
+
+    The index and the coordinator use memory maps and locks that network file systems do not keep coherent.
+    """
+    home = get_home_directory()
+    if machine.find_network_file_system(home / "cluster") is None:
+        return ClusterDirectory(home / "cluster")
+    parent = _LOCAL_SCRATCH_DIRECTORY / f"recell-{os.getuid()}"
+    parent.mkdir(mode=0o700, exist_ok=True)
+    status = parent.lstat()
+    if status.st_uid != os.getuid() or not stat.S_ISDIR(status.st_mode) or status.st_mode & 0o077:
+        raise InvalidInputError(f"{parent} is not private to this user; set RECELL_HOME to a local directory")
+    return ClusterDirectory(parent / _hash_text(str(home)))
+
+
+def _start_embedded_cluster() -> ClusterConfig:
+    directory = get_embedded_directory()
+    node_ids = [STORE_ID, f"worker-{_hash_text(sys.prefix)}"]
+    with hold_lock(directory.lock_file):
+        os.utime(directory.lock_file)  # Restarts the idle timeout, which nodes check under the same lock.
+        if all(get_node_pid(directory, node_id) for node_id in node_ids):
+            return load_config(directory.cluster_file)
+        idle_timeout = _read_positive_integer("RECELL_IDLE_TIMEOUT", DEFAULT_IDLE_TIMEOUT)
+        config = _write_embedded_files(directory, node_ids[1])
+        start_nodes(directory, node_ids, ["--embedded-idle-timeout", str(idle_timeout)])
+        return config
+
+
+def _write_embedded_files(directory: ClusterDirectory, worker_id: str) -> ClusterConfig:
+    from recell.cluster.deployment import provision, topology
+
+    slot_count = _read_positive_integer("RECELL_WORKERS", machine.choose_slot_count())
+    worker = NodeConfig(id=worker_id, roles=("worker",), address="127.0.0.1:0", slots=slot_count)
+    if not directory.cluster_file.exists():
+        store = NodeConfig(id=STORE_ID, roles=("store",), address=topology.choose_loopback_address())
+        return provision.create_cluster(directory, [store, worker], replicas=1)
+    config = load_config(directory.cluster_file)
+    nodes = {node.id: node for node in (*config.nodes, worker)}
+    if not get_node_pid(directory, STORE_ID) and not topology.is_address_free(nodes[STORE_ID].address):
+        stop_nodes(directory, list(nodes))  # Running workers know only the old address.
+        nodes[STORE_ID] = replace(nodes[STORE_ID], address=topology.choose_loopback_address())
+    return provision.save_cluster(directory, replace(config, nodes=tuple(nodes.values())))
+
+
+def _read_positive_integer(variable_name: str, default: int) -> int:
+    value = os.environ.get(variable_name, "").strip() or str(default)
+    if not value.isdecimal() or int(value) == 0:
+        raise InvalidInputError(f"{variable_name} must be a positive integer, not {value!r}")
+    return int(value)
+
+
+def _hash_text(text: str) -> str:
+    return hashlib.sha256(os.fsencode(text)).hexdigest()[:8]

@@ -17,24 +17,39 @@ class Server(HandlerTable):
 
     def __init__(self, credential: Credential) -> None:
         super().__init__()
-        self.credential = credential
-        """Presented on new connections. Assign a renewed credential at any time."""
+        self._credential = credential
         self.peers: set[Connection] = set()
         """The open, authenticated connections."""
         self._handshake_timers: dict[Connection, asyncio.TimerHandle] = {}
-        self._revoked_serials: Collection[str] = ()
+        self.revoked_serials: frozenset[str] = frozenset()
         self._listener: asyncio.Server | None = None
 
     async def start(self, address: str) -> str:
         """Listen on `address`, and return it with the bound port in place of port 0."""
+        bound_address = await self.bind(address)
+        await self.accept_connections()
+        return bound_address
+
+    async def bind(self, address: str) -> str:
+        """The first half of `start`. Connections are refused until `accept_connections`."""
         host, port = split_address(address)
-        create_tls_context(self.credential, True)  # Report an invalid credential now.
-        loop = asyncio.get_running_loop()
+        create_tls_context(self._credential, True)  # Report an invalid credential now.
         try:
-            self._listener = await loop.create_server(self._create_connection, host, port, backlog=4096)
+            self._listener = await asyncio.get_running_loop().create_server(
+                self._create_connection,
+                host,
+                port,
+                backlog=4096,
+                reuse_address=port != 0,
+                start_serving=False,
+            )
         except OSError as error:
             raise ClusterError(f"cannot listen on {address}: {error}") from None
         return join_address(host, self._listener.sockets[0].getsockname()[1])
+
+    async def accept_connections(self) -> None:
+        assert self._listener is not None
+        await self._listener.start_serving()
 
     def close(self) -> None:
         """Stop listening and close every connection."""
@@ -43,9 +58,9 @@ class Server(HandlerTable):
         for connection in [*self.peers, *self._handshake_timers]:
             connection.close()
 
-    def set_revoked_serials(self, serials: Collection[str]) -> None:
+    def revoke_serials(self, serials: Collection[str]) -> None:
         """Refuse the certificates with these serial numbers, on open connections too."""
-        self._revoked_serials = frozenset(serials)
+        self.revoked_serials |= frozenset(serials)
         for peer in list(self.peers):
             try:
                 self._check_revocation(peer)
@@ -53,7 +68,7 @@ class Server(HandlerTable):
                 peer.refuse_peer(error)
 
     def _create_connection(self) -> Connection:
-        connection = Connection(self.credential, self, self._admit_peer, server_side=True)
+        connection = Connection(self._credential, self, self._admit_peer, server_side=True)
         loop = asyncio.get_running_loop()
         self._handshake_timers[connection] = loop.call_later(HANDSHAKE_TIMEOUT, connection.close)
         connection.add_close_callback(lambda: self._remove_connection(connection))
@@ -65,7 +80,7 @@ class Server(HandlerTable):
         self.peers.add(peer)
 
     def _check_revocation(self, peer: Connection) -> None:
-        if peer.identity.serial in self._revoked_serials:
+        if peer.identity.serial in self.revoked_serials:
             raise AuthenticationError(f"the credential of {peer.identity.user} has been revoked")
 
     def _remove_connection(self, connection: Connection) -> None:

@@ -1,0 +1,165 @@
+"""`recell cluster`: create, start, inspect and stop clusters."""
+
+import shlex
+from collections.abc import Callable
+from typing import Any, TextIO
+
+import click
+
+from recell.cli.cluster_options import directory_option, print_table
+from recell.cli.options import cluster_option, json_option, print_json
+from recell.cluster.config import load_config
+from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.locks import hold_lock
+from recell.cluster.deployment.planning import DEFAULT_REMOTE_SHELL, ClusterRequest, configure_cluster
+from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HostSpec, parse_hosts
+from recell.cluster.embedded import find_cluster_directory, resolve_cluster
+from recell.server import launcher
+from recell.server.cluster_status import get_cluster_status
+
+_timeout_option = click.option(
+    "--timeout",
+    type=click.FloatRange(0),
+    default=launcher.READY_TIMEOUT,
+    show_default=True,
+    help="Seconds to wait for nodes to become ready.",
+)
+
+
+def _read_hosts(
+    context: click.Context, parameter: click.Parameter, file: TextIO | None
+) -> list[HostSpec] | None:
+    return None if file is None else parse_hosts(file.read())
+
+
+def _add_request_options(function: Callable[..., None]) -> Callable[..., None]:
+    options = [
+        click.option(
+            "--dir",
+            "directory",
+            metavar="DIRECTORY",
+            type=ClusterDirectory,
+            required=True,
+            help="Directory for configuration, keys, logs and data.",
+        ),
+        click.option(
+            "--stores",
+            "store_count",
+            type=click.IntRange(1, 1000),
+            help="Store nodes on this machine. Default: 3.",
+        ),
+        click.option(
+            "--workers",
+            "worker_count",
+            type=click.IntRange(0, 10_000),
+            help="Single-slot workers on this machine. Default: one per CPU, at most 8.",
+        ),
+        click.option(
+            "--etcd",
+            "use_etcd",
+            is_flag=True,
+            help="Run three etcd members on this machine instead of SQLite.",
+        ),
+        click.option(
+            "--hosts",
+            type=click.File(encoding="utf-8-sig", errors="replace"),
+            callback=_read_hosts,
+            help="Host list, with lines of HOST [store] [worker[=SLOTS]] [etcd] [data=DIRECTORY].",
+        ),
+        click.option(
+            "--base-port",
+            type=click.IntRange(1, 65532),
+            default=DEFAULT_BASE_PORT,
+            show_default=True,
+            help="First of the four ports used on each host.",
+        ),
+        click.option("--remote-shell", help=f"Runs a command on a host. Default: {DEFAULT_REMOTE_SHELL}."),
+        click.option("--python", help="Interpreter on the hosts. Default: the path of this one."),
+        click.option("--replicas", type=click.IntRange(2, 3), help="Copies of each result. Default: 2."),
+        click.option(
+            "--partitions",
+            "partition_count",
+            type=click.IntRange(1, 4096),
+            help="Fixed at creation. Default: 8 per store node, at least 64.",
+        ),
+    ]
+    for option in reversed(options):
+        function = option(function)
+    return function
+
+
+@click.group()
+def command() -> None:
+    """Create, start, inspect and stop clusters."""
+
+
+@command.command("up")
+@_add_request_options
+@_timeout_option
+def start_cluster(directory: ClusterDirectory, timeout: float, **options: Any) -> None:
+    """Start a cluster, or its new and stopped nodes."""
+    with hold_lock(directory.lock_file):
+        config = configure_cluster(directory, ClusterRequest(**options))
+        launcher.start_cluster(directory, config, timeout)
+    slot_count = sum(node.slots for node in config.nodes if "worker" in node.roles)
+    click.echo(f"The cluster is ready (store nodes: {len(config.store_nodes)}, worker slots: {slot_count}).")
+    if config.is_single_machine:
+        click.echo("One machine holds all copies.")
+    click.echo(f"export RECELL_CLUSTER={shlex.quote(str(directory.cluster_file))}")
+
+
+@command.command("init")
+@_add_request_options
+def initialize_cluster(directory: ClusterDirectory, **options: Any) -> None:
+    """Write a cluster's files, and print the command for each node."""
+    with hold_lock(directory.lock_file):
+        config = configure_cluster(directory, ClusterRequest(**options))
+    for node in config.nodes:
+        click.echo(f"{node.host}: recell node {shlex.quote(str(directory.get_node_file(node.id)))}")
+
+
+@command.command("down")
+@directory_option
+def stop_cluster(directory: ClusterDirectory) -> None:
+    """Stop every node. Data stays on disk."""
+    config = load_config(directory.cluster_file)
+    with hold_lock(directory.lock_file):
+        launcher.stop_cluster(directory, config)
+    click.echo("The cluster is stopped.")
+
+
+@command.command("restart")
+@directory_option
+@_timeout_option
+def restart_cluster(directory: ClusterDirectory, timeout: float) -> None:
+    """Restart the nodes in turn, while runs continue."""
+    load_config(directory.cluster_file)  # `configure_cluster` would create a missing cluster.
+    with hold_lock(directory.lock_file):
+        launcher.restart_cluster(
+            directory, configure_cluster(directory, ClusterRequest()), timeout, click.echo
+        )
+
+
+@command.command("status")
+@click.option("--dir", "directory_path", metavar="DIRECTORY", help="Use DIRECTORY/cluster.toml.")
+@cluster_option
+@json_option
+def print_status(directory_path: str | None, as_json: bool) -> None:
+    """List the nodes and their states."""
+    directory = find_cluster_directory(directory_path)
+    config = resolve_cluster(directory.cluster_file if directory_path else None)
+    statuses = get_cluster_status(config, directory)
+    if as_json:
+        print_json(
+            {"nodes": statuses, "replicas": config.replicas, "single_machine": config.is_single_machine}
+        )
+        return
+    print_table(
+        ["NODE", "ROLES", "STATE", "ADDRESS", "PID", "VERSION"],
+        [
+            (node.id, ",".join(node.roles), node.state, node.address, node.pid or "", node.version)
+            for node in statuses
+        ],
+    )
+    if config.is_single_machine:
+        click.echo("One machine holds all copies.")

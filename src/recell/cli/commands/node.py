@@ -1,0 +1,91 @@
+"""`recell node`: run one node in the foreground."""
+
+import atexit
+import os
+import shutil
+import socket
+import tempfile
+from pathlib import Path
+
+import click
+import uvloop
+from msgspec.structs import replace
+
+from recell.cli.options import cluster_option
+from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.locks import PidFile
+from recell.cluster.deployment.machine import count_usable_cpus
+from recell.cluster.embedded import resolve_cluster
+from recell.rpc.address import choose_listen_host, find_local_host, join_address
+from recell.server.logs import configure_logging
+
+
+@click.command()
+@click.argument("node_file", required=False)
+@cluster_option
+@click.option("--data-dir", metavar="DIRECTORY", help="Overrides the node's data_dir.")
+@click.option(
+    "--slots", type=click.IntRange(1), help="Concurrent tasks. Default: the node's slots, or all CPUs."
+)
+@click.option(
+    "--listen",
+    "listen_host",
+    metavar="IP",
+    help="Interface to bind. Default: all, unless the node's address is a loopback address.",
+)
+@click.option("--pid-file", type=click.Path(path_type=Path), help="Lock this file and write the pid to it.")
+@click.option("--embedded-idle-timeout", type=float, hidden=True)
+def command(
+    node_file: str | None,
+    data_dir: str | None,
+    slots: int | None,
+    listen_host: str | None,
+    pid_file: Path | None,
+    embedded_idle_timeout: float | None,
+) -> None:
+    """Run one node in the foreground.
+
+    NODE_FILE is a file in the nodes/ subdirectory of a cluster directory. With any other cluster file, an
+    additional worker joins the cluster under that file's credential. SIGTERM drains the node; a second
+    signal stops it at once.
+    """
+    config = resolve_cluster(node_file)
+    node = config.get_node(config.node_id) if config.node_id else _describe_additional_worker(config)
+    node = replace(
+        node, data_dir=os.path.abspath(data_dir) if data_dir else node.data_dir, slots=slots or node.slots
+    )
+    configure_logging(node.id)
+    on_listening = PidFile(pid_file).mark_listening if pid_file else lambda: None
+    listen_host = listen_host or choose_listen_host(node.host)
+    if "etcd" in node.roles:
+        from recell.server import etcd_member
+
+        etcd_command = etcd_member.prepare_member(config, node, listen_host)
+        on_listening()
+        etcd_member.exec_member(etcd_command)
+
+    from recell.server.embedded_lifetime import EmbeddedLifetime
+    from recell.server.node import Node
+
+    process = Node(config, node)
+    if embedded_idle_timeout is not None:
+        process.services.add(
+            EmbeddedLifetime(ClusterDirectory(os.curdir), node.id, embedded_idle_timeout, process.stop)
+        )
+    uvloop.run(process.serve(listen_host, on_listening))
+
+
+def _describe_additional_worker(config: ClusterConfig) -> NodeConfig:
+    host = find_local_host(config.store_addresses)
+    node_id = f"worker-{socket.gethostname().partition('.')[0]}-{os.getpid()}"
+    data_directory = tempfile.mkdtemp(prefix="recell-worker-")
+    atexit.register(shutil.rmtree, data_directory, ignore_errors=True)
+    return NodeConfig(
+        id=node_id,
+        data_dir=data_directory,
+        roles=("worker",),
+        address=join_address(host, 0),
+        machine=host,
+        slots=count_usable_cpus(),
+    )

@@ -1,0 +1,26 @@
+"""The layout of a cluster directory."""
+
+import os
+from pathlib import Path
+
+
+class ClusterDirectory:
+    """Paths below the directory that `recell cluster up --dir` names."""
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(os.path.abspath(os.path.expanduser(path)))
+        self.cluster_file = self.path / "cluster.toml"
+        """The administrator's cluster file, from which every other file is derived."""
+        self.authority_file = self.path / "authority.json"
+        self.ledger_file = self.path / "issued.json"
+        self.lock_file = self.path / "run" / ".launcher.lock"
+        """Held while the directory's files or set of running nodes change."""
+
+    def get_node_file(self, node_id: str) -> Path:
+        return self.path / "nodes" / f"{node_id}.toml"
+
+    def get_pid_file(self, node_id: str) -> Path:
+        return self.path / "run" / f"{node_id}.pid"
+
+    def get_log_file(self, node_id: str) -> Path:
+        return self.path / "logs" / f"{node_id}.log"

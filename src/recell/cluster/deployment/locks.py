@@ -1,0 +1,82 @@
+"""Lock files. The kernel releases them when their holder dies, so they are never stale."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from recell.formats.errors import InvalidInputError
+
+# Byte 0 of a pid file is locked for exclusion. Byte 1 is locked once the file holds the owner's pid.
+_OWNER_BYTE, _PUBLISHED_BYTE = 0, 1
+
+
+class ProcessState(NamedTuple):
+    pid: int
+    is_listening: bool
+
+
+@contextlib.contextmanager
+def hold_lock(path: Path) -> Iterator[None]:
+    """Wait for an exclusive lock on `path`, against other processes and threads."""
+    descriptor = _open_lock_file(path)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may still have the descriptor.
+        os.close(descriptor)
+
+
+def try_lock_until_exit(path: Path, condition: Callable[[], bool]) -> bool:
+    """Take the lock of `hold_lock` if it is free, and keep it for good if `condition()` holds under it."""
+    descriptor = os.open(path, os.O_RDWR)
+    with contextlib.suppress(BlockingIOError):
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if condition():
+            return True
+    os.close(descriptor)
+    return False
+
+
+class PidFile:
+    """Marks this process as the only instance of a node. The mark survives `exec` but not `fork`."""
+
+    def __init__(self, path: Path) -> None:
+        self._descriptor = _open_lock_file(path)
+        try:
+            fcntl.lockf(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, _OWNER_BYTE)
+        except (BlockingIOError, PermissionError):
+            raise InvalidInputError(f"node {path.stem} is already running (see {path})") from None
+        os.set_inheritable(self._descriptor, True)
+        os.ftruncate(self._descriptor, 0)
+        os.write(self._descriptor, b"%d\n" % os.getpid())
+        fcntl.lockf(self._descriptor, fcntl.LOCK_EX, 1, _PUBLISHED_BYTE)
+
+    def mark_listening(self) -> None:
+        os.write(self._descriptor, b"listening\n")
+
+
+def read_pid_file(path: Path) -> ProcessState | None:
+    """Return the state of the process that holds `path`, or None. The holder itself must not call this."""
+    try:
+        with open(path, "rb") as file:
+            try:
+                fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, _PUBLISHED_BYTE)
+            except (BlockingIOError, PermissionError):
+                if fields := file.read().split():
+                    return ProcessState(int(fields[0]), is_listening=len(fields) > 1)
+    except FileNotFoundError:
+        pass
+    return None
+
+
+def _open_lock_file(path: Path) -> int:
+    try:
+        path.parent.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        path.parent.mkdir(mode=0o700, exist_ok=True)
+        return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    except OSError as error:
+        raise InvalidInputError(f"cannot create {error.filename}: {error.strerror}") from None

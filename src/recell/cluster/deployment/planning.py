@@ -1,0 +1,93 @@
+"""Creates or extends a cluster directory to match what an administrator asks for."""
+
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from recell.cluster.config import ClusterConfig, LauncherConfig, NodeConfig, NodeRole, load_config
+from recell.cluster.deployment import provision, topology
+from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.machine import choose_slot_count
+from recell.formats.errors import InvalidInputError
+
+DEFAULT_STORE_COUNT = 3
+DEFAULT_REMOTE_SHELL = "ssh -o BatchMode=yes -o ConnectTimeout=10"
+
+
+class ClusterRequest(msgspec.Struct, frozen=True, kw_only=True):
+    """Either `hosts` or node counts for this machine. None keeps an existing cluster's value."""
+
+    hosts: Sequence[topology.HostSpec] | None = None
+    base_port: int = topology.DEFAULT_BASE_PORT
+    store_count: int | None = None
+    worker_count: int | None = None
+    use_etcd: bool = False
+    replicas: int | None = None
+    partition_count: int | None = None
+    remote_shell: str | None = None
+    python: str | None = None
+
+
+def configure_cluster(directory: ClusterDirectory, request: ClusterRequest) -> ClusterConfig:
+    """Write the files for `request`, without starting nodes. Existing nodes are never removed."""
+    if request.hosts is not None and (request.store_count or request.worker_count or request.use_etcd):
+        raise InvalidInputError("--hosts cannot be combined with --stores, --workers or --etcd")
+    if directory.cluster_file.exists():
+        return _extend_cluster(directory, load_config(directory.cluster_file), request)
+    if (directory.path / "nodes").exists():
+        raise InvalidInputError(f"{directory.path} has node files but no cluster.toml; restore that file")
+    nodes: list[NodeConfig] = []
+    launcher = LauncherConfig()
+    if request.hosts is not None:
+        topology.add_host_nodes(nodes, topology.assign_etcd_members(request.hosts), request.base_port)
+        launcher = _update_launcher(LauncherConfig(remote_shell=DEFAULT_REMOTE_SHELL), request)
+    else:
+        worker_count = choose_slot_count() if request.worker_count is None else request.worker_count
+        topology.add_local_nodes(nodes, "store", request.store_count or DEFAULT_STORE_COUNT)
+        topology.add_local_nodes(nodes, "worker", worker_count)
+        topology.add_local_nodes(nodes, "etcd", topology.ETCD_MEMBER_COUNT if request.use_etcd else 0)
+    replicas = request.replicas or (1 if request.store_count == 1 else 2)
+    return provision.create_cluster(
+        directory, nodes, replicas=replicas, partition_count=request.partition_count, launcher=launcher
+    )
+
+
+def _extend_cluster(
+    directory: ClusterDirectory, config: ClusterConfig, request: ClusterRequest
+) -> ClusterConfig:
+    has_hosts = bool(config.launcher.remote_shell)
+    conflicts = {
+        "--replicas": request.replicas not in (None, config.replicas),
+        "--partitions": request.partition_count not in (None, config.partition_count),
+        "--etcd": request.use_etcd and not config.coordinator.endpoints,
+        "--hosts": request.hosts is not None and not has_hosts,
+        "--stores": request.store_count is not None
+        and (has_hosts or config.replicas == 1 < request.store_count),
+        "--workers": request.worker_count is not None and has_hosts,
+    }
+    for option, has_conflict in conflicts.items():
+        if has_conflict:
+            raise InvalidInputError(
+                f"{option} conflicts with how the cluster in {directory.path} was created"
+            )
+    nodes = list(config.nodes)
+    topology.add_host_nodes(nodes, request.hosts or (), request.base_port)
+    if sum("etcd" in node.roles for node in nodes) > len(config.etcd_nodes):
+        raise InvalidInputError("the etcd members of an existing cluster cannot be changed")
+    counts: dict[NodeRole, int | None] = {"store": request.store_count, "worker": request.worker_count}
+    for role, count in counts.items():
+        topology.add_local_nodes(nodes, role, count or 0)
+    updated = replace(config, nodes=tuple(nodes))
+    if has_hosts:
+        updated = replace(updated, launcher=_update_launcher(config.launcher, request))
+    if updated != config:
+        return provision.save_cluster(directory, updated)
+    provision.write_node_files(directory, config)  # Propagates manual edits, and keeps the file's comments.
+    return config
+
+
+def _update_launcher(launcher: LauncherConfig, request: ClusterRequest) -> LauncherConfig:
+    return LauncherConfig(
+        remote_shell=request.remote_shell or launcher.remote_shell, python=request.python or launcher.python
+    )

@@ -1,0 +1,120 @@
+"""Turns node counts and host lists into node configurations."""
+
+import itertools
+import random
+import socket
+from collections.abc import Sequence
+
+import msgspec
+
+from recell.cluster.config import NodeConfig, NodeRole
+from recell.formats.errors import InvalidInputError
+from recell.rpc.address import join_address, split_address
+
+DEFAULT_BASE_PORT = 7401
+ETCD_MEMBER_COUNT = 3
+_LOOPBACK_HOST = "127.0.0.1"
+_LOOPBACK_PORTS = range(
+    10_000, 32_000, 2
+)  # Below the ephemeral range, so outgoing connections never take one.
+
+
+class HostSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One line of a host list: `HOST [store] [worker[=SLOTS]] [etcd] [data=DIRECTORY]`."""
+
+    host: str
+    store: bool = False
+    worker: int = 0
+    etcd: bool = False
+    data: str = ""
+
+
+def parse_hosts(text: str) -> list[HostSpec]:
+    """Parse a host list. `#` starts a comment, and a host with no role runs a store node."""
+    specs = []
+    for line_number, line in enumerate(text.splitlines(), 1):
+        words = line.partition("#")[0].replace(",", " ").split()
+        if not words:
+            continue
+        fields = {
+            name.lower(): value or "1" for name, _, value in (word.partition("=") for word in words[1:])
+        }
+        if fields.keys() <= {"data"}:
+            fields["store"] = "1"
+        try:
+            spec = msgspec.convert({**fields, "host": words[0]}, HostSpec, strict=False)
+            if spec.host.startswith("-") or spec.worker < 0:
+                raise msgspec.ValidationError("a host or slot count starts with '-'")
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(
+                f"host list line {line_number} ({line.strip()!r}): {error}; "
+                "expected HOST [store] [worker[=SLOTS]] [etcd] [data=DIRECTORY]"
+            ) from None
+        specs.append(spec)
+    return specs
+
+
+def add_host_nodes(nodes: list[NodeConfig], specs: Sequence[HostSpec], base_port: int) -> None:
+    """Append a node for each role in `specs` that its host does not have yet."""
+    for spec in specs:
+        roles: dict[NodeRole, int] = {"store": spec.store, "worker": spec.worker, "etcd": spec.etcd}
+        for port_offset, (role, count) in enumerate(roles.items()):
+            if count and not any(node.host == spec.host and role in node.roles for node in nodes):
+                node_id = _choose_node_id(nodes, role)
+                nodes.append(
+                    NodeConfig(
+                        id=node_id,
+                        roles=(role,),
+                        address=join_address(spec.host, base_port + port_offset),
+                        data_dir=spec.data and f"{spec.data}/{node_id}",
+                        slots=int(count),
+                    )
+                )
+
+
+def assign_etcd_members(specs: Sequence[HostSpec]) -> list[HostSpec]:
+    """Put etcd on three hosts, store hosts first, unless `specs` already names its hosts."""
+    if any(spec.etcd for spec in specs):
+        return list(specs)
+    candidates = list({spec.host: spec for spec in sorted(specs, key=lambda spec: not spec.store)}.values())
+    if len(candidates) < ETCD_MEMBER_COUNT:
+        raise InvalidInputError(
+            f"the host list has {len(candidates)} hosts, and etcd needs {ETCD_MEMBER_COUNT} to survive a "
+            "failure; add hosts, or mark one with `etcd` to accept a single member"
+        )
+    return [
+        *specs,
+        *(HostSpec(spec.host, etcd=True, data=spec.data) for spec in candidates[:ETCD_MEMBER_COUNT]),
+    ]
+
+
+def add_local_nodes(nodes: list[NodeConfig], role: NodeRole, total_count: int) -> None:
+    """Append loopback nodes until `total_count` have `role`. Each counts as a machine of its own."""
+    for _ in range(total_count - sum(role in node.roles for node in nodes)):
+        node_id = _choose_node_id(nodes, role)
+        address = join_address(_LOOPBACK_HOST, 0) if role == "worker" else choose_loopback_address(nodes)
+        nodes.append(NodeConfig(id=node_id, roles=(role,), address=address, machine=node_id))
+
+
+def choose_loopback_address(nodes: Sequence[NodeConfig] = ()) -> str:
+    """Return a random loopback address that `nodes` do not use, whose port and next port are free."""
+    while True:
+        port = random.SystemRandom().choice(_LOOPBACK_PORTS)
+        address, next_address = (join_address(_LOOPBACK_HOST, port + offset) for offset in (0, 1))
+        if all(node.address != address for node in nodes) and all(
+            map(is_address_free, (address, next_address))
+        ):
+            return address
+
+
+def is_address_free(address: str) -> bool:
+    try:
+        socket.create_server(split_address(address)).close()
+    except OSError:
+        return False
+    return True
+
+
+def _choose_node_id(nodes: Sequence[NodeConfig], role: NodeRole) -> str:
+    used_ids = {node.id for node in nodes}
+    return next(node_id for index in itertools.count() if (node_id := f"{role}-{index}") not in used_ids)

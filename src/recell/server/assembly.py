@@ -1,0 +1,48 @@
+"""Creates and connects the services of each node role."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.cluster.coordinator import open_coordinator
+from recell.formats.errors import ClusterUnavailableError
+from recell.server.revocation import RevocationService
+from recell.server.service_group import ServiceGroup
+from recell.server.status import NodeStatus, StatusReporter, StatusService
+
+_logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+
+async def add_store_services(
+    services: ServiceGroup, config: ClusterConfig, node: NodeConfig, get_status: Callable[[], NodeStatus]
+) -> None:
+    coordinator = services.add(
+        await _retry_until_available(
+            lambda: asyncio.to_thread(open_coordinator, config.coordinator, config.cluster_id)
+        )
+    )
+    await _retry_until_available(services.add(RevocationService(coordinator)).load_serials)
+    services.add(StatusService(get_status))
+
+
+async def add_worker_services(
+    services: ServiceGroup, config: ClusterConfig, node: NodeConfig, get_status: Callable[[], NodeStatus]
+) -> None:
+    if "store" not in node.roles:
+        services.add(StatusReporter(config, get_status))
+
+
+async def _retry_until_available(operation: Callable[[], Awaitable[Result]]) -> Result:
+    """Nodes may start in any order, so each waits for the nodes that it depends on."""
+    delay = 0.02
+    while True:
+        try:
+            return await operation()
+        except ClusterUnavailableError as error:
+            _logger.info("waiting to start: %s", error)
+        await asyncio.sleep(delay)
+        delay = min(2 * delay, 1.0)

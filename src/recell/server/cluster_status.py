@@ -1,0 +1,55 @@
+"""Collects the status of a whole cluster."""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.processes import get_node_pid
+from recell.formats.errors import ClusterUnavailableError
+from recell.rpc.pool import ConnectionPool
+from recell.server.etcd_member import is_member_healthy
+from recell.server.status import LIST_STATUSES, NodeState, NodeStatus
+
+STATUS_TIMEOUT = 3.0
+
+
+async def fetch_cluster_status(config: ClusterConfig, pool: ConnectionPool) -> list[NodeStatus]:
+    """Return the status of the nodes in `config`, in order, followed by those of other workers."""
+    statuses = {node.id: _describe_node(node, "down") for node in config.nodes}
+
+    async def query_store(address: str) -> None:
+        with contextlib.suppress(ClusterUnavailableError):
+            for status in await pool.call(address, LIST_STATUSES, None, STATUS_TIMEOUT):
+                if status.id not in statuses or statuses[status.id].state in ("down", "unresponsive"):
+                    statuses[status.id] = status
+
+    async def query_etcd(node: NodeConfig) -> None:
+        if await asyncio.to_thread(is_member_healthy, config, node):
+            statuses[node.id] = _describe_node(node, "up")
+
+    await asyncio.gather(*map(query_store, config.store_addresses), *map(query_etcd, config.etcd_nodes))
+    return list(statuses.values())
+
+
+def get_cluster_status(config: ClusterConfig, directory: ClusterDirectory | None = None) -> list[NodeStatus]:
+    """Blocking form of `fetch_cluster_status`. Pid files in `directory` reveal unresponsive nodes."""
+
+    async def fetch_once() -> list[NodeStatus]:
+        with contextlib.closing(ConnectionPool(config.credential)) as pool:
+            return await fetch_cluster_status(config, pool)
+
+    statuses = asyncio.run(fetch_once())
+    if directory is not None and not config.launcher.remote_shell:
+        for index, status in enumerate(statuses):
+            if status.pid is None and (pid := get_node_pid(directory, status.id)):
+                statuses[index] = replace(
+                    status, pid=pid, state="up" if status.state == "up" else "unresponsive"
+                )
+    return statuses
+
+
+def _describe_node(node: NodeConfig, state: NodeState) -> NodeStatus:
+    return NodeStatus(id=node.id, roles=node.roles, state=state, address=node.address, data_dir=node.data_dir)

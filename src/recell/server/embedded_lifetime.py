@@ -1,0 +1,51 @@
+"""Stops the embedded cluster when no client has been connected for a while."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+
+from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.locks import try_lock_until_exit
+from recell.cluster.deployment.processes import get_node_pid
+from recell.cluster.embedded import STORE_ID
+from recell.rpc.server import Server
+
+_CHECK_INTERVAL = 0.5
+
+
+class EmbeddedLifetime:
+    """The store node stops when it is idle, and a worker stops when the store node is gone.
+
+    A client touches the directory's lock file, under the lock, before it connects. A node decides to stop
+    under that lock and holds it until it exits, so a client never picks a node that is about to stop.
+    """
+
+    def __init__(
+        self, directory: ClusterDirectory, node_id: str, idle_timeout: float, request_stop: Callable[[], None]
+    ) -> None:
+        self._directory = directory
+        self._node_id = node_id
+        self._idle_timeout = idle_timeout
+        self._request_stop = request_stop
+        self._last_active_time = time.monotonic()
+        self._lock_mtime = 0
+
+    def register(self, server: Server) -> None:
+        self._server = server
+
+    async def run(self) -> None:
+        with contextlib.suppress(FileNotFoundError):  # Deleting the directory stops the cluster too.
+            while not (self._is_idle() and try_lock_until_exit(self._directory.lock_file, self._is_idle)):
+                await asyncio.sleep(_CHECK_INTERVAL)
+        self._request_stop()
+
+    def _is_idle(self) -> bool:
+        lock_mtime = self._directory.lock_file.stat().st_mtime_ns
+        if self._node_id != STORE_ID:
+            return get_node_pid(self._directory, STORE_ID) is None
+        if lock_mtime != self._lock_mtime or any(
+            peer.identity.role in ("admin", "user") for peer in self._server.peers
+        ):
+            self._lock_mtime, self._last_active_time = lock_mtime, time.monotonic()
+        return time.monotonic() - self._last_active_time > self._idle_timeout

@@ -1,0 +1,100 @@
+"""The life cycle of a node process: start its services, serve, drain, stop."""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.rpc.address import join_address, split_address
+from recell.rpc.server import Server
+from recell.server import assembly
+from recell.server.process_resources import (
+    ProcessMetrics,
+    create_data_directory,
+    get_release,
+    raise_descriptor_limit,
+)
+from recell.server.service_group import ServiceGroup
+from recell.server.status import NodeState, NodeStatus
+
+_logger = logging.getLogger(__name__)
+
+
+class Node:
+    """A store node, a worker, or both."""
+
+    def __init__(self, config: ClusterConfig, node: NodeConfig) -> None:
+        self._config = config
+        self._node = node
+        self._server = Server(config.credential)
+        self.services = ServiceGroup(self._server)
+        self._stop_event = asyncio.Event()
+        self._drain_task: asyncio.Task[None] | None = None
+
+    async def serve(self, listen_host: str, on_listening: Callable[[], None]) -> None:
+        """Serve until `stop`, or until a drain finishes. SIGTERM and SIGINT start a drain."""
+        raise_descriptor_limit()
+        try:
+            bound_address = await self._server.bind(
+                join_address(listen_host, split_address(self._node.address)[1])
+            )
+            self._node = replace(
+                self._node, address=join_address(self._node.host, split_address(bound_address)[1])
+            )
+            await self._add_services()
+            for signal_number in (signal.SIGTERM, signal.SIGINT):
+                asyncio.get_running_loop().add_signal_handler(signal_number, self._handle_signal)
+            gc.freeze()
+            await self._server.accept_connections()
+            on_listening()
+            _logger.info("listening on %s", self._node.address, extra={"pid": os.getpid()})
+            await self.services.run_until(self._stop_event)
+        finally:
+            self._server.close()
+            self.services.close()
+        _logger.info("stopped")
+
+    def start_drain(self) -> None:
+        """Stop once every service has finished or handed over its work."""
+        if self._drain_task is None:
+            _logger.info("draining")
+            self._drain_task = asyncio.create_task(self.services.drain())
+            self._drain_task.add_done_callback(lambda _: self.stop())
+
+    def stop(self) -> None:
+        self._stop_event.set()
+
+    def _handle_signal(self) -> None:
+        if self._drain_task is None:
+            self.start_drain()
+        else:
+            self.stop()
+
+    async def _add_services(self) -> None:
+        node = self._node
+        self._static_status = NodeStatus(
+            id=node.id,
+            roles=node.roles,
+            state="starting",
+            address=node.address,
+            pid=os.getpid(),
+            data_dir=node.data_dir,
+            user=self._config.credential.user,
+            version=get_release(),
+            volume=create_data_directory(node.data_dir),
+        )
+        self.services.add(ProcessMetrics(self._server, node))
+        if "store" in node.roles:
+            await assembly.add_store_services(self.services, self._config, node, self._get_status)
+        if "worker" in node.roles:
+            await assembly.add_worker_services(self.services, self._config, node, self._get_status)
+
+    def _get_status(self) -> NodeStatus:
+        metrics = self.services.get_metrics()
+        state: NodeState = "draining" if self._drain_task else "up" if metrics["ready"] else "starting"
+        return replace(self._static_status, state=state, metrics=metrics)

@@ -1,0 +1,66 @@
+"""The limits and resource usage of a node process."""
+
+import contextlib
+import importlib.metadata
+import os
+import resource
+import shutil
+import socket
+import time
+from pathlib import Path
+
+import psutil
+
+from recell.cluster.config import NodeConfig
+from recell.cluster.deployment.machine import find_network_file_system
+from recell.formats.errors import InvalidInputError
+from recell.rpc.server import Server
+from recell.server.status import Volume
+
+_DESCRIPTOR_LIMIT = 65_536
+
+
+class ProcessMetrics:
+    def __init__(self, server: Server, node: NodeConfig) -> None:
+        self._server = server
+        self._node = node
+        self._process = psutil.Process()
+        self._start_time = time.monotonic()
+
+    def get_metrics(self) -> dict[str, float]:
+        metrics = {
+            "uptime_seconds": time.monotonic() - self._start_time,
+            "cpu_seconds_total": time.process_time(),
+            "resident_memory_bytes": self._process.memory_info().rss,
+            "open_connections": len(self._server.peers),
+        }
+        if "store" in self._node.roles:
+            with contextlib.suppress(OSError):
+                usage = shutil.disk_usage(self._node.data_dir)
+                metrics |= {"disk_size_bytes": usage.total, "disk_free_bytes": usage.free}
+        return metrics
+
+
+def create_data_directory(data_directory: str) -> Volume:
+    """Create `data_directory` if it is missing, and describe the volume that holds it."""
+    try:
+        os.makedirs(data_directory, mode=0o700, exist_ok=True)
+    except OSError as error:
+        raise InvalidInputError(f"cannot create data directory {data_directory}: {error.strerror}") from None
+    device = f"{socket.gethostname()}:{os.stat(data_directory).st_dev}"
+    return Volume(device, find_network_file_system(Path(data_directory)))
+
+
+def get_release() -> str:
+    try:
+        return importlib.metadata.version("recell")
+    except importlib.metadata.PackageNotFoundError:  # Running from a source tree on PYTHONPATH.
+        return "unknown"
+
+
+def raise_descriptor_limit() -> None:
+    """A store node has several connections for each worker, and the usual soft limit is 1,024."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    target = _DESCRIPTOR_LIMIT if hard_limit == resource.RLIM_INFINITY else min(_DESCRIPTOR_LIMIT, hard_limit)
+    with contextlib.suppress(OSError, ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, target), hard_limit))

@@ -1,0 +1,112 @@
+"""Node status. Store nodes answer for themselves, and for the workers that report to them."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from recell.cluster.config import ClusterConfig
+from recell.formats.errors import ClusterUnavailableError
+from recell.rpc.connection import Connection
+from recell.rpc.method import Method
+from recell.rpc.pool import ConnectionPool
+from recell.rpc.server import Server
+
+REPORT_INTERVAL = 2.0
+_STARTING_REPORT_INTERVAL = 0.1
+_REPORT_TIMEOUT = 3 * REPORT_INTERVAL
+
+NodeState = Literal["starting", "up", "draining", "unresponsive", "down"]
+
+
+class Volume(msgspec.Struct, frozen=True):
+    """The file system that holds a node's data."""
+
+    device: str
+    """Host name and device number."""
+    network_type: str | None
+
+
+class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
+    id: str
+    roles: tuple[str, ...]
+    state: NodeState
+    address: str
+    pid: int | None = None
+    data_dir: str = ""
+    user: str = ""
+    """The subject of the node's credential."""
+    version: str = ""
+    metrics: dict[str, float] = {}
+    """Names that end in `_total` are counters. The rest are gauges."""
+    volume: Volume | None = None
+
+
+REPORT_STATUS = Method("node.report_status", NodeStatus, frozenset[str])
+"""Returns the revoked serial numbers, which a worker enforces on the connections from its peers."""
+LIST_STATUSES = Method("node.list_statuses", None, list[NodeStatus])
+
+
+class StatusService:
+    """Runs on store nodes. A worker is listed while its connection is open."""
+
+    def __init__(self, get_status: Callable[[], NodeStatus]) -> None:
+        self._get_status = get_status
+        self._reports: dict[Connection, tuple[float, NodeStatus]] = {}
+
+    def register(self, server: Server) -> None:
+        self._server = server
+        server.register(REPORT_STATUS, self._record_report)
+        server.register(LIST_STATUSES, self._list_statuses)
+
+    def _record_report(self, status: NodeStatus, peer: Connection) -> frozenset[str]:
+        if peer not in self._reports:
+            peer.add_close_callback(lambda: self._reports.pop(peer))
+        self._reports[peer] = (time.monotonic(), replace(status, user=peer.identity.user, roles=("worker",)))
+        return self._server.revoked_serials
+
+    def _list_statuses(self, request: None, peer: Connection) -> list[NodeStatus]:
+        oldest_valid_time = time.monotonic() - _REPORT_TIMEOUT
+        return [self._get_status()] + [
+            status if report_time > oldest_valid_time else replace(status, state="unresponsive")
+            for report_time, status in self._reports.values()
+        ]
+
+
+class StatusReporter:
+    """Runs on workers. `run` raises, which stops the node, if the worker's credential is refused."""
+
+    def __init__(self, config: ClusterConfig, get_status: Callable[[], NodeStatus]) -> None:
+        self._addresses = random.sample(config.store_addresses, len(config.store_addresses))
+        self._pool = ConnectionPool(config.credential)
+        self._get_status = get_status
+
+    def register(self, server: Server) -> None:
+        self._server = server
+
+    async def run(self) -> None:
+        for address in itertools.cycle(self._addresses):
+            with contextlib.suppress(ClusterUnavailableError):
+                await self._send_reports(await self._pool.get(address, _REPORT_TIMEOUT))
+            self._pool.close()
+            await asyncio.sleep(random.uniform(0.05, 0.2))
+
+    def close(self) -> None:
+        self._pool.close()
+
+    async def _send_reports(self, connection: Connection) -> None:
+        closed = asyncio.Event()
+        connection.add_close_callback(closed.set)
+        while True:
+            status = self._get_status()
+            self._server.revoke_serials(await connection.call(REPORT_STATUS, status, _REPORT_TIMEOUT))
+            interval = _STARTING_REPORT_INTERVAL if status.state == "starting" else REPORT_INTERVAL
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(interval):
+                    await closed.wait()

@@ -1,0 +1,47 @@
+"""Fixtures that start real clusters."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import LocalCluster
+
+
+@pytest.fixture(scope="session", autouse=True)
+def recell_home(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    """Isolates the tests from the developer's own cluster and caches."""
+    home = tmp_path_factory.mktemp("home")
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("RECELL_HOME", str(home))
+        monkeypatch.delenv("RECELL_CLUSTER", raising=False)
+        yield home
+    LocalCluster(home / "cluster").destroy()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory, recell_home: Path) -> Iterator[LocalCluster]:
+    """Three store nodes and two workers, shared by a test process, as `RECELL_CLUSTER`. Inject no faults."""
+    shared_cluster = LocalCluster(tmp_path_factory.mktemp("cluster"))
+    try:
+        shared_cluster.start("--stores", 3, "--workers", 2)
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setenv("RECELL_CLUSTER", str(shared_cluster.cluster_file))
+            yield shared_cluster
+    finally:
+        shared_cluster.destroy()
+
+
+@pytest.fixture
+def create_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., LocalCluster]]:
+    """A factory of private clusters, taking options of `cluster up`. It does not set `RECELL_CLUSTER`."""
+    clusters: list[LocalCluster] = []
+
+    def start_cluster(*options: object, stores: int = 3, workers: int = 2) -> LocalCluster:
+        clusters.append(LocalCluster(tmp_path_factory.mktemp("cluster")))
+        clusters[-1].start("--stores", stores, "--workers", workers, *options)
+        return clusters[-1]
+
+    yield start_cluster
+    for private_cluster in clusters:
+        private_cluster.destroy()

@@ -78,6 +78,7 @@ class StorageEngine:
         self._open_group = PendingGroup(LogPosition(self.table.durable_position.pack + 1, 0))
         self._sealed_group: PendingGroup | None = None
         self._is_pack_ending = False
+        self._damaged_packs: set[int] = set()
         (disk_id,) = self.table.get([DISK_ID_KEY])
         self.disk_id = disk_id.decode() if disk_id else create_disk_id()
         if not disk_id:
@@ -125,6 +126,10 @@ class StorageEngine:
         self._write({METADATA_PREFIX + name.encode(): value})
 
     def find_missing(self, digests: Sequence[Digest]) -> list[Digest]:
+        """Return the absent `digests`. A blob in a pack that has shown corruption is verified first."""
+        if self._damaged_packs:
+            _, locations = self.locate_blobs(digests)
+            self.get_blobs([digest for digest in locations if locations[digest].pack in self._damaged_packs])
         rows = self.table.get([BLOB_PREFIX + digest for digest in digests])
         return [digest for digest, row in zip(digests, rows, strict=True) if row is None]
 
@@ -189,6 +194,7 @@ class StorageEngine:
                     logger.error("Dropping blob %s at %s: %s", digest.hex(), locations[digest], error)
                     self.delete_blobs([digest])
                     self.corrupt_digests.add(digest)
+                    self._damaged_packs.add(locations[digest].pack)
         return blobs
 
     def delete_blobs(self, digests: Iterable[Digest]) -> None:
@@ -222,10 +228,11 @@ class StorageEngine:
     def pending_bytes(self) -> int:
         return self._open_group.size + (self._sealed_group.size if self._sealed_group else 0)
 
-    def end_pack(self) -> None:
-        """Make the open group the last of its pack."""
+    def end_pack(self) -> int:
+        """Make the open group the last of its pack, and return the pack's number."""
         self._is_pack_ending = True
         self._write_disk_id()
+        return self._open_group.start.pack
 
     def begin_commit(self) -> Callable[[], None]:
         """Seal the open group, and return the blocking call that writes it, on any thread.

@@ -1,0 +1,59 @@
+"""Returning disk space: copy a pack's live blobs to the end of the log, then remove the pack."""
+
+import functools
+from collections import Counter
+
+from recell.formats.digest import Digest
+from recell.storage.node_storage import AsyncStorage
+from recell.storage.rows import Location
+from recell.storage.scans import iterate_locations, split_by_weight, split_reads
+
+MAX_DEAD_FRACTION = 0.1
+# What a blob's index row adds to its group. A copy needs it too, so it counts as live.
+LOGGED_ROW_SIZE = 57
+MAX_BLOBS_PER_PASS = 250_000
+
+
+async def compact_packs(storage: AsyncStorage) -> int:
+    """Rewrite the packs that are over MAX_DEAD_FRACTION dead, and return the bytes freed.
+
+    It runs concurrently with reads and writes, but not with another compaction.
+    """
+    engine = storage.engine
+    last_pack = engine.end_pack()
+    await storage.sync()
+    # After this flush, recovery reads no pack up to `last_pack`.
+    await storage.flush_index()
+    sizes = {pack: size for pack, size in engine.files.list_packs().items() if pack <= last_pack}
+    live_bytes: Counter[int] = Counter()
+    blob_counts: Counter[int] = Counter()
+    async for locations in iterate_locations(engine):
+        for location in locations.values():
+            live_bytes[location.pack] += location.size + LOGGED_ROW_SIZE
+            blob_counts[location.pack] += 1
+    # The emptiest go first, so that a full disk gains space before it needs any.
+    packs = sorted(
+        (pack for pack, size in sizes.items() if live_bytes[pack] <= size * (1 - MAX_DEAD_FRACTION)),
+        key=live_bytes.__getitem__,
+    )
+    for selected in split_by_weight({pack: blob_counts[pack] for pack in packs}, MAX_BLOBS_PER_PASS):
+        await _rewrite_packs(storage, selected)
+    return sum(sizes[pack] - live_bytes[pack] for pack in packs)
+
+
+async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
+    engine = storage.engine
+    contents: dict[int, dict[Digest, Location]] = {pack: {} for pack in packs}
+    async for locations in iterate_locations(engine):
+        for digest, location in locations.items():
+            if location.pack in contents:
+                contents[location.pack][digest] = location
+    for pack, locations in contents.items():
+        for digests in split_reads(locations):
+            blobs = [blob for blob in await storage.read_blobs(digests) if blob]
+            deleted_digests = set(engine.find_missing(digests))
+            engine.append_blobs(blob for blob in blobs if blob.digest not in deleted_digests)
+            await storage.sync()
+        # A deletion that emptied the pack may not be durable yet.
+        await storage.sync()
+        await storage.run_blocking(functools.partial(engine.files.remove, pack))

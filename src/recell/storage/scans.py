@@ -1,0 +1,57 @@
+"""Whole-store scans in batches that are short enough to share the event loop with requests."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
+from typing import TypeVar
+
+from recell.formats.digest import Digest
+from recell.formats.entry import EntryKind, Key
+from recell.storage.engine import StorageEngine
+from recell.storage.rows import ALL_PREFIXES, Location
+
+BATCH_SIZE = 256
+BATCH_BYTES = 2 * 1024 * 1024
+
+T = TypeVar("T")
+
+
+async def iterate_records(
+    engine: StorageEngine, prefixes: range = ALL_PREFIXES, kinds: Iterable[EntryKind] = EntryKind
+) -> AsyncIterator[list[tuple[Key, bytes]]]:
+    """Yield every record that exists throughout the scan, and possibly others."""
+    after = b""
+    while records := engine.scan_records(prefixes, after, BATCH_SIZE, kinds):
+        after = records[-1][0]
+        yield records
+        await asyncio.sleep(0)
+
+
+async def iterate_locations(
+    engine: StorageEngine, prefixes: range = ALL_PREFIXES
+) -> AsyncIterator[dict[Digest, Location]]:
+    """Yield every blob that exists throughout the scan, and possibly others."""
+    after = b""
+    while locations := engine.scan_locations(prefixes, after, BATCH_SIZE):
+        after = max(locations)
+        yield locations
+        await asyncio.sleep(0)
+
+
+def split_reads(locations: Mapping[Digest, Location]) -> Iterator[list[Digest]]:
+    """Yield the digests in disk order, in batches of about BATCH_BYTES."""
+    ordered = sorted(locations, key=locations.__getitem__)
+    return split_by_weight({digest: locations[digest].size for digest in ordered}, BATCH_BYTES)
+
+
+def split_by_weight(weights: Mapping[T, int], limit: int) -> Iterator[list[T]]:
+    """Yield the keys of `weights` in order, ending each batch when its weight reaches `limit`."""
+    batch: list[T] = []
+    batch_weight = 0
+    for item, weight in weights.items():
+        batch.append(item)
+        batch_weight += weight
+        if batch_weight >= limit:
+            yield batch
+            batch, batch_weight = [], 0
+    if batch:
+        yield batch

@@ -30,6 +30,10 @@ class ObservationKind(enum.IntEnum):
     ENVIRONMENT_VARIABLE = 4
     URL = 5
     DISTRIBUTION = 6
+    LINK = 7
+    PROGRAM = 8
+    LOCATION = 9
+    URL_LISTING = 10
 
 
 class Observation(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
@@ -52,7 +56,10 @@ class EffectKind(enum.IntEnum):
 
 
 class FileEffect(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """One change to the root-relative `path`."""
+    """One change to the root-relative `path`.
+
+    DELETE removes a whole tree. The `content` of a SYMLINK is its inline target.
+    """
 
     kind: EffectKind
     path: str

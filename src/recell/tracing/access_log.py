@@ -1,0 +1,64 @@
+"""What a tracer records about one cell or task, before any file is hashed. Paths are absolute."""
+
+import enum
+
+import msgspec
+
+from recell.formats.trace import EffectKind, Observation
+
+
+class NoteKind(enum.IntEnum):
+    """What an in-process hook reports about `Note.subject`."""
+
+    READ = 1  # the path was read through a cached handle
+    PROBE = 2  # the path's existence was tested
+    GLOB = 3  # the directory was searched for the pattern in `detail`
+    ANCHOR = 4  # the path was derived from the root named in `detail`
+    VARIABLE = 5  # the environment variable was read
+    LOCATION = 6  # user code obtained the working directory
+    ABSOLUTE_PATH = 7  # user code made a relative path absolute
+    VOLATILE = 8  # the subject is the reason
+    URL = 9  # `detail` is the version
+    URL_LISTING = 10
+
+
+class Note(msgspec.Struct, array_like=True, frozen=True):
+    kind: NoteKind
+    subject: str = ""
+    detail: str = ""
+
+
+class Write(msgspec.Struct, array_like=True, frozen=True):
+    """A final change to `path`. `source` is where a written file's bytes are, or a link's target."""
+
+    kind: EffectKind
+    path: str
+    source: str = ""
+
+
+class AccessLog(msgspec.Struct):
+    """`inputs` lacks the states of FILE observations; their signatures date from the first open.
+
+    `anchors` maps paths outside every root to the name of the root that they were derived from; a key
+    that ends in "/" covers a tree. `commands` holds each executed program's path and arguments.
+    `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
+    `failure` is the error that prevented completing the log.
+    """
+
+    inputs: list[Observation] = []
+    writes: list[Write] = []
+    notes: set[Note] = set()
+    anchors: dict[str, str] = {}
+    commands: list[list[str]] = []
+    connections: set[tuple[str, int]] = set()
+    opened_for_update: list[str] = []
+    modified_in_place: list[str] = []
+    volatile_reasons: list[str] = []
+    staging_directory: str = ""
+    failure: str = ""
+
+    @property
+    def touched_files(self) -> bool:
+        """Whether the process may now cache external data, which would hide a read by later work."""
+        has_urls = any(note.kind in (NoteKind.URL, NoteKind.URL_LISTING) for note in self.notes)
+        return has_urls or bool(self.inputs or self.writes or self.modified_in_place or self.connections)

@@ -1,0 +1,39 @@
+"""Which environment variables are inputs, and their observed states."""
+
+import re
+from collections.abc import Mapping
+
+from recell.formats.digest import hash_parts
+
+_HOST_VARIABLE = re.compile(
+    r"(RECELL|SLURM|SLURMD|PBS|LD|DYLD|CONDA|MAMBA|XDG|MALLOC|KMP|OMP|PYENV)_\w*|PYTHON\w*"
+    r"|\w*_(NUM|MAX|MAXIMUM)_THREADS|TMPDIR|TEMP|TMP|HOSTNAME|VIRTUAL_ENV|CUDA_VISIBLE_DEVICES"
+)
+_SESSION_VARIABLE = re.compile(
+    r"(JUPYTER|JPY|IPYTHON|SSH|LC|TERM|VSCODE|PYTEST|PYDEVD|AWS|BOTO|FSSPEC|SSL|REQUESTS|CURL|TTY)\w*"
+    r"|\w*_(PROXY|proxy)|\w*COLOR\w*|HOME|USER|USERNAME|LOGNAME|LNAME|PATH|PWD|OLDPWD|SHELL|SHLVL|_"
+    r"|LANG|LANGUAGE|COLUMNS|LINES|DISPLAY|WAYLAND_DISPLAY|MPLBACKEND|MPLCONFIGDIR|\w*PAGER|EDITOR"
+)
+
+
+def is_host_variable(name: str) -> bool:
+    """Return whether `name` describes a machine or installation, so that a worker keeps its own value."""
+    return _HOST_VARIABLE.fullmatch(name) is not None
+
+
+def is_session_variable(name: str) -> bool:
+    """Return whether `name` differs between logins. It is an input only if user code reads it by name."""
+    return is_host_variable(name) or _SESSION_VARIABLE.fullmatch(name) is not None
+
+
+def get_variable_state(subject: str, environ: Mapping[str, str]) -> bytes:
+    """Return a digest of the variable `subject`, or b"" if it is unset.
+
+    The subject "PREFIX*" covers all variables with that prefix, except session variables.
+    """
+    if subject.endswith("*"):
+        names = sorted(name for name in environ if name.startswith(subject[:-1]))
+        names = [name for name in names if not is_session_variable(name)]
+    else:
+        names = [subject] if subject in environ else []
+    return hash_parts(*(f"{name}={environ[name]}".encode() for name in names)) if names else b""

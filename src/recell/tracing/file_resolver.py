@@ -1,0 +1,53 @@
+"""Identifies the files behind file-backed values, such as lazily opened datasets and memory maps."""
+
+import os
+from collections.abc import Iterable
+
+from recell.formats.digest import hash_parts
+from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.file_states import ABSENT
+from recell.tracing.paths import PathMapper
+from recell.tracing.scope import locate_output, suspend_tracing
+
+
+class ViewFileResolver:
+    """The argument of `recell.fingerprint.files.set_file_resolver` for one view."""
+
+    def __init__(self, view: View, digests: FileDigests, assumed: Iterable[Observation] = ()) -> None:
+        self._mapper = PathMapper(view)
+        self._digests = digests
+        self._assumed = {item.subject: item.state for item in assumed if item.kind == ObservationKind.FILE}
+
+    def get_logical_path(self, path: str) -> str:
+        return self._mapper.to_subject(os.path.normpath(path))
+
+    def get_absolute_path(self, logical_path: str) -> str:
+        return self._mapper.require_path(logical_path)
+
+    def get_file_state(self, path: str) -> bytes:
+        """Return the content digest of a file or directory tree, assumed or ABSENT if it is missing."""
+        with suspend_tracing():
+            location = locate_output(path)
+            if os.path.isdir(location):
+                files = [
+                    os.path.join(parent, name) for parent, _, names in os.walk(location) for name in names
+                ]
+            else:
+                files = [location]
+            versions = zip(files, self._digests.get_versions(files), strict=True)
+        digests = {file.removeprefix(location): version.digest for file, version in versions if version}
+        digests = digests or self._get_assumed_digests(self.get_logical_path(path))
+        if not digests or "" in digests:
+            return digests.get("", ABSENT)
+        return hash_parts(*(os.fsencode(suffix) + digest for suffix, digest in sorted(digests.items())))
+
+    def _get_assumed_digests(self, subject: str) -> dict[str, bytes]:
+        if subject in self._assumed:
+            return {"": self._assumed[subject]}
+        prefix = subject + "/"
+        return {
+            file.removeprefix(subject): state
+            for file, state in self._assumed.items()
+            if file.startswith(prefix)
+        }

@@ -1,0 +1,68 @@
+"""The states of files and directories. Recording and validation both compute them here."""
+
+import contextlib
+import errno
+import fnmatch
+import os
+import stat
+import struct
+from collections.abc import Collection, Mapping
+
+from recell.formats.digest import hash_parts
+
+ABSENT = b""
+DIRECTORY = b"d"
+ANY_FILE = b"f"
+TEMPORARY_PREFIX = ".recell-partial-"
+
+pack_signature = struct.Struct("<qqqQ").pack
+
+_UNLISTED_NAMES = frozenset({"__pycache__", ".ipynb_checkpoints", ".DS_Store"})
+
+
+def get_signature(status: os.stat_result) -> bytes:
+    """Return the stat fields that change whenever a file's content does."""
+    return pack_signature(status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
+
+
+def get_status(path: str, follow_symlinks: bool = True) -> os.stat_result | None:
+    """Return the status of `path`, or None if it is absent. Other failures raise OSError."""
+    try:
+        return os.stat(path, follow_symlinks=follow_symlinks)
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP):
+            return None
+        raise
+
+
+def get_probe_state(status: os.stat_result | None) -> bytes:
+    """Return existence, type and size. Times, owner and mode are omitted, because copies differ in them."""
+    if status is None:
+        return ABSENT
+    return DIRECTORY if stat.S_ISDIR(status.st_mode) else b"%b%d" % (ANY_FILE, status.st_size)
+
+
+def read_link(path: str) -> bytes:
+    """Return the target of the symbolic link `path`, or ABSENT if it is not one."""
+    try:
+        return os.readlink(os.fsencode(path))
+    except OSError:
+        return ABSENT
+
+
+def list_directory(path: str) -> dict[str, bool]:
+    """Map each name in the directory `path` to whether it is a directory. An absent directory is empty."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError), os.scandir(path) as entries:
+        return {entry.name: entry.is_dir(follow_symlinks=False) for entry in entries}
+    return {}
+
+
+def hash_listing(entries: Mapping[str, bool], pattern: str, excluded_names: Collection[str]) -> bytes:
+    """Return an order-independent digest of the selected `entries`, or ABSENT if there are none."""
+    names = entries.keys() - _UNLISTED_NAMES - set(excluded_names)
+    lines = sorted(
+        name + "/" * entries[name]
+        for name in fnmatch.filter(names, pattern)
+        if not name.startswith(TEMPORARY_PREFIX)
+    )
+    return hash_parts(os.fsencode("\0".join(lines))) if lines else ABSENT

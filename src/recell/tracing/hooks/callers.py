@@ -1,0 +1,48 @@
+"""Telling calls by user code from calls by libraries."""
+
+import functools
+import os
+import sys
+from collections.abc import Container, Iterator
+from types import CodeType, FrameType
+
+from recell.fingerprint.environment import get_library_directories
+
+_HOOKS_PACKAGE = __name__.rpartition(".")[0]
+
+
+@functools.cache
+def get_library_prefixes() -> tuple[str, ...]:
+    """Return the directories of installed code, recell's included, each with a trailing separator."""
+    directories = [*get_library_directories(), __file__.rsplit(os.sep, 3)[0]]
+    return tuple(os.path.join(directory, "") for directory in directories)
+
+
+def is_user_call(transparent_modules: Container[str]) -> bool:
+    """Return whether the nearest caller outside the hooks and `transparent_modules` is user code."""
+    for frame in _iterate_frames():
+        module_name = str(frame.f_globals.get("__name__"))
+        if module_name not in transparent_modules and not module_name.startswith(_HOOKS_PACKAGE):
+            return not _is_library_code(frame.f_code)
+    return False
+
+
+def is_library_import() -> bool:
+    """Return whether a library's module body is nearer on the stack than any user code."""
+    for frame in _iterate_frames():
+        if not _is_library_code(frame.f_code):
+            return False
+        if frame.f_code.co_name == "<module>":
+            return frame.f_globals.get("__name__") != "__main__"
+    return False
+
+
+def _is_library_code(code: CodeType) -> bool:
+    return code.co_filename.startswith(get_library_prefixes()) or code.co_filename.startswith("<frozen ")
+
+
+def _iterate_frames() -> Iterator[FrameType]:
+    frame: FrameType | None = sys._getframe(2)
+    while frame:
+        yield frame
+        frame = frame.f_back

@@ -1,0 +1,55 @@
+"""Replaces the import system's listings and probes by the few facts that an import depends on.
+
+Unfiltered, every import would depend on the listing of the notebook's directory.
+"""
+
+import functools
+import os
+import sys
+from typing import Any
+
+from recell.tracing.access_log import NoteKind
+from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
+from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
+from recell.tracing.scope import add_note, is_recording, make_absolute, state
+
+_IMPORT_MODULES = frozenset(
+    {
+        *("importlib", "importlib.util", "importlib._bootstrap", "importlib._bootstrap_external"),
+        *("_frozen_importlib", "_frozen_importlib_external", "recell.tracing.import_hooks"),
+    }
+)
+
+
+def install_import_hooks() -> None:
+    wrap_function("importlib.machinery", "FileFinder.find_spec", _find_module)
+    wrap_function("importlib.machinery", "SourceFileLoader.get_code", _load_code)
+    wrap_function("zipimport", "zipimporter.__init__", call_untraced)
+    for module_name in ("importlib.metadata", "importlib_metadata"):
+        wrap_function(module_name, "FastPath.search", call_untraced)
+    # Warnings and tracebacks look up source lines.
+    wrap_function("linecache", "updatecache", call_untraced)
+    wrap_function("linecache", "checkcache", call_untraced)
+    wrap_function("inspect", "getsourcefile", call_untraced)
+    wrap_function("inspect", "getmodule", call_untraced)
+    sys.path_hooks[-1] = functools.partial(call_untraced, sys.path_hooks[-1])
+
+
+def _find_module(original: Function, finder: Any, name: str, target: Any = None) -> Any:
+    spec = call_untraced(original, finder, name, target)
+    if spec is None and _is_local(finder.path) and is_recording() and is_user_call(_IMPORT_MODULES):
+        stem = make_absolute(os.path.join(finder.path, name.rpartition(".")[2]))
+        add_note(NoteKind.PROBE, stem + ".py")
+        add_note(NoteKind.PROBE, stem + "/__init__.py")
+    return spec
+
+
+def _load_code(original: Function, loader: Any, name: str) -> Any:
+    if not (state.staging_directory and _is_local(loader.path) and is_recording()):
+        return call_untraced(original, loader, name)
+    # The bytecode cache is keyed by size and whole seconds, so it can be stale. The read is observed.
+    return loader.source_to_code(loader.get_data(loader.path), loader.path)
+
+
+def _is_local(path: str) -> bool:
+    return not os.path.join(path, "").startswith(get_library_prefixes())

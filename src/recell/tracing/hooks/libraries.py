@@ -1,0 +1,83 @@
+"""Adapters for libraries whose system calls hide a read or suggest a dependency that does not exist."""
+
+import os
+import threading
+from typing import Any
+
+from recell.tracing.file_states import get_signature, get_status
+from recell.tracing.hooks.callers import is_library_import
+from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.scope import (
+    PROGRAM_MODE_INDEX,
+    Mode,
+    ThreadMode,
+    is_recording,
+    mark_volatile,
+    record_read,
+    suspend_tracing,
+)
+
+# These probe their destination, and then create or replace it whatever they found.
+_UNCONDITIONAL_WRITERS = (
+    ("os", "makedirs"),
+    ("shutil", "copyfile"),
+    ("PIL.Image", "Image.save"),
+    ("pandas.io.parquet", "to_parquet"),
+    ("pyarrow.parquet.core", "ParquetWriter.__init__"),
+)
+
+# The signature that each file in xarray's cache had when it was opened, by cache key.
+_opened_signatures: dict[object, bytes] = {}
+_program_mode_lock = threading.RLock()
+
+
+def install_library_hooks() -> None:
+    for module_name, qualified_name in _UNCONDITIONAL_WRITERS:
+        wrap_function(module_name, qualified_name, _call_ignoring_probes)
+    for name in ("copy", "copy2", "move"):
+        wrap_function("shutil", name, _copy_file)
+    wrap_function("subprocess", "Popen.__init__", _start_program)
+    wrap_function(
+        "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
+    )
+
+
+def _call_ignoring_probes(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    with ThreadMode(Mode.IGNORE_PROBES):
+        return original(*args, **kwargs)
+
+
+def _copy_file(original: Function, src: Any, dst: Any, *args: Any, **kwargs: Any) -> Any:
+    with suspend_tracing():
+        involves_directory = os.path.isdir(src) or os.path.isdir(dst)
+    with ThreadMode(Mode.RECORD if involves_directory else Mode.IGNORE_PROBES):
+        return original(src, dst, *args, **kwargs)
+
+
+def _start_program(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """Ignore programs such as uname and fc-list that libraries run while they are imported."""
+    if is_recording() and not is_library_import():
+        return original(*args, **kwargs)
+    with _program_mode_lock, ThreadMode(Mode.SUSPENDED, PROGRAM_MODE_INDEX):
+        return original(*args, **kwargs)
+
+
+def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -> Any:
+    """Report a read through xarray's cache of open files, which makes no system call on the path."""
+    file, is_cached = original(manager, *args, **kwargs)
+    path = manager._args[0] if manager._args else None
+    is_writable = manager._mode in ("w", "a", "r+")
+    if isinstance(path, str | os.PathLike) and "://" not in str(path) and not is_writable:
+        with suspend_tracing():
+            status = get_status(os.fspath(path))
+        signature = get_signature(status) if status else b""
+        if not is_cached:
+            if len(_opened_signatures) > 2 * len(manager._cache):
+                for key in _opened_signatures.keys() - set(manager._cache):
+                    _opened_signatures.pop(key, None)
+            _opened_signatures[manager._key] = signature
+        elif is_recording():
+            record_read(path)
+            if _opened_signatures.setdefault(manager._key, signature) != signature:
+                mark_volatile(f"read {path} through a handle that was opened before the file changed")
+    return file, is_cached

@@ -1,0 +1,142 @@
+"""Accounts for network reads that have a version (fsspec over HTTP and S3) or are declared immutable.
+
+Every other connection is seen by the tracer and makes the work volatile.
+"""
+
+import functools
+from contextlib import AbstractContextManager
+from typing import Any
+from urllib.parse import urlsplit
+
+from recell.tracing.access_log import NoteKind
+from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
+from recell.tracing.scope import add_note, is_recording, mark_volatile, state
+from recell.tracing.urls import (
+    VersionUnavailableError,
+    account_network,
+    fetch_version,
+    is_network_accounted,
+    make_url_subject,
+)
+
+_FILE_SYSTEMS = (("fsspec.implementations.http", "HTTPFileSystem"), ("s3fs.core", "S3FileSystem"))
+_FILE_CLASSES = (
+    ("fsspec.implementations.http", "HTTPFile"),
+    ("fsspec.implementations.http", "HTTPStreamFile"),
+    ("s3fs.core", "S3File"),
+)
+_READ_METHODS = ("_cat_file", "_get_file", "_info", "_exists", "_isfile", "_isdir")
+_LISTING_METHODS = ("_ls", "_find")
+
+
+def install_network_hooks() -> None:
+    wrap_function("socket", "getaddrinfo", call_untraced)
+    wrap_function("socket", "socket.connect", _connect_socket)
+    wrap_function("urllib.request", "OpenerDirector.open", _open_urllib_request)
+    wrap_function("requests.sessions", "Session.send", _send_requests_request)
+    wrap_function("aiohttp.client", "ClientSession._request", _send_aiohttp_request)
+    for module_name, class_name in _FILE_SYSTEMS:
+        wrap_function(module_name, f"{class_name}._open", _open_object)
+        for name in _READ_METHODS + _LISTING_METHODS:
+            wrapper = functools.partial(_read_object, name in _LISTING_METHODS)
+            wrap_function(module_name, f"{class_name}.{name}", wrapper)
+    for module_name, class_name in _FILE_CLASSES:
+        wrap_function(module_name, f"{class_name}.read", _read_open_object)
+
+
+def _connect_socket(original: Function, /, *args: Any) -> Any:
+    return call_untraced(original, *args) if is_network_accounted.get() else original(*args)
+
+
+def _open_urllib_request(
+    original: Function, opener: Any, fullurl: Any, data: Any = None, *args: Any, **kwargs: Any
+) -> Any:
+    url, method = (fullurl, "GET") if isinstance(fullurl, str) else (fullurl.full_url, fullurl.get_method())
+    with _account_request(method if data is None else "POST", url):
+        return original(opener, fullurl, data, *args, **kwargs)
+
+
+def _send_requests_request(original: Function, session: Any, request: Any, **kwargs: Any) -> Any:
+    with _account_request(request.method, request.url):
+        return original(session, request, **kwargs)
+
+
+async def _send_aiohttp_request(
+    original: Function, session: Any, method: str, str_or_url: Any, **kwargs: Any
+) -> Any:
+    with _account_request(method, str(str_or_url)):
+        return await original(session, method, str_or_url, **kwargs)
+
+
+def _account_request(method: str, url: str) -> AbstractContextManager[None]:
+    """Judge a request by its URL: on a pooled connection it makes no system call that is traced."""
+    is_immutable_read = method.upper() in ("GET", "HEAD") and _is_immutable(url)
+    if (
+        not (is_network_accounted.get() or is_immutable_read or url.startswith(("file:", "data:")))
+        and is_recording()
+    ):
+        mark_volatile(f"used the network ({urlsplit(url).netloc.rpartition('@')[2]})")
+    return account_network()
+
+
+async def _read_object(
+    is_listing: bool, original: Function, file_system: Any, /, *args: Any, **kwargs: Any
+) -> Any:
+    import asyncio
+
+    if not is_network_accounted.get():
+        path = args[0] if args else next(kwargs[name] for name in ("path", "url", "rpath") if name in kwargs)
+        await asyncio.to_thread(_record_version, file_system, path, is_listing)
+    with account_network():
+        return await original(file_system, *args, **kwargs)
+
+
+def _open_object(
+    original: Function, file_system: Any, path: str, mode: str = "rb", *args: Any, **kwargs: Any
+) -> Any:
+    if mode != "rb" or is_network_accounted.get():
+        return original(file_system, path, mode, *args, **kwargs)
+    version = _record_version(file_system, path, is_listing=False)
+    with account_network():
+        file = original(file_system, path, mode, *args, **kwargs)
+    file._recell_version = version
+    return file
+
+
+def _read_open_object(original: Function, file: Any, *args: Any, **kwargs: Any) -> Any:
+    if not is_network_accounted.get():
+        version = _record_version(file.fs, file.path, is_listing=False)
+        if getattr(file, "_recell_version", version) != version:
+            mark_volatile(f"read {file.path} through a handle that was opened before the object changed")
+    with account_network():
+        return original(file, *args, **kwargs)
+
+
+def _record_version(file_system: Any, path: str, is_listing: bool) -> str | None:
+    """Make the present version of `path` an input, once per observation, and return it if there is one."""
+    is_s3 = "s3" in file_system.protocol
+    url = "s3://" + file_system._strip_protocol(path) if is_s3 else str(path)
+    if _is_immutable(url):
+        return None
+    if not is_s3 and (
+        "@" in urlsplit(url).netloc or file_system.kwargs.keys() & {"params", "headers", "auth"}
+    ):
+        mark_volatile(f"read from {urlsplit(url).hostname} with credentials, headers or parameters")
+        return None
+    kind = NoteKind.URL_LISTING if is_listing else NoteKind.URL
+    subject = make_url_subject(url, file_system.storage_options)
+    versions = state.url_versions
+    if (kind, subject) not in versions:
+        # A listing cached by earlier work may be older than the version that is recorded now.
+        file_system.dircache.clear()
+        try:
+            versions[kind, subject] = version = fetch_version(subject, is_listing)
+            add_note(kind, subject, version)
+        except VersionUnavailableError as error:
+            versions[kind, subject] = None
+            mark_volatile(str(error))
+    return versions[kind, subject]
+
+
+def _is_immutable(url: str) -> bool:
+    return state.view is not None and url.startswith(tuple(state.view.immutable_url_prefixes))

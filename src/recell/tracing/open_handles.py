@@ -1,0 +1,102 @@
+"""Output files and connections that outlive the work that opened them. Using them needs no traced call."""
+
+import contextlib
+import fcntl
+import gc
+import os
+import socket
+import stat
+from collections.abc import Iterator
+
+from recell.formats.trace import EffectKind
+from recell.tracing.access_log import AccessLog
+
+_TCP_BYTES_ACKNOWLEDGED = slice(120, 128)  # tcpi_bytes_acked in struct tcp_info
+
+
+class OpenHandles:
+    """Adds to the log of each observation the handles that it left open or used."""
+
+    def __init__(self) -> None:
+        # Each descriptor's path or peer, its inode, and its activity when it was last examined.
+        self.handles: dict[int, tuple[str | tuple[str, int], int, object]] = {}
+
+    def update_log(self, log: AccessLog) -> None:
+        self._report_activity(log)
+        paths = {write.source: write.path for write in log.writes if write.kind == EffectKind.WRITE}
+        paths.update((path, path) for path in log.opened_for_update)
+        if paths and _find_open_files(paths):
+            # A file that only a reference cycle keeps open is complete once that is collected.
+            gc.collect()
+            for descriptor, path in _find_open_files(paths).items():
+                log.volatile_reasons.append(f"left {path} open for writing")
+                self._add_handle(descriptor, path)
+        for descriptor, status in _list_descriptors() if log.connections else ():
+            if stat.S_ISSOCK(status.st_mode):
+                with contextlib.suppress(OSError), _borrow_socket(descriptor) as connection:
+                    peer = connection.getpeername()[:2]
+                    if peer in log.connections:
+                        self._add_handle(descriptor, peer)
+
+    def _report_activity(self, log: AccessLog) -> None:
+        handles, self.handles = self.handles, {}
+        for descriptor, (target, inode, activity) in handles.items():
+            with contextlib.suppress(OSError):
+                if os.fstat(descriptor).st_ino == inode:
+                    self._add_handle(descriptor, target)
+            if _get_activity(descriptor, target) != activity:
+                if isinstance(target, str):
+                    log.modified_in_place.append(target)
+                else:
+                    log.connections.add(target)
+
+    def _add_handle(self, descriptor: int, target: str | tuple[str, int]) -> None:
+        self.handles[descriptor] = (target, os.fstat(descriptor).st_ino, _get_activity(descriptor, target))
+
+
+def _get_activity(descriptor: int, target: str | tuple[str, int]) -> object:
+    """Return a value that changes when data is written. Without TCP_INFO, a socket's always does."""
+    try:
+        if isinstance(target, str):
+            status = os.stat(target)
+            return status.st_size, status.st_mtime_ns
+        if not hasattr(socket, "TCP_INFO"):
+            return object()
+        with _borrow_socket(descriptor) as connection:
+            return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256)[_TCP_BYTES_ACKNOWLEDGED]
+    except OSError:
+        return None
+
+
+@contextlib.contextmanager
+def _borrow_socket(descriptor: int) -> Iterator[socket.socket]:
+    is_blocking = os.get_blocking(descriptor)
+    connection = socket.socket(fileno=descriptor)
+    try:
+        yield connection
+    finally:
+        # The constructor applies the default timeout, which makes the descriptor non-blocking.
+        os.set_blocking(connection.detach(), is_blocking)
+
+
+def _list_descriptors() -> list[tuple[int, os.stat_result]]:
+    descriptors = []
+    for name in os.listdir("/dev/fd"):
+        with contextlib.suppress(OSError):
+            descriptors.append((int(name), os.fstat(int(name))))
+    return descriptors
+
+
+def _find_open_files(paths_by_location: dict[str, str]) -> dict[int, str]:
+    """Return the descriptors that are open for writing on the given files, with their paths."""
+    descriptors = {}
+    for descriptor, status in _list_descriptors():
+        with contextlib.suppress(OSError):
+            if stat.S_ISREG(status.st_mode) and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
+                descriptors[status.st_dev, status.st_ino] = descriptor
+    open_files = {}
+    for location, path in paths_by_location.items() if descriptors else ():
+        with contextlib.suppress(OSError, KeyError):
+            status = os.stat(location)
+            open_files[descriptors[status.st_dev, status.st_ino]] = path
+    return open_files

@@ -1,0 +1,109 @@
+"""The paths whose state one cell or task has determined, and their final changes."""
+
+import os
+import stat
+from typing import NamedTuple
+
+from recell.formats.trace import EffectKind
+from recell.tracing.access_log import Write
+from recell.tracing.file_states import get_status
+from recell.tracing.overlay import Overlay
+from recell.tracing.paths import iterate_ancestors
+
+
+class _Output(NamedTuple):
+    path: str
+    is_new: bool
+
+
+class OutputSet:
+    """Outputs are keyed by physical path, so that aliases through linked directories agree."""
+
+    def __init__(self, overlay: Overlay) -> None:
+        self._overlay = overlay
+        self._outputs: dict[str, _Output] = {}
+        self._names: dict[str, set[str]] = {}
+        self._cleared_trees: set[str] = set()
+        self._physical_directories: dict[str, str] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._outputs)
+
+    def resolve_directory(self, path: str) -> str:
+        """Return the physical path of the directory `path`."""
+        if path not in self._physical_directories:
+            physical_path = os.path.realpath(path)
+            if not os.path.isdir(self._overlay.locate(physical_path)):
+                return physical_path
+            self._physical_directories[path] = physical_path
+        return self._physical_directories[path]
+
+    def resolve_parents(self, path: str) -> str:
+        """Return the physical path of `path`, without following its last component."""
+        directory, name = os.path.split(path)
+        return os.path.join(self.resolve_directory(directory), name)
+
+    def locate(self, path: str) -> str:
+        """Return the real path that holds the state of `path`."""
+        return self._overlay.locate(self.resolve_parents(path)) if self._outputs else path
+
+    def add_entry(self, path: str) -> None:
+        """Record that `path` is about to be created or replaced."""
+        self._add_output(path, is_new=not os.path.lexists(self.locate(path)))
+
+    def add_directory(self, path: str) -> None:
+        """Record that `path` is about to be a directory, whether or not it is one now."""
+        if not os.path.islink(self.locate(path)):
+            self.add_entry(path)
+
+    def add_removal(self, path: str) -> None:
+        self._add_output(path, is_new=False)
+        if os.path.islink(path):
+            self._physical_directories.clear()
+
+    def clear_tree(self, path: str) -> None:
+        """Record the removal of the directory `path`, which determines everything below it."""
+        self.add_removal(path)
+        self._cleared_trees.add(self.resolve_parents(path))
+
+    def is_determined(self, path: str) -> bool:
+        return bool(self._outputs) and (self.resolve_parents(path) in self._outputs or self.is_cleared(path))
+
+    def is_cleared(self, path: str) -> bool:
+        if not self._cleared_trees:
+            return False
+        path = self.resolve_parents(path)
+        return path in self._cleared_trees or not self._cleared_trees.isdisjoint(iterate_ancestors(path))
+
+    def is_temporary(self, path: str) -> bool:
+        """Return whether the work created `path` and has removed it again."""
+        output = self._outputs.get(self.resolve_parents(path)) if self._outputs else None
+        return output is not None and output.is_new and not os.path.lexists(self.locate(path))
+
+    def get_names(self, directory: str) -> set[str]:
+        """Return the names of the outputs in `directory`, except temporary ones."""
+        names = self._names.get(self.resolve_directory(directory), ()) if self._outputs else ()
+        return {name for name in names if not self.is_temporary(os.path.join(directory, name))}
+
+    def list_writes(self) -> list[Write]:
+        """Return the changes that lead to the present state, parents first."""
+        writes = []
+        for physical_path, (path, is_new) in sorted(self._outputs.items()):
+            location = self._overlay.locate(physical_path)
+            status = get_status(location, follow_symlinks=False)
+            is_deleted = physical_path in self._cleared_trees if status else not is_new
+            if is_deleted and self._cleared_trees.isdisjoint(iterate_ancestors(physical_path)):
+                writes.append(Write(EffectKind.DELETE, path))
+            if status and stat.S_ISDIR(status.st_mode):
+                writes.append(Write(EffectKind.MAKE_DIRECTORY, path))
+            elif status and stat.S_ISLNK(status.st_mode):
+                writes.append(Write(EffectKind.SYMLINK, path, os.readlink(location)))
+            elif status and stat.S_ISREG(status.st_mode):
+                writes.append(Write(EffectKind.WRITE, path, location))
+        return writes
+
+    def _add_output(self, path: str, is_new: bool) -> None:
+        physical_path = self.resolve_parents(path)
+        self._outputs.setdefault(physical_path, _Output(path, is_new))
+        directory, name = os.path.split(physical_path)
+        self._names.setdefault(directory, set()).add(name)

@@ -1,0 +1,97 @@
+"""Conversion between absolute paths and subjects, which are valid at any site.
+
+A subject is `<root name>/<relative path>`. The notebook's directory has the root name ".", the
+home directory "~", and the file system root the empty name.
+"""
+
+import functools
+import os
+from collections.abc import Collection, Iterator
+
+from recell.formats.errors import InvalidInputError
+from recell.formats.trace import View
+from recell.tracing.scope import suspend_tracing
+
+NOTEBOOK_ROOT = "."
+HOME_ROOT = "~"
+
+_SELECTOR_SEPARATOR = "//"
+
+
+class PathMapper:
+    """Maps paths by the roots of one view. Symbolic links below a root are not resolved."""
+
+    def __init__(self, view: View) -> None:
+        roots = {NOTEBOOK_ROOT: view.directory, **view.roots}
+        directories = {**roots, "": "/", HOME_ROOT: view.environ.get("HOME", "/")}
+        self.root_directories = {name: path.rstrip("/") for name, path in directories.items()}
+        self._roots = roots
+
+    @functools.cached_property
+    def _prefixes(self) -> list[tuple[str, str]]:
+        with suspend_tracing():
+            prefixes = [
+                (os.path.join(alias, ""), name)
+                for name, path in self._roots.items()
+                for alias in (path, os.path.realpath(path))
+            ]
+        return sorted(dict.fromkeys(prefixes), key=lambda item: -len(item[0]))
+
+    def to_subject(self, path: str, default_root: str = "") -> str:
+        """Return the subject of the normalized absolute `path`.
+
+        A path outside every root is made relative to `default_root`.
+        """
+        terminated_path = path + "/"
+        for prefix, name in self._prefixes:
+            if terminated_path.startswith(prefix):
+                return f"{name}/{path[len(prefix) :]}"
+        if not default_root:
+            return path
+        return f"{default_root}/{os.path.relpath(path, self.root_directories[default_root] or '/')}"
+
+    def to_path(self, subject: str) -> str | None:
+        """Return the absolute path of `subject`, or None if this view does not define its root."""
+        name, _, relative_path = subject.partition("/")
+        directory = self.root_directories.get(name)
+        return None if directory is None else os.path.normpath(f"{directory}/{relative_path}")
+
+    def require_path(self, subject: str) -> str:
+        """Return the absolute path of `subject`. Raises InvalidInputError if its root is undefined."""
+        if path := self.to_path(subject):
+            return path
+        raise InvalidInputError(f"RECELL_DATA_ROOTS does not define the root of {subject!r}")
+
+
+def is_inside_root(subject: str) -> bool:
+    """Return whether `subject` is lexically inside the notebook's directory or a data root."""
+    name, _, relative_path = subject.partition("/")
+    return name not in ("", "..", HOME_ROOT) and ".." not in relative_path.split("/")
+
+
+def make_listing_subject(directory: str, pattern: str, excluded_names: Collection[str]) -> str:
+    """Return the subject for those entries of the subject `directory` that match `pattern`."""
+    return directory + _SELECTOR_SEPARATOR + "/".join([pattern, *sorted(excluded_names)])
+
+
+def split_listing_subject(subject: str) -> tuple[str, str, list[str]]:
+    """Invert `make_listing_subject`."""
+    directory, _, selector = subject.rpartition(_SELECTOR_SEPARATOR)
+    pattern, *excluded_names = selector.split("/")
+    return directory, pattern, excluded_names
+
+
+def format_subject(subject: str) -> str:
+    """Return a path subject as it is shown to users."""
+    return subject.removeprefix(NOTEBOOK_ROOT + "/") or NOTEBOOK_ROOT
+
+
+def iterate_ancestors(path: str) -> Iterator[str]:
+    """Yield the parent directories of `path`, nearest first, without the file system root."""
+    while path := path.rpartition("/")[0]:
+        yield path
+
+
+def is_utf8(text: str) -> bool:
+    """Return whether `text` has no surrogate escapes, which records cannot hold."""
+    return text.isascii() or not any("\ud800" <= character <= "\udfff" for character in text)

@@ -1,0 +1,89 @@
+"""Which paths are tracked."""
+
+import os
+import sys
+from collections.abc import Iterable
+
+import msgspec
+
+from recell.formats.trace import View
+
+_SYSTEM_PATHS = (
+    *("/proc", "/sys", "/dev", "/etc", "/run", "/var/run", "/var/cache", "/var/lib/sss", "/private/etc"),
+    *("/bin", "/sbin", "/lib", "/lib64", "/System", "/Library", "/usr/X11", "/usr/X11R6"),
+)
+_INSTALLATION_NAMES = ("bin", "sbin", "lib", "lib64", "libexec", "share", "etc", "ssl", "var", "pyvenv.cfg")
+_HOME_NAMES = (
+    *(".cache", ".config", ".local", ".conda", ".pyenv", ".ipython", ".jupyter", ".matplotlib", ".dask"),
+    *(".fonts", ".fonts.conf", ".fonts.conf.d", ".fontconfig", ".terminfo", ".inputrc", ".nv", ".recell"),
+    *(".aws", ".boto", ".netrc", ".ssh", ".ncrc", ".daprc", ".dodsrc", "Library"),
+)
+_SHARED_MEMORY_PREFIXES = ("/dev/shm/sem.", "/dev/shm/psm_", "/dev/shm/pym-", "/dev/shm/__KMP")
+
+
+class PathPolicy(msgspec.Struct, frozen=True):
+    """The longest matching prefix decides whether a path is tracked. Unmatched paths are tracked.
+
+    `program_directories` are the entries of PATH that are outside the roots.
+    """
+
+    notebook_prefix: str
+    tracked_prefixes: tuple[str, ...]
+    ignored_prefixes: tuple[str, ...]
+    program_directories: frozenset[str]
+
+    def is_tracked(self, path: str) -> bool:
+        path += "/"
+        if "/__pycache__/" in path:
+            return False
+        if not path.startswith(self.ignored_prefixes):
+            return True
+        if not path.startswith(self.tracked_prefixes):
+            return False
+        return _match_longest(path, self.tracked_prefixes) > _match_longest(path, self.ignored_prefixes)
+
+    def contains_root(self, path: str) -> bool:
+        """Return whether `path` is a root or one of its ancestors."""
+        prefix = path.rstrip("/") + "/"
+        return any(root.startswith(prefix) for root in self.tracked_prefixes)
+
+
+def create_policy(view: View, internal_directories: Iterable[str]) -> PathPolicy:
+    """Return the policy for `view`, which also ignores `internal_directories`."""
+    installations = {"/usr", "/usr/local", sys.prefix, sys.base_prefix}
+    homes = {os.path.expanduser("~"), view.environ.get("HOME", "/")}
+    cache_variables = ("RECELL_HOME", "MPLCONFIGDIR", "IPYTHONDIR", "XDG_CACHE_HOME", "XDG_CONFIG_HOME")
+    cache_directories = {
+        environ.get(name) for name in cache_variables for environ in (view.environ, os.environ)
+    }
+    roots = _make_prefixes([view.directory, *view.roots.values()])
+    default_prefixes = _make_prefixes(
+        [
+            *_SYSTEM_PATHS,
+            *(f"{directory}/{name}" for directory in installations for name in _INSTALLATION_NAMES),
+            *(os.path.join(home, name) for home in homes for name in _HOME_NAMES),
+        ],
+        resolve_links=False,
+    ) | _make_prefixes([*internal_directories, *filter(None, cache_directories)])
+    search_path = {os.path.normpath(entry) for entry in os.get_exec_path(view.environ) if entry[:1] == "/"}
+    return PathPolicy(
+        notebook_prefix=os.path.join(view.directory, ""),
+        tracked_prefixes=(*roots, "/dev/shm/", "/run/media/"),
+        ignored_prefixes=(
+            *default_prefixes - roots,
+            *_make_prefixes(view.ignored_paths),
+            *_SHARED_MEMORY_PREFIXES,
+        ),
+        program_directories=frozenset(
+            path for path in search_path if not f"{path}/".startswith(tuple(roots))
+        ),
+    )
+
+
+def _make_prefixes(paths: list[str], resolve_links: bool = True) -> set[str]:
+    aliases = [*map(os.path.abspath, paths), *(map(os.path.realpath, paths) if resolve_links else ())]
+    return {os.path.join(alias, "") for alias in aliases}
+
+
+def _match_longest(path: str, prefixes: tuple[str, ...]) -> int:
+    return max(len(prefix) for prefix in prefixes if path.startswith(prefix))

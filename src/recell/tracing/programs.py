@@ -1,0 +1,45 @@
+"""What executed programs depend on besides the files that they open."""
+
+import os
+import re
+from collections.abc import Iterable, Mapping
+
+from recell.tracing.environment_variables import is_session_variable
+
+MAX_SCRIPT_SIZE = 256 * 1024
+
+_SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m", ".ncl")
+_VARIABLE_REFERENCE = re.compile(r"""(?:\$\{?|(?i:env)[\w.]*[\s(\[{"']+)([A-Za-z_]\w*)""")
+
+
+def find_program(name: str, environ: Mapping[str, str]) -> str | None:
+    """Return the first file called `name` in the PATH of `environ`."""
+    candidates = (os.path.join(directory, name) for directory in os.get_exec_path(environ))
+    return next(filter(os.path.isfile, candidates), None)
+
+
+def find_variable_subjects(commands: Iterable[list[str]]) -> set[str]:
+    """Return the environment variables that `commands` may read, as `getenv` is not a system call.
+
+    They are the ones that the arguments or scripts refer to, and those prefixed by a program's name.
+    """
+    subjects: set[str] = set()
+    scripts: set[str] = set()
+    for program, *arguments in commands:
+        name = os.path.basename(program)
+        prints_environment = name in ("env", "printenv") and len(arguments) < 2
+        subjects.add("*" if prints_environment else f"{name.upper()}_*")
+        subjects.update(_VARIABLE_REFERENCE.findall(" ".join(arguments)))
+        scripts.update([program], (argument for argument in arguments if argument.endswith(_SCRIPT_SUFFIXES)))
+    for script in scripts:
+        subjects.update(_VARIABLE_REFERENCE.findall(_read_script(script)))
+    return {subject for subject in subjects if not is_session_variable(subject)}
+
+
+def _read_script(path: str) -> str:
+    try:
+        with open(path, "rb") as stream:
+            is_script = path.endswith(_SCRIPT_SUFFIXES) or stream.read(2) == b"#!"
+            return stream.read(MAX_SCRIPT_SIZE).decode(errors="replace") if is_script else ""
+    except OSError:
+        return ""

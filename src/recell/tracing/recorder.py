@@ -1,0 +1,311 @@
+"""Classifies the file operations of one cell or task into inputs and final changes."""
+
+import os
+import re
+import stat
+from collections.abc import Collection
+
+from recell.formats.trace import Observation, ObservationKind
+from recell.tracing.access_log import AccessLog, Note, NoteKind
+from recell.tracing.file_states import (
+    ABSENT,
+    ANY_FILE,
+    DIRECTORY,
+    get_probe_state,
+    get_signature,
+    get_status,
+    hash_listing,
+    read_link,
+)
+from recell.tracing.output_set import OutputSet
+from recell.tracing.overlay import Overlay
+from recell.tracing.paths import NOTEBOOK_ROOT, is_utf8, iterate_ancestors, make_listing_subject
+from recell.tracing.policy import PathPolicy
+
+_DNS_PORT = 53
+_SYSTEM_SOCKET = re.compile(r"/(nscd|nslcd|sss|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$")
+
+
+class Recorder:
+    """Is told of each operation before it takes effect, by a tracked path from `normalize_path`.
+
+    The first state seen of a path is the input. A path whose state the work has already determined
+    is not an input.
+    """
+
+    def __init__(self, policy: PathPolicy, staging_directory: str = "") -> None:
+        self.policy = policy
+        self.overlay = Overlay(staging_directory)
+        self.outputs = OutputSet(self.overlay)
+        self.log = AccessLog()
+        self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
+        self._listings: dict[tuple[str, str], Observation] = {}
+        self._signatures_before_update: dict[str, bytes] = {}
+        self._own_sockets: set[str] = set()
+
+    def normalize_path(self, path: str, working_directory: str = "") -> str | None:
+        """Return the normalized absolute form of `path`, or None if it is not tracked."""
+        is_relative = not path.startswith("/")
+        if is_relative:
+            path = f"{working_directory}/{path}"
+        if "/.." in path:
+            prefix, separator, suffix = (path + "/").rpartition("/../")
+            path = f"{os.path.realpath(prefix + separator)}/{suffix}" if separator else path
+        path = os.path.normpath(path).replace("//", "/")
+        if not self.policy.is_tracked(path):
+            return None
+        if not is_utf8(path):
+            self.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")
+            return None
+        if is_relative and not path.startswith(self.policy.notebook_prefix):
+            is_in_notebook = f"{working_directory}/".startswith(self.policy.notebook_prefix)
+            if is_in_notebook or working_directory in self.log.anchors:
+                self.log.anchors[path] = NOTEBOOK_ROOT
+        return path
+
+    def mark_volatile(self, reason: str) -> None:
+        if reason not in self.log.volatile_reasons:
+            self.log.volatile_reasons.append(reason)
+
+    def record_note(self, note: Note) -> None:
+        if note.kind == NoteKind.VOLATILE:
+            self.mark_volatile(note.subject)
+        elif note.kind not in (NoteKind.READ, NoteKind.PROBE, NoteKind.GLOB, NoteKind.ANCHOR):
+            self.log.notes.add(note)
+        elif path := self.normalize_path(note.subject):
+            if note.kind == NoteKind.READ:
+                self.record_read(path)
+            elif note.kind == NoteKind.PROBE:
+                self.record_probe(path)
+            elif note.kind == NoteKind.GLOB:
+                self.record_listing(path, note.detail)
+            else:
+                self.log.anchors[path + "/"] = note.detail
+
+    def record_probe(self, path: str) -> None:
+        key = (ObservationKind.PROBE, path)
+        directory, name = os.path.split(path)
+        if directory in self.policy.program_directories:
+            self._add_input(ObservationKind.PROGRAM, name)
+        elif key not in self._inputs and not self.outputs.is_determined(path):
+            state = get_probe_state(self.get_status(path))
+            if state != DIRECTORY or not self.policy.contains_root(path):
+                self._add_input(*key, state)
+
+    def record_link_read(self, path: str) -> None:
+        if not self.policy.contains_root(path) and not self.outputs.is_determined(path):
+            self._add_input(ObservationKind.LINK, path, read_link(path))
+
+    def record_read(self, path: str) -> None:
+        if self.has_read(path) or self.outputs.is_determined(path):
+            return
+        status = self.get_status(path)
+        if status is None or stat.S_ISDIR(status.st_mode):
+            self.record_probe(path)
+        elif stat.S_ISREG(status.st_mode):
+            self._add_input(ObservationKind.FILE, path, signature=get_signature(status))
+        else:
+            self.mark_volatile(f"opened {path}, which is not a regular file")
+
+    def has_read(self, path: str) -> bool:
+        return (ObservationKind.FILE, path) in self._inputs
+
+    def has_probed(self, path: str) -> bool:
+        return (ObservationKind.PROBE, path) in self._inputs
+
+    def discard_input(self, kind: ObservationKind, path: str) -> None:
+        self._inputs.pop((kind, path), None)
+
+    def record_listing(self, path: str, pattern: str = "*") -> None:
+        if (path, pattern) in self._listings or self.outputs.is_cleared(path):
+            return
+        try:
+            entries = self.overlay.list_directory(self.outputs.resolve_directory(path))
+        except OSError as error:
+            self.mark_volatile(f"could not list {path}: {error.strerror}")
+            return
+        self._listings[path, pattern] = _observe_listing(path, entries, pattern, self.outputs.get_names(path))
+
+    def record_execution(self, path: str, arguments: list[str]) -> None:
+        """Record an attempt to execute the absolute `path`, which need not be tracked."""
+        directory, name = os.path.split(path)
+        if directory in self.policy.program_directories:
+            self._add_input(ObservationKind.PROGRAM, name)
+        elif self.policy.is_tracked(path):
+            self.record_read(path)
+        if os.path.isfile(path):
+            self.log.commands.append([path, *filter(is_utf8, arguments)])
+
+    def record_open(self, path: str, flags: int) -> str | None:
+        """Record an open with `flags`. If it replaces a file's content, return that file's path."""
+        if not flags & (os.O_ACCMODE | os.O_CREAT):
+            self.record_read(path)
+            return None
+        if os.path.islink(self.outputs.locate(path)):
+            self.record_link_read(path)
+            target = self.normalize_path(os.path.realpath(path))
+            return self.record_open(target, flags) if target and not os.path.islink(target) else None
+        status = self.get_status(path)
+        is_exclusive = flags & os.O_CREAT and flags & os.O_EXCL
+        if status and not stat.S_ISREG(status.st_mode):
+            self.record_read(path)
+        elif is_exclusive if status else not flags & os.O_CREAT:
+            self.record_probe(path)
+        elif self._check_writable(path if status else os.path.dirname(path)):
+            if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
+                if is_exclusive or not flags & os.O_CREAT:
+                    self.record_probe(path)
+                self._signatures_before_update.pop(path, None)
+                self.outputs.add_entry(path)
+                return path
+            if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
+                self.record_read(path)
+            self._signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
+        return None
+
+    def record_directory_creation(self, path: str) -> None:
+        status = self.get_status(path)
+        if status and not stat.S_ISDIR(status.st_mode):
+            self.record_probe(path)
+        elif not self.policy.contains_root(path) if status else self._check_writable(os.path.dirname(path)):
+            self.outputs.add_directory(path)
+
+    def record_removal(self, path: str, is_directory: bool) -> None:
+        status = get_status(self.outputs.locate(path), follow_symlinks=False)
+        if stat.S_ISDIR(status.st_mode) != is_directory if status else is_directory:
+            self.record_probe(path)
+        elif status and not self._check_writable(os.path.dirname(path)):
+            return
+        elif not is_directory:
+            self.outputs.add_removal(path)
+        elif self.overlay.list_directory(self.outputs.resolve_directory(path)):
+            self.record_listing(path)
+        else:
+            # Work that lists a directory and then removes it would remove any other entries too.
+            if not self._listings.pop((path, "*"), None):
+                self.record_listing(path)
+            self.outputs.clear_tree(path)
+
+    def record_link(self, source: str | None, destination: str) -> None:
+        """Record a hard link to `source`, or a symbolic link if `source` is None."""
+        if source:
+            self.record_read(source)
+        self.record_probe(destination)
+        if not os.path.lexists(self.outputs.locate(destination)):
+            self.outputs.add_entry(destination)
+
+    def record_rename(self, source: str, destination: str) -> None:
+        """Record a rename. Either absolute path may be untracked."""
+        physical_source = self.outputs.resolve_parents(source)
+        tree = self.overlay.list_tree(physical_source)
+        suffixes = [path.removeprefix(physical_source) for path, _ in tree]
+        if self.policy.is_tracked(source):
+            self.record_read(source)
+            for suffix, (_, is_directory) in zip(suffixes, tree, strict=True):
+                (self.record_listing if is_directory else self.record_read)(source + suffix)
+                self.outputs.add_removal(source + suffix)
+        if self.policy.is_tracked(destination):
+            if tree and tree[0][1]:
+                self.record_probe(destination)
+            for suffix in suffixes:
+                self.outputs.add_entry(destination + suffix)
+
+    def record_mode_change(self, path: str, mode: int) -> None:
+        self.record_probe(path)
+        status = self.get_status(path)
+        if status and stat.S_IMODE(status.st_mode ^ mode) and not self.outputs.is_determined(path):
+            self.mark_volatile(f"changed the mode of {path}")
+
+    def is_created_in_place(self, path: str) -> bool:
+        """Return whether the work created `path` with an open that would have kept existing content."""
+        return self._signatures_before_update.get(path) == ABSENT
+
+    def record_socket_creation(self, path: str) -> None:
+        self._own_sockets.add(path)
+
+    def record_connection(self, address: str, port: int) -> None:
+        """Record a connection to an IP address, or to a Unix socket if `port` is 0."""
+        if (
+            address
+            and port != _DNS_PORT
+            and address not in self._own_sockets
+            and not _SYSTEM_SOCKET.search(address)
+        ):
+            self.log.connections.add((address, port))
+
+    def get_status(self, path: str) -> os.stat_result | None:
+        """Return the status that the work sees. An I/O error makes the work volatile."""
+        try:
+            return get_status(self.outputs.locate(path))
+        except OSError as error:
+            self.mark_volatile(f"could not access {path}: {error.strerror}")
+            return None
+
+    def finish_log(self) -> AccessLog:
+        """Return the log. Call it once, after the last operation has taken effect."""
+        self._classify_updates()
+        log = self.log
+        log.writes = self.outputs.list_writes()
+        log.staging_directory = self.overlay.directory if self.outputs else ""
+        parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
+        reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
+        log.inputs = [item for item in reduced_inputs if item]
+        log.inputs += [
+            item
+            for (path, _), item in self._listings.items()
+            if not self.outputs.is_cleared(os.path.dirname(path)) and not self.outputs.is_temporary(path)
+        ]
+        return log
+
+    def _classify_updates(self) -> None:
+        for path, signature in self._signatures_before_update.items():
+            status = self.get_status(path)
+            if status is None or self.outputs.is_determined(path):
+                if not signature:
+                    self.discard_input(ObservationKind.PROBE, path)
+            elif not signature and not status.st_size:
+                self._add_input(ObservationKind.PROBE, path, ABSENT)
+                self.outputs.add_entry(path)
+            elif get_signature(status) != signature:
+                self.discard_input(ObservationKind.FILE, path)
+                self.discard_input(ObservationKind.PROBE, path)
+                self.log.modified_in_place.append(path)
+        self.log.opened_for_update = list(self._signatures_before_update)
+
+    def _reduce_input(self, item: Observation, output_parents: Collection[str]) -> Observation | None:
+        """Weaken or drop a probe that the work's own outputs would invalidate for no reason."""
+        path = item.subject
+        if item.kind != ObservationKind.PROBE:
+            return item
+        if self.has_read(path) or self.outputs.is_cleared(path) or self.outputs.is_temporary(path):
+            return item if item.state == ABSENT and self.has_read(path) else None
+        if item.state == DIRECTORY:
+            return None if path in output_parents or self.outputs.is_determined(path) else item
+        if not self.outputs.is_determined(path):
+            return item
+        if item.state != ABSENT:
+            return Observation(item.kind, path, ANY_FILE)
+        if os.path.isdir(self.outputs.locate(path)):
+            # Had the directory existed, the work might have emptied it first.
+            return _observe_listing(path, {}, "*", self.outputs.get_names(path))
+        return item
+
+    def _check_writable(self, path: str) -> bool:
+        if os.access(self.outputs.locate(path), os.W_OK):
+            return True
+        if self.get_status(path):
+            self.mark_volatile(f"was denied write access to {path}")
+        self.record_probe(path)
+        return False
+
+    def _add_input(
+        self, kind: ObservationKind, subject: str, state: bytes = b"", signature: bytes = b""
+    ) -> None:
+        self._inputs.setdefault((kind, subject), Observation(kind, subject, state, signature))
+
+
+def _observe_listing(
+    path: str, entries: dict[str, bool], pattern: str, own_names: Collection[str]
+) -> Observation:
+    subject = make_listing_subject(path, pattern, own_names)
+    return Observation(ObservationKind.LISTING, subject, hash_listing(entries, pattern, own_names))

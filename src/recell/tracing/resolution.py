@@ -1,0 +1,151 @@
+"""Turns an access log into observations: hashes the inputs, rechecks them and makes paths root-relative."""
+
+import os
+import re
+from collections.abc import Sequence
+
+import msgspec
+
+from recell.formats.digest import Buffer, hash_parts
+from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
+from recell.tracing.environment_variables import get_variable_state
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.paths import (
+    NOTEBOOK_ROOT,
+    PathMapper,
+    format_subject,
+    iterate_ancestors,
+    make_listing_subject,
+    split_listing_subject,
+)
+from recell.tracing.programs import find_program, find_variable_subjects
+from recell.tracing.scope import suspend_tracing
+from recell.tracing.urls import get_url, is_immutable_peer
+from recell.tracing.validation import Validator
+
+_URL_KINDS = {NoteKind.URL: ObservationKind.URL, NoteKind.URL_LISTING: ObservationKind.URL_LISTING}
+
+
+class Trace(msgspec.Struct):
+    """What one cell or task read and wrote. The paths of `writes` are subjects.
+
+    Work with `volatile_reasons` must not be indexed. `can_install_early` is false if installing the
+    writes would invalidate the observations, so that a waiter has to validate first.
+    """
+
+    observations: list[Observation] = []
+    writes: list[Write] = []
+    volatile_reasons: list[str] = []
+    can_install_early: bool = True
+
+
+def resolve_trace(
+    log: AccessLog | None, view: View, digests: FileDigests, outputs: Sequence[Buffer] | None = None
+) -> Trace:
+    """Return the trace of `log`, which was recorded under `view` on this machine.
+
+    An input that changed after the work opened it makes the work volatile. Work that made a path
+    absolute depends on the notebook's location, unless its serialized `outputs` are given and do
+    not contain that location.
+    """
+    if log is None:
+        return Trace()
+    with suspend_tracing():
+        return _Resolver(log, view, digests).resolve_log(outputs)
+
+
+class _Resolver:
+    def __init__(self, log: AccessLog, view: View, digests: FileDigests) -> None:
+        self._log = log
+        self._view = view
+        self._digests = digests
+        self._mapper = PathMapper(view)
+        self._reasons = list(log.volatile_reasons)
+
+    def resolve_log(self, outputs: Sequence[Buffer] | None) -> Trace:
+        log, view = self._log, self._view
+        observations = [*self._resolve_contents(), *self._resolve_metadata(), *self._resolve_urls()]
+        names = {note.subject for note in log.notes if note.kind == NoteKind.VARIABLE}
+        observations += [
+            Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, get_variable_state(name, view.environ))
+            for name in names | find_variable_subjects(log.commands)
+        ]
+        if self._depends_on_location(outputs):
+            state = hash_parts(os.fsencode(view.directory))
+            observations.append(Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, state))
+        self._reasons += [
+            f"modified {format_subject(self._to_subject(path))} in place" for path in log.modified_in_place
+        ]
+        self._reasons += [
+            f"used the network ({address}:{port})" if port else f"connected to {address}"
+            for address, port in sorted(log.connections)
+            if not is_immutable_peer(address, port, view.immutable_url_prefixes)
+        ]
+        writes = [Write(write.kind, self._to_subject(write.path), write.source) for write in log.writes]
+        return Trace(sorted(observations), writes, self._reasons, not self._has_observed_outputs())
+
+    def _resolve_contents(self) -> list[Observation]:
+        observations, files = [], []
+        for item in self._log.inputs:
+            if item.kind == ObservationKind.FILE:
+                files.append((item, self._to_subject(item.subject), item.subject))
+            elif item.kind == ObservationKind.PROGRAM:
+                if path := find_program(item.subject, self._view.environ):
+                    files.append((item, item.subject, path))
+                else:
+                    observations.append(item)
+        versions = self._digests.get_versions([path for _, _, path in files])
+        for (item, subject, _), version in zip(files, versions, strict=True):
+            if version and item.signature in (b"", version.signature):
+                signature = version.signature if version.is_settled else b""
+                observations.append(Observation(item.kind, subject, version.digest, signature))
+            else:
+                self._reasons.append(
+                    f"read {format_subject(subject)}, which then changed or became unreadable"
+                )
+        return observations
+
+    def _resolve_metadata(self) -> list[Observation]:
+        observations = []
+        for item in self._log.inputs:
+            if item.kind == ObservationKind.LISTING:
+                path, pattern, excluded_names = split_listing_subject(item.subject)
+                subject = make_listing_subject(self._to_subject(path), pattern, excluded_names)
+                observations.append(Observation(item.kind, subject, item.state))
+            elif item.kind in (ObservationKind.PROBE, ObservationKind.LINK):
+                observations.append(Observation(item.kind, self._to_subject(item.subject), item.state))
+        return observations
+
+    def _resolve_urls(self) -> list[Observation]:
+        observations = [
+            Observation(_URL_KINDS[note.kind], note.subject, note.detail.encode())
+            for note in self._log.notes
+            if note.kind in _URL_KINDS
+        ]
+        changes = Validator(self._view, self._digests).find_changes(observations) if observations else []
+        self._reasons += [f"read {get_url(item.subject)}, which then changed" for item in changes]
+        return list(set(observations).difference(changes))
+
+    def _depends_on_location(self, outputs: Sequence[Buffer] | None) -> bool:
+        if Note(NoteKind.LOCATION) in self._log.notes:
+            return True
+        if Note(NoteKind.ABSOLUTE_PATH) not in self._log.notes:
+            return False
+        location = re.compile(re.escape(os.fsencode(os.path.basename(self._view.directory))))
+        return outputs is None or any(location.search(frame) for frame in outputs)
+
+    def _has_observed_outputs(self) -> bool:
+        paths = {write.path for write in self._log.writes}
+        parents = {os.path.dirname(path) for path in paths}
+        return bool(paths) and any(
+            split_listing_subject(item.subject)[0] in parents
+            if item.kind == ObservationKind.LISTING
+            else item.subject in paths or not paths.isdisjoint(iterate_ancestors(item.subject))
+            for item in self._log.inputs
+        )
+
+    def _to_subject(self, path: str) -> str:
+        anchors = self._log.anchors
+        keys = [path, path + "/", *(parent + "/" for parent in iterate_ancestors(path))] if anchors else []
+        return self._mapper.to_subject(path, next(filter(None, map(anchors.get, keys)), ""))

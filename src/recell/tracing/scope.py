@@ -1,0 +1,121 @@
+"""The process-wide observation in progress. Every function here is safe to call with no tracer."""
+
+import enum
+import os
+import posix
+import threading
+import weakref
+from collections.abc import Callable
+from typing import Protocol
+
+from recell.formats.trace import View
+from recell.tracing.access_log import Note, NoteKind
+
+# The entry of `ThreadModes` that applies to the programs that are being started.
+PROGRAM_MODE_INDEX = 0
+
+
+class Mode(enum.IntEnum):
+    """How the system calls of one thread are recorded."""
+
+    RECORD = 0
+    # A library replaces its destination whatever it finds there, so probes are not inputs.
+    IGNORE_PROBES = 1
+    SUSPENDED = 2
+
+
+class ThreadModes(Protocol):
+    """The mode of each thread by native id, RECORD by default."""
+
+    def __getitem__(self, thread_id: int, /) -> int: ...
+
+    def __setitem__(self, thread_id: int, mode: int, /) -> None: ...
+
+
+class TracingState:
+    """`view` is None between observations. `staging_directory` is that of the latest observation."""
+
+    def __init__(self) -> None:
+        self.view: View | None = None
+        self.thread_modes: ThreadModes | None = None
+        self.send_note: Callable[[Note], None] = lambda note: None
+        self.sent_notes: set[Note] = set()
+        self.url_versions: dict[tuple[NoteKind, str], str | None] = {}
+        self.staging_directory = ""
+
+
+state = TracingState()
+_thread_data = threading.local()
+
+
+class ThreadMode:
+    """A context that raises the mode of a thread, by default the calling one, to at least `mode`."""
+
+    __slots__ = ("_mode", "_modes", "_previous_mode", "_thread_id")
+
+    def __init__(self, mode: Mode, thread_id: int | None = None) -> None:
+        self._mode = mode
+        self._modes = state.thread_modes
+        self._thread_id = threading.get_native_id() if thread_id is None else thread_id
+
+    def __enter__(self) -> None:
+        if self._modes is not None:
+            self._previous_mode = self._modes[self._thread_id]
+            self._modes[self._thread_id] = max(self._mode, self._previous_mode)
+
+    def __exit__(self, *exception_info: object) -> None:
+        if self._modes is not None:
+            self._modes[self._thread_id] = self._previous_mode
+
+
+def suspend_tracing() -> ThreadMode:
+    """Return a context in which the calling thread's accesses are not recorded. It may be nested."""
+    return ThreadMode(Mode.SUSPENDED)
+
+
+def suspend_thread() -> None:
+    """Stop recording the calling thread until it exits."""
+    if hasattr(_thread_data, "exit_marker"):
+        return
+    suspension = suspend_tracing()
+    suspension.__enter__()
+    # Thread-local values are released at thread exit, before the kernel can reuse the thread id.
+    _thread_data.exit_marker = marker = threading.Event()
+    weakref.finalize(marker, suspension.__exit__)
+
+
+def is_recording() -> bool:
+    """Return whether the calling thread's accesses are being recorded."""
+    modes = state.thread_modes
+    return state.view is not None and modes is not None and modes[threading.get_native_id()] != Mode.SUSPENDED
+
+
+def add_note(kind: NoteKind, subject: str = "", detail: str = "") -> None:
+    """Add a note to the observation in progress, also from a suspended thread."""
+    note = Note(kind, subject, detail)
+    if state.view is not None and note not in state.sent_notes:
+        state.sent_notes.add(note)
+        state.send_note(note)
+
+
+def mark_volatile(reason: str) -> None:
+    """Prevent reuse of the work in progress. `reason` completes the sentence "The work ..."."""
+    add_note(NoteKind.VOLATILE, reason)
+
+
+def record_read(path: str | os.PathLike[str]) -> None:
+    """Make the content of the file at `path` an input of the work in progress."""
+    add_note(NoteKind.READ, make_absolute(path))
+
+
+def locate_output(path: str | os.PathLike[str]) -> str:
+    """Return where an untraced thread finds `path`, which the current or latest task may have staged."""
+    with suspend_tracing():
+        staged_path = state.staging_directory + os.path.realpath(path)
+        return staged_path if state.staging_directory and os.path.exists(staged_path) else os.fspath(path)
+
+
+def make_absolute(path: str | bytes | os.PathLike[str] | os.PathLike[bytes]) -> str:
+    """Join `path` to the working directory without normalizing it or recording an access."""
+    path = os.fsdecode(path)
+    return path if path.startswith("/") else os.path.join(posix.getcwd(), path)

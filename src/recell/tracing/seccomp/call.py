@@ -1,0 +1,88 @@
+"""Decoding the arguments of one intercepted system call."""
+
+import ctypes
+import itertools
+import os
+import socket
+
+from recell.tracing.seccomp.kernel import ProcessMemory, invoke_syscall
+from recell.tracing.seccomp.syscalls import (
+    AT_FDCWD,
+    AUDIT_ARCHITECTURES,
+    MACHINE,
+    PIDFD_GETFD,
+    SYSCALLS,
+    Syscall,
+)
+
+MAX_ARGUMENT_COUNT = 256
+
+_ARCHITECTURE = AUDIT_ARCHITECTURES.get(MACHINE)
+_FOREIGN_SYSCALL = Syscall("foreign")
+
+memory = ProcessMemory()
+
+
+class Call:
+    """A blocked system call. `options` are the arguments after the first path."""
+
+    __slots__ = ("arguments", "mode", "notification_id", "number", "options", "syscall", "thread_id")
+
+    def __init__(self, notification: tuple[int, ...], mode: int) -> None:
+        self.notification_id, self.thread_id, self.number, architecture = notification[:4]
+        self.mode = mode
+        self.syscall = SYSCALLS[self.number] if architecture == _ARCHITECTURE else _FOREIGN_SYSCALL
+        self.arguments = notification[4:]
+        self.options = notification[5 + self.syscall.is_at :]
+
+    def read_path(self, index: int) -> tuple[str, str]:
+        """Return the path whose arguments start at `index`, and its base directory if it is relative."""
+        address = self.arguments[index + self.syscall.is_at]
+        path = memory.read_string(self.thread_id, address) if address else ""
+        if not path or path[0] == "/":
+            return path, ""
+        return path, self.get_descriptor_path(self.arguments[index] if self.syscall.is_at else AT_FDCWD)
+
+    def get_descriptor_path(self, descriptor: int) -> str:
+        descriptor = ctypes.c_int(descriptor).value
+        return os.readlink(
+            f"/proc/{self.thread_id}/" + ("cwd" if descriptor == AT_FDCWD else f"fd/{descriptor}")
+        )
+
+    def read_program_arguments(self) -> list[str]:
+        pointers = memory.read_bytes(self.thread_id, self.options[0], 8 * MAX_ARGUMENT_COUNT)
+        addresses = itertools.takewhile(bool, memoryview(pointers).cast("Q"))
+        return [memory.read_string(self.thread_id, address) for address in addresses]
+
+    def read_socket_address(self) -> tuple[str, int]:
+        """Return an IP address and port, a Unix socket path and 0, or "" and 0 for other addresses."""
+        data = memory.read_bytes(self.thread_id, self.arguments[1], self.arguments[2] & 0xFF).ljust(24, b"\0")
+        family, port = int.from_bytes(data[:2], "little"), int.from_bytes(data[2:4], "big")
+        if family in (socket.AF_INET, socket.AF_INET6) and port:
+            return socket.inet_ntop(family, data[4:8] if family == socket.AF_INET else data[8:24]), port
+        return data[2:].partition(b"\0")[0].decode(errors="replace") if family == socket.AF_UNIX else "", 0
+
+    def get_process_id(self) -> int:
+        with open(f"/proc/{self.thread_id}/status", "rb") as stream:
+            return int(stream.read().partition(b"\nTgid:")[2].split(maxsplit=1)[0])
+
+    def duplicate_descriptor(self, descriptor: int) -> int:
+        """Return a descriptor of this process that shares its offset with the caller's `descriptor`."""
+        process_descriptor = os.pidfd_open(self.get_process_id())
+        try:
+            return invoke_syscall(PIDFD_GETFD, process_descriptor, descriptor, 0)
+        finally:
+            os.close(process_descriptor)
+
+    def redirect_to(self, path: str) -> int:
+        """Make this call on the absolute `path` instead, and return its result."""
+        syscall = self.syscall
+        options: list[object] = list(self.options)
+        address = self.options[syscall.buffer_index] if syscall.buffer_size else 0
+        if address:
+            data = memory.read_bytes(self.thread_id, address, syscall.buffer_size)
+            options[syscall.buffer_index] = buffer = ctypes.create_string_buffer(data, syscall.buffer_size)
+        result = invoke_syscall(self.number, *[AT_FDCWD] * syscall.is_at, os.fsencode(path), *options)
+        if address and syscall.operation == "probe":
+            memory.write_bytes(self.thread_id, address, buffer.raw)
+        return result

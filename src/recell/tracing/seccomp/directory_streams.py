@@ -1,0 +1,48 @@
+"""Emulation of getdents64 for directories that have staged entries."""
+
+import collections
+import os
+import struct
+
+from recell.tracing.overlay import Overlay
+from recell.tracing.seccomp.call import Call, memory
+from recell.tracing.seccomp.kernel import MAX_STRING_SIZE
+
+_ENTRY_HEADER = struct.Struct("<QqHB")  # inode, offset, record size, type
+_DT_UNKNOWN, _DT_DIR = 0, 4
+
+
+class DirectoryStreams:
+    """The unread entries of each open directory. A descriptor at offset 0 starts a new listing."""
+
+    def __init__(self, overlay: Overlay) -> None:
+        self._overlay = overlay
+        self._records: dict[tuple[int, int, str], collections.deque[bytes]] = {}
+
+    def read_entries(self, call: Call, directory: str) -> int | None:
+        """Fill the caller's buffer and return its size, or None if the kernel began this listing."""
+        key = (call.get_process_id(), call.arguments[0], directory)
+        descriptor = call.duplicate_descriptor(call.arguments[0])
+        try:
+            offset = os.lseek(descriptor, 0, os.SEEK_CUR)
+            if offset == 0:
+                entries = {".": True, "..": True, **self._overlay.list_directory(directory)}
+                self._records[key] = collections.deque(map(_pack_entry, entries, entries.values()))
+                os.lseek(descriptor, 1, os.SEEK_SET)
+            elif offset != 1 or key not in self._records:
+                return None
+        finally:
+            os.close(descriptor)
+        records, data = self._records[key], bytearray()
+        capacity = min(call.arguments[2] & 0xFFFFFFFF, MAX_STRING_SIZE)
+        while records and len(data) + len(records[0]) <= capacity:
+            data += records.popleft()
+        memory.write_bytes(call.thread_id, call.arguments[1], bytes(data))
+        return len(data)
+
+
+def _pack_entry(name: str, is_directory: bool) -> bytes:
+    encoded_name = os.fsencode(name)
+    size = (_ENTRY_HEADER.size + len(encoded_name) + 8) & ~7
+    header = _ENTRY_HEADER.pack(1, 1, size, _DT_DIR if is_directory else _DT_UNKNOWN)
+    return (header + encoded_name).ljust(size, b"\0")

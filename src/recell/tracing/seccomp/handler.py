@@ -1,0 +1,281 @@
+"""Reports each intercepted system call to the recorder, and redirects it to the overlay when staging."""
+
+import errno
+import os
+from collections.abc import Callable
+
+import msgspec
+
+from recell.tracing.access_log import Note
+from recell.tracing.recorder import Recorder
+from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
+from recell.tracing.seccomp.call import Call
+from recell.tracing.seccomp.directory_streams import DirectoryStreams
+from recell.tracing.seccomp.kernel import Listener
+from recell.tracing.seccomp.protocol import NOTE_PREFIX
+from recell.tracing.seccomp.syscalls import AT_REMOVEDIR, RENAME_NOREPLACE
+from recell.tracing.seccomp.tentative_opens import TentativeOpens
+
+
+class SyscallHandler:
+    """Handles the calls of one observation. `_handle_<operation>` serves each `Syscall.operation`."""
+
+    def __init__(self, recorder: Recorder, listener: Listener, thread_modes: ThreadModes) -> None:
+        self.recorder = recorder
+        self._overlay = recorder.overlay
+        self._resolve_parents = recorder.outputs.resolve_parents
+        self._listener = listener
+        self._thread_modes = thread_modes
+        self._is_staging = bool(recorder.overlay.directory)
+        self._streams = DirectoryStreams(recorder.overlay)
+        self._tentative_opens = TentativeOpens(recorder)
+        # The kernel reports a descriptor's physical path; this is the path by which it was opened.
+        self._logical_directories: dict[str, str] = {}
+
+    def has_staged_entries(self) -> bool:
+        return self._is_staging and bool(self.recorder.outputs)
+
+    def handle_call(self, call: Call) -> int | None:
+        """Return the call's result or negative errno, or None if the kernel is to run it."""
+        try:
+            if call.mode == Mode.SUSPENDED:
+                return self._redirect_unrecorded(call)
+            result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
+        except Exception as error:
+            if not (isinstance(error, OSError) and error.errno == errno.EFAULT):
+                self.recorder.mark_volatile(f"made a system call that could not be observed ({error!a})")
+            return None
+        return result
+
+    def _redirect_unrecorded(self, call: Call) -> int | None:
+        """Let a suspended thread read what the work has staged."""
+        operation = call.syscall.operation
+        if operation == "list":
+            return self._list_staged(call, self._get_listed_directory(call))
+        if operation in ("open", "probe") and (path := self._read_path(call)) and self._is_staged(path):
+            if operation == "probe":
+                return self._redirect_call(call, path)
+            return self._open_staged(call, path, *call.options[:2])
+        return None
+
+    def _handle_foreign(self, call: Call) -> None:
+        self.recorder.mark_volatile("ran a program of another architecture, which cannot be observed")
+
+    def _handle_probe(self, call: Call) -> int | None:
+        raw_path, directory = call.read_path(0)
+        if raw_path.startswith(NOTE_PREFIX):
+            encoded_note = bytes.fromhex(raw_path.removeprefix(NOTE_PREFIX))
+            self.recorder.record_note(msgspec.msgpack.decode(encoded_note, type=Note))
+            return 0
+        path = self._normalize_path(raw_path, directory)
+        if path and call.mode == Mode.RECORD:
+            self.recorder.record_probe(path)
+        return self._redirect_call(call, path)
+
+    _handle_metadata = _handle_probe
+
+    def _handle_readlink(self, call: Call) -> int | None:
+        path = self._read_path(call)
+        if path and self._is_staged(path):
+            return -errno.EINVAL if self.recorder.get_status(path) else -errno.ENOENT
+        if path and os.path.islink(path):
+            self.recorder.record_link_read(path)
+        return None
+
+    def _handle_xattr(self, call: Call) -> int | None:
+        path = self._read_path(call)
+        return -errno.ENOTSUP if path and self._is_staged(path) else None
+
+    def _handle_chmod(self, call: Call) -> int | None:
+        if path := self._read_path(call):
+            self.recorder.record_mode_change(path, call.options[0] & 0o7777)
+        return self._redirect_call(call, path)
+
+    def _handle_truncate(self, call: Call) -> int | None:
+        if path := self._read_path(call):
+            self.recorder.record_open(path, os.O_WRONLY)
+        return self._redirect_call(call, path)
+
+    def _handle_open(self, call: Call) -> int | None:
+        return self._open_file(call, call.options[0] & 0xFFFFFFFF, call.options[1])
+
+    def _handle_create(self, call: Call) -> int | None:
+        return self._open_file(call, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, call.options[0])
+
+    def _handle_list(self, call: Call) -> int | None:
+        if path := self._get_listed_directory(call):
+            self.recorder.record_listing(path)
+        return self._list_staged(call, path)
+
+    def _handle_chdir(self, call: Call) -> None:
+        if path := self._read_path(call):
+            self.recorder.record_probe(path)
+            self._overlay.materialize_directory(self._add_logical_directory(path))
+
+    def _handle_execute(self, call: Call) -> None:
+        if self._thread_modes[PROGRAM_MODE_INDEX] == Mode.RECORD:
+            path = self._read_any_path(call, 0)
+            if self._is_staged(path):
+                self._stop_staging(f"executed {path}, which it had written")
+            self.recorder.record_execution(path, call.read_program_arguments())
+
+    def _handle_mkdir(self, call: Call) -> int | None:
+        if not (path := self._read_path(call)):
+            self._handle_mknod(call)
+            return None
+        self.recorder.record_directory_creation(path)
+        mode = call.options[0] & 0o7777
+        return self._stage_change(lambda: self._overlay.make_directory(self._resolve_parents(path), mode))
+
+    def _handle_unlink(self, call: Call) -> int | None:
+        if not (path := self._read_path(call)):
+            return None
+        flags = call.options[0] if call.syscall.is_at else 0
+        is_directory = call.syscall.operation == "rmdir" or bool(flags & AT_REMOVEDIR)
+        if self.recorder.is_created_in_place(path) and not self._is_staged(path):
+            # Lock files and journals are shared with other processes, so their removal is too.
+            return None
+        self.recorder.record_removal(path, is_directory)
+        return self._stage_change(
+            lambda: self._overlay.remove_entry(self._resolve_parents(path), is_directory)
+        )
+
+    _handle_rmdir = _handle_unlink
+
+    def _handle_rename(self, call: Call) -> int | None:
+        flags = 0 if call.syscall.flags_index is None else call.options[call.syscall.flags_index] & 0xFF
+        if not (paths := self._read_path_pair(call)):
+            return None
+        if flags & ~RENAME_NOREPLACE:
+            self._stop_staging(f"exchanged {paths[0]} and {paths[1]}")
+        if flags:
+            self.recorder.record_probe(paths[1])
+        if not flags or not self.recorder.get_status(paths[1]):
+            self.recorder.record_rename(*paths)
+        source, destination = map(self._resolve_parents, paths)
+        return self._stage_change(lambda: self._overlay.rename_entry(source, destination, not flags))
+
+    def _handle_link(self, call: Call) -> int | None:
+        if not (paths := self._read_path_pair(call)):
+            return None
+        self.recorder.record_link(*paths)
+        return self._stage_change(lambda: self._overlay.link_file(*map(self._resolve_parents, paths)))
+
+    def _handle_symlink(self, call: Call) -> None:
+        if path := self._read_path(call, 1):
+            if self._is_staging:
+                self._stop_staging(f"created the symbolic link {path}")
+            self.recorder.record_link(None, path)
+
+    def _handle_mknod(self, call: Call) -> None:
+        if self.has_staged_entries():
+            self._materialize_parent(self._read_any_path(call, 0))
+
+    def _handle_bind(self, call: Call) -> None:
+        address, _ = call.read_socket_address()
+        if address.startswith("/"):
+            self.recorder.record_socket_creation(address)
+            self._materialize_parent(address)
+
+    def _handle_connect(self, call: Call) -> None:
+        self.recorder.record_connection(*call.read_socket_address())
+
+    def _open_file(self, call: Call, flags: int, mode: int) -> int | None:
+        if not (path := self._read_path(call)):
+            if flags & os.O_CREAT:
+                self._handle_mknod(call)
+            return None
+        replaced_path = None
+        if flags & (os.O_PATH | os.O_DIRECTORY):
+            self.recorder.record_probe(path)
+        else:
+            self._tentative_opens.add_open(call.thread_id, path, flags)
+            replaced_path = self.recorder.record_open(path, flags)
+        if not replaced_path and not self.recorder.has_read(path):
+            self._add_logical_directory(path)
+        if self._is_staging and (replaced_path or self._is_staged(path)):
+            return self._open_staged(call, replaced_path or path, flags, mode)
+        if flags & os.O_CREAT:
+            self._materialize_parent(path)
+        return None
+
+    def _open_staged(self, call: Call, path: str, flags: int, mode: int) -> int | None:
+        def open_file() -> int:
+            descriptor = self._overlay.open_file(
+                self._resolve_parents(path), flags & 0x7FFFFFFF, mode & 0o7777
+            )
+            return self._listener.transfer_descriptor(call.notification_id, descriptor, flags)
+
+        return self._stage_change(open_file)
+
+    def _list_staged(self, call: Call, path: str | None) -> int | None:
+        if path and self.has_staged_entries():
+            directory = self.recorder.outputs.resolve_directory(path)
+            if self._overlay.has_changed_entries(directory):
+                return self._streams.read_entries(call, directory)
+        return None
+
+    def _redirect_call(self, call: Call, path: str | None) -> int | None:
+        if path and self._is_staged(path):
+            return self._stage_change(lambda: call.redirect_to(self.recorder.outputs.locate(path)))
+        return None
+
+    def _stage_change(self, operation: Callable[[], int | None]) -> int | None:
+        """When staging, run `operation` instead of the system call and return the call's result."""
+        if not self._is_staging:
+            return None
+        try:
+            return operation() or 0
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, None):
+                self.recorder.mark_volatile(f"could not stage a file ({error!a})")
+            return -(error.errno or errno.EIO)
+
+    def _stop_staging(self, reason: str) -> None:
+        """Continue on the real file system, for an operation that the overlay cannot represent."""
+        self.recorder.mark_volatile(reason)
+        self._overlay.materialize_all()
+        self._is_staging = False
+
+    def _is_staged(self, path: str) -> bool:
+        return self.has_staged_entries() and self._resolve_parents(path) in self._overlay
+
+    def _materialize_parent(self, path: str) -> None:
+        if self.has_staged_entries():
+            self._overlay.materialize_directory(os.path.dirname(self._resolve_parents(path)))
+
+    def _add_logical_directory(self, path: str) -> str:
+        physical_path = self.recorder.outputs.resolve_directory(path)
+        self._logical_directories[physical_path] = path
+        return physical_path
+
+    def _get_listed_directory(self, call: Call) -> str | None:
+        return self._normalize_path(".", call.get_descriptor_path(call.arguments[0]))
+
+    def _read_path(self, call: Call, index: int = 0) -> str | None:
+        """Return a normalized path argument, or None if it is not tracked."""
+        return self._normalize_path(*call.read_path(index))
+
+    def _read_any_path(self, call: Call, index: int) -> str:
+        path, directory = call.read_path(index)
+        untracked_path = os.path.join(directory.removeprefix(self._overlay.directory), path)
+        return self._normalize_path(path, directory) or os.path.normpath(untracked_path)
+
+    def _read_path_pair(self, call: Call) -> tuple[str, str] | None:
+        """Return the source and destination of a rename or link, or None if neither is tracked."""
+        source, destination = self._read_any_path(call, 0), self._read_any_path(call, 1 + call.syscall.is_at)
+        is_tracked = self.recorder.policy.is_tracked
+        if not is_tracked(source) and not is_tracked(destination):
+            return None
+        if self._is_staging:
+            tree = self._overlay.list_tree(self._resolve_parents(source))
+            has_links = any(os.path.islink(self._overlay.locate(path)) for path, _ in tree)
+            if has_links or not is_tracked(source) or not is_tracked(destination):
+                self._stop_staging(f"moved or linked {source} to {destination}")
+        return source, destination
+
+    def _normalize_path(self, path: str, directory: str) -> str | None:
+        if directory:
+            directory = directory.removeprefix(self._overlay.directory)
+            directory = self._logical_directories.get(directory, directory)
+        return self.recorder.normalize_path(path, directory) if path else None

@@ -1,0 +1,141 @@
+"""The supervisor process's event loop."""
+
+import contextlib
+import os
+import select
+import shutil
+import signal
+import socket
+
+import msgspec
+
+from recell.tracing.access_log import AccessLog
+from recell.tracing.recorder import Recorder
+from recell.tracing.scope import Mode
+from recell.tracing.seccomp.call import Call, memory
+from recell.tracing.seccomp.handler import SyscallHandler
+from recell.tracing.seccomp.kernel import Listener
+from recell.tracing.seccomp.protocol import SUCCESS, TOUCHED, Channel, Collect, Configure
+
+_REQUEST_DECODER = msgspec.msgpack.Decoder(Configure | Collect)
+
+
+class _Tracee:
+    """One traced process and its descendants. Raises OSError if the handshake fails."""
+
+    def __init__(self, connection_descriptor: int, memory_descriptor: int) -> None:
+        self.channel = Channel(socket.socket(fileno=connection_descriptor), memory_descriptor)
+        os.close(memory_descriptor)
+        process_id, address = msgspec.msgpack.decode(self.channel.receive_message())
+        try:
+            memory.read_bytes(process_id, address, 1)
+        except OSError as error:
+            self.channel.send_message(str(error).encode())
+            raise
+        self.channel.send_message(SUCCESS)
+        descriptors = socket.recv_fds(self.channel.connection, 1, 1)[1]
+        if not descriptors:
+            raise ConnectionResetError(f"process {process_id} installed no filter")
+        self.listener = Listener(descriptors[0])
+        self._handler: SyscallHandler | None = None
+
+    def answer_notification(self) -> None:
+        notification = self.listener.receive_notification()
+        result = None
+        if number := self.channel.observation_number[0]:
+            mode = self.channel.thread_modes[notification[1]]
+            if mode != Mode.SUSPENDED or (self._handler and self._handler.has_staged_entries()):
+                result = self._get_handler(number).handle_call(Call(notification, mode))
+        self.listener.send_response(notification[0], result)
+
+    def answer_request(self) -> None:
+        request = _REQUEST_DECODER.decode(self.channel.receive_message())
+        if isinstance(request, Configure):
+            self._configuration = request
+            self.channel.send_message(SUCCESS)
+            return
+        recorder = self._get_handler(request.observation_number).recorder
+        self._handler = None
+        try:
+            for note in request.notes:
+                recorder.record_note(note)
+            reply = msgspec.msgpack.encode(recorder.finish_log())
+        except Exception as error:
+            reply = msgspec.msgpack.encode(AccessLog(failure=ascii(error)))
+            shutil.rmtree(recorder.overlay.directory, ignore_errors=True)
+        self.channel.send_message(reply)
+
+    def abandon_observation(self) -> None:
+        """Discard what a process that exited had staged. Its surviving children run unobserved."""
+        self.channel.observation_number[0] = 0
+        if self._handler:
+            shutil.rmtree(self._handler.recorder.overlay.directory, ignore_errors=True)
+        self._handler = None
+
+    def _get_handler(self, observation_number: int) -> SyscallHandler:
+        if self._handler is None:
+            prefix = self._configuration.staging_prefix
+            recorder = Recorder(self._configuration.policy, prefix and f"{prefix}{observation_number}")
+            self._handler = SyscallHandler(recorder, self.listener, self.channel.thread_modes)
+            with contextlib.suppress(ConnectionError):
+                self.channel.send_message(TOUCHED)
+        return self._handler
+
+
+class _EventLoop:
+    def __init__(self, attach_socket: socket.socket) -> None:
+        self._attach_socket = attach_socket
+        self._poller = select.poll()
+        self._poller.register(attach_socket, select.POLLIN)
+        self._tracees: dict[int, _Tracee] = {}
+
+    def serve_tracees(self) -> None:
+        while self._tracees or self._attach_socket.fileno() >= 0:
+            for descriptor, events in self._poller.poll():
+                tracee = self._tracees.get(descriptor)
+                try:
+                    if tracee is None:
+                        self._attach_tracee()
+                    elif descriptor != tracee.listener.descriptor:
+                        self._serve_channel(tracee)
+                    elif events & select.POLLIN:
+                        tracee.answer_notification()
+                    elif events & select.POLLHUP:
+                        self._close_descriptor(descriptor)
+                except OSError:
+                    # The traced process was interrupted or exited, or its handshake failed.
+                    continue
+
+    def _attach_tracee(self) -> None:
+        descriptors = socket.recv_fds(self._attach_socket, 1, 2)[1]
+        if not descriptors:
+            self._close_descriptor(self._attach_socket.detach())
+            return
+        tracee = _Tracee(*descriptors)
+        for descriptor in (tracee.listener.descriptor, tracee.channel.connection.fileno()):
+            self._tracees[descriptor] = tracee
+            self._poller.register(descriptor, select.POLLIN)
+
+    def _serve_channel(self, tracee: _Tracee) -> None:
+        try:
+            tracee.answer_request()
+        except ConnectionError:
+            tracee.abandon_observation()
+            self._close_descriptor(tracee.channel.connection.detach())
+
+    def _close_descriptor(self, descriptor: int) -> None:
+        self._poller.unregister(descriptor)
+        self._tracees.pop(descriptor, None)
+        os.close(descriptor)
+
+
+def run_supervisor(attach_descriptor: int, staging_root: str) -> None:
+    """Serve the processes that attach through the socket `attach_descriptor` until all have exited."""
+    # A batch system signals every process of a job, and traced processes need files to shut down.
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2):
+        signal.signal(signal_number, signal.SIG_IGN)
+    os.mkdir(staging_root, 0o700)
+    try:
+        _EventLoop(socket.socket(fileno=attach_descriptor)).serve_tracees()
+    finally:
+        shutil.rmtree(staging_root, ignore_errors=True)

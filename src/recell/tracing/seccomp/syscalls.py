@@ -1,0 +1,93 @@
+"""The system calls that are intercepted, and the positions of their arguments."""
+
+import os
+from typing import NamedTuple
+
+AT_FDCWD = -100
+AT_REMOVEDIR = 0x200
+AT_EMPTY_PATH = 0x1000
+RENAME_NOREPLACE = 1
+
+MACHINE = os.uname().machine
+AUDIT_ARCHITECTURES = {"x86_64": 0xC000003E, "aarch64": 0xC00000B7}
+
+
+def _select(x86_64: int, aarch64: int = -1) -> int:
+    return aarch64 if MACHINE == "aarch64" else x86_64
+
+
+SECCOMP = _select(317, 277)
+PIDFD_GETFD = 438
+# io_uring_setup and openat2 would bypass interception. They fail with ENOSYS, and callers fall back.
+DISABLED_NUMBERS = (425, 437)
+
+_STAT_SIZE = _select(144, 128)
+
+
+class Syscall(NamedTuple):
+    """`operation` selects the handler. If `is_at`, a directory descriptor precedes each path.
+
+    Indexes count from the argument after the first path. `flags_index` is that of the AT_ flags. The
+    call reads or, if it is a probe, fills the `buffer_size` bytes at `buffer_index`.
+    """
+
+    operation: str
+    is_at: bool = False
+    flags_index: int | None = None
+    buffer_index: int = 0
+    buffer_size: int = 0
+
+
+_SYSCALLS_BY_NAME = {
+    "open": (_select(2), Syscall("open")),
+    "openat": (_select(257, 56), Syscall("open", True)),
+    "creat": (_select(85), Syscall("create")),
+    "truncate": (_select(76, 45), Syscall("truncate")),
+    "stat": (_select(4), Syscall("probe", buffer_size=_STAT_SIZE)),
+    "lstat": (_select(6), Syscall("probe", buffer_size=_STAT_SIZE)),
+    "newfstatat": (_select(262, 79), Syscall("probe", True, flags_index=1, buffer_size=_STAT_SIZE)),
+    "statx": (_select(332, 291), Syscall("probe", True, flags_index=0, buffer_index=2, buffer_size=256)),
+    "statfs": (_select(137, 43), Syscall("probe", buffer_size=120)),
+    "access": (_select(21), Syscall("probe")),
+    "faccessat": (_select(269, 48), Syscall("probe", True)),
+    "faccessat2": (439, Syscall("probe", True)),
+    "readlink": (_select(89), Syscall("readlink")),
+    "readlinkat": (_select(267, 78), Syscall("readlink", True)),
+    "getdents64": (_select(217, 61), Syscall("list")),
+    "execve": (_select(59, 221), Syscall("execute")),
+    "execveat": (_select(322, 281), Syscall("execute", True)),
+    "chdir": (_select(80, 49), Syscall("chdir")),
+    "mkdir": (_select(83), Syscall("mkdir")),
+    "mkdirat": (_select(258, 34), Syscall("mkdir", True)),
+    "rmdir": (_select(84), Syscall("rmdir")),
+    "unlink": (_select(87), Syscall("unlink")),
+    "unlinkat": (_select(263, 35), Syscall("unlink", True)),
+    "rename": (_select(82), Syscall("rename")),
+    "renameat": (_select(264, 38), Syscall("rename", True)),
+    "renameat2": (_select(316, 276), Syscall("rename", True, flags_index=2)),
+    "link": (_select(86), Syscall("link")),
+    "linkat": (_select(265, 37), Syscall("link", True)),
+    "symlink": (_select(88), Syscall("symlink")),
+    "symlinkat": (_select(266, 36), Syscall("symlink", True)),
+    "chmod": (_select(90), Syscall("chmod")),
+    "fchmodat": (_select(268, 53), Syscall("chmod", True)),
+    "fchmodat2": (452, Syscall("chmod", True)),
+    "chown": (_select(92), Syscall("metadata")),
+    "lchown": (_select(94), Syscall("metadata")),
+    "fchownat": (_select(260, 54), Syscall("metadata", True)),
+    "utime": (_select(132), Syscall("metadata", buffer_size=16)),
+    "utimes": (_select(235), Syscall("metadata", buffer_size=32)),
+    "utimensat": (_select(280, 88), Syscall("metadata", True, buffer_size=32)),
+    "setxattr": (_select(188, 5), Syscall("xattr")),
+    "lsetxattr": (_select(189, 6), Syscall("xattr")),
+    "getxattr": (_select(191, 8), Syscall("xattr")),
+    "lgetxattr": (_select(192, 9), Syscall("xattr")),
+    "listxattr": (_select(194, 11), Syscall("xattr")),
+    "llistxattr": (_select(195, 12), Syscall("xattr")),
+    "mknod": (_select(133), Syscall("mknod")),
+    "mknodat": (_select(259, 33), Syscall("mknod", True)),
+    "connect": (_select(42, 203), Syscall("connect")),
+    "bind": (_select(49, 200), Syscall("bind")),
+}
+
+SYSCALLS = {number: syscall for number, syscall in _SYSCALLS_BY_NAME.values() if number >= 0}

@@ -1,0 +1,136 @@
+"""The process-wide tracer, which observes one cell or task at a time."""
+
+import functools
+import os
+import tempfile
+from typing import Protocol
+
+from recell.formats.errors import InvalidInputError
+from recell.formats.trace import View
+from recell.tracing.access_log import AccessLog, Note
+from recell.tracing.hooks.callers import get_library_prefixes
+from recell.tracing.hooks.environ import install_environ_hooks
+from recell.tracing.hooks.imports import install_import_hooks
+from recell.tracing.hooks.libraries import install_library_hooks
+from recell.tracing.hooks.network import install_network_hooks
+from recell.tracing.hooks.path_functions import install_path_hooks
+from recell.tracing.open_handles import OpenHandles
+from recell.tracing.policy import PathPolicy, create_policy
+from recell.tracing.scope import ThreadModes, state, suspend_tracing
+from recell.tracing.seccomp.backend import SeccompBackend
+from recell.tracing.seccomp.launcher import Supervisor
+
+_EMPTY_LOG = AccessLog()
+
+
+class Backend(Protocol):
+    """A source of file and network operations."""
+
+    thread_modes: ThreadModes
+
+    def configure(self, policy: PathPolicy, staging_prefix: str) -> None:
+        """Apply to later observations. Observation n stages in `staging_prefix` + n, if it is not empty."""
+
+    def begin_observation(self, number: int) -> None: ...
+
+    def end_observation(self) -> AccessLog | None: ...
+
+    def send_note(self, note: Note) -> None: ...
+
+
+class Tracer:
+    """`fallback_reason` says why system calls are not observed, and is empty if they are."""
+
+    def __init__(self, backend: Backend, staging_root: str, fallback_reason: str = "") -> None:
+        self.fallback_reason = fallback_reason
+        self.log: AccessLog | None = None
+        self._backend = backend
+        self._staging_root = staging_root
+        self._staging_prefix = ""
+        self._view: View | None = None
+        self._observation_count = 0
+        self._open_handles = OpenHandles()
+
+    def observe(self, view: View, stage_writes: bool = False) -> "Tracer":
+        """Return a context that records the accesses of this process and its children. It does not nest.
+
+        Afterwards `log` holds them, or None if there were none. `stage_writes` is for tasks: written
+        files stay private until they are installed, and the local modules that are imported are
+        inputs. A notebook tracks its local modules itself.
+        """
+        if view is not self._view or stage_writes != bool(self._staging_prefix):
+            if view != self._view or stage_writes != bool(self._staging_prefix):
+                self._staging_prefix = f"{self._staging_root}/{os.urandom(8).hex()}-" if stage_writes else ""
+                with suspend_tracing():
+                    policy = create_policy(view, [*get_library_prefixes(), self._staging_root])
+                self._backend.configure(policy, self._staging_prefix)
+            self._view = view
+        return self
+
+    def __enter__(self) -> "Tracer":
+        self._observation_count += 1
+        state.staging_directory = self._staging_prefix and f"{self._staging_prefix}{self._observation_count}"
+        if state.sent_notes:
+            state.sent_notes, state.url_versions = set(), {}
+        self._backend.begin_observation(self._observation_count)
+        state.view = self._view
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        state.view = self.log = None
+        log = self._backend.end_observation()
+        if log is not None or self._open_handles.handles:
+            log = log or AccessLog()
+            self._open_handles.update_log(log)
+            self.log = None if log == _EMPTY_LOG else log
+
+
+_tracer: Tracer | None = None
+
+
+def start_tracer(supervisor: Supervisor | None = None) -> Tracer:
+    """Return this process's tracer, starting it on the first call.
+
+    It observes the calling thread and the threads and processes that descend from it, for as long as
+    they live. `supervisor` may have been started before a fork; by default a new one starts. Where
+    seccomp is unavailable, or RECELL_TRACER is "audit", the tracer uses Python's audit events.
+    """
+    global _tracer
+    if _tracer is None:
+        _tracer = _create_tracer(supervisor)
+    return _tracer
+
+
+@functools.cache
+def install_hooks() -> None:
+    """Install the in-process hooks, which are inert between observations. A fork parent may call it."""
+    get_library_prefixes()
+    tempfile.gettempdir()
+    install_environ_hooks()
+    install_import_hooks()
+    install_path_hooks()
+    install_library_hooks()
+    install_network_hooks()
+
+
+def _create_tracer(supervisor: Supervisor | None) -> Tracer:
+    install_hooks()
+    choice = os.environ.get("RECELL_TRACER") or "seccomp"
+    if choice not in ("seccomp", "audit"):
+        raise InvalidInputError(f"RECELL_TRACER is {choice!r}; expected 'seccomp' or 'audit'")
+    backend: Backend
+    try:
+        if choice == "audit":
+            raise OSError("RECELL_TRACER is 'audit'")
+        if supervisor is None or not supervisor.is_running():
+            supervisor = Supervisor.start()
+        backend = SeccompBackend(supervisor)
+        tracer = Tracer(backend, supervisor.staging_root)
+    except OSError as error:
+        from recell.tracing.audit import AuditBackend
+
+        backend = AuditBackend()
+        tracer = Tracer(backend, os.devnull, str(error))
+    state.thread_modes = backend.thread_modes
+    state.send_note = backend.send_note
+    return tracer

@@ -1,0 +1,121 @@
+"""Versions of remote objects. A URL subject is the URL, then a newline and its non-secret options."""
+
+import contextlib
+import contextvars
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+from recell.formats.digest import hash_parts
+from recell.formats.errors import RecellError
+from recell.tracing.scope import suspend_tracing
+
+ABSENT_VERSION = ""
+REQUEST_TIMEOUT = 30.0
+
+_PUBLIC_OPTIONS = ("anon", "endpoint_url", "region_name", "profile", "requester_pays", "version_aware")
+
+# True while network access is covered by a URL observation or a declaration of immutability.
+is_network_accounted = contextvars.ContextVar("is_network_accounted", default=False)
+
+# The complete options, credentials included, that this process has seen for each set of public ones.
+_private_options: dict[str, Mapping[str, Any]] = {}
+
+
+class VersionUnavailableError(RecellError):
+    """A server cannot be reached, or reports no version of an object."""
+
+
+@contextlib.contextmanager
+def account_network() -> Iterator[None]:
+    """Exempt the connections of the calling context, and of coroutines that it starts, from volatility."""
+    token = is_network_accounted.set(True)
+    try:
+        yield
+    finally:
+        is_network_accounted.reset(token)
+
+
+def make_url_subject(url: str, options: Mapping[str, Any]) -> str:
+    """Return the subject of `url` accessed with the fsspec storage `options`."""
+    if not url.startswith("s3://"):
+        return url
+    public_options = _select_public_options(options)
+    if client_options := _select_public_options(options.get("client_kwargs") or {}):
+        public_options["client_kwargs"] = client_options
+    encoded_options = json.dumps(public_options, sort_keys=True)
+    _private_options[encoded_options] = options
+    return f"{url}\n{encoded_options}"
+
+
+def get_url(subject: str) -> str:
+    return subject.partition("\n")[0]
+
+
+def fetch_version(subject: str, is_listing: bool) -> str:
+    """Return the present version of an object, or of the names and sizes below a prefix.
+
+    Raises VersionUnavailableError if there is none to compare.
+    """
+    url, _, encoded_options = subject.partition("\n")
+    with account_network(), suspend_tracing():
+        try:
+            if url.startswith("s3://"):
+                return _fetch_s3_version(url, encoded_options, is_listing)
+            return _fetch_http_version(url)
+        except FileNotFoundError:
+            return ABSENT_VERSION
+        except Exception as error:
+            raise VersionUnavailableError(f"read {url}, which has no version to check ({error})") from error
+
+
+def is_immutable_peer(address: str, port: int, url_prefixes: Iterable[str]) -> bool:
+    """Return whether one of `url_prefixes` declares the whole server at `address` and `port` immutable."""
+    import socket
+    from urllib.parse import urlsplit
+
+    for prefix in url_prefixes:
+        with contextlib.suppress(OSError, ValueError):
+            parts = urlsplit(prefix)
+            declared_port = parts.port or {"http": 80, "https": 443}.get(parts.scheme)
+            if parts.path in ("", "/") and port == declared_port:
+                peers = socket.getaddrinfo(parts.hostname, port)
+                if any(peer[4][0] == address for peer in peers):
+                    return True
+    return False
+
+
+def _select_public_options(options: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: options[name] for name in _PUBLIC_OPTIONS if options.get(name)}
+
+
+def _fetch_http_version(url: str) -> str:
+    import urllib.error
+    import urllib.request
+
+    if not url.startswith(("http://", "https://")):
+        raise ValueError("unsupported URL scheme")
+    try:
+        request = urllib.request.Request(url, method="HEAD")
+        with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT) as response:
+            etag: str = response.headers.get("ETag", "")
+    except urllib.error.HTTPError as error:
+        if error.code in (404, 410):
+            return ABSENT_VERSION
+        raise
+    if not etag or etag.startswith("W/"):
+        raise ValueError("the server sends no strong ETag")
+    return etag
+
+
+def _fetch_s3_version(url: str, encoded_options: str, is_listing: bool) -> str:
+    import fsspec
+
+    options = _private_options.get(encoded_options) or json.loads(encoded_options)
+    overrides = {"asynchronous": False, "loop": None, "use_listings_cache": False}
+    file_system = fsspec.filesystem("s3", **{**options, **overrides})
+    if is_listing:
+        sizes = sorted((name, entry["size"]) for name, entry in file_system.find(url, detail=True).items())
+        return hash_parts(json.dumps(sizes).encode()).hex()
+    details = file_system.info(url)
+    return "directory" if details["type"] == "directory" else str(details["ETag"])

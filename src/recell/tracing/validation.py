@@ -1,0 +1,166 @@
+"""Checks recorded observations against the present state of one view."""
+
+import os
+import time
+from collections.abc import Iterable, Sequence
+
+from recell.formats.digest import hash_parts
+from recell.formats.errors import InvalidInputError
+from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.environment_variables import get_variable_state
+from recell.tracing.file_digests import FileDigests, map_file_operation
+from recell.tracing.file_states import (
+    ABSENT,
+    ANY_FILE,
+    get_probe_state,
+    get_status,
+    hash_listing,
+    list_directory,
+    pack_signature,
+    read_link,
+)
+from recell.tracing.paths import PathMapper, format_subject, split_listing_subject
+from recell.tracing.programs import find_program
+from recell.tracing.scope import suspend_tracing
+from recell.tracing.urls import VersionUnavailableError, fetch_version, get_url
+
+# The state of an input that cannot be examined. It equals no recorded state.
+_UNAVAILABLE = b"unavailable"
+_CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
+_SAMPLE_SIZE = 256
+_SLOW_STAT_SECONDS = 200e-6
+
+
+class Validator:
+    """Blocking and batched. It caches no file state, so every call sees the present one.
+
+    An `assumed` observation counts as unchanged where its input is absent; `used_assumptions`
+    collects those that did.
+    """
+
+    def __init__(self, view: View, digests: FileDigests, assumed: Iterable[Observation] = ()) -> None:
+        self.used_assumptions: set[Observation] = set()
+        self._view = view
+        self._digests = digests
+        self._mapper = PathMapper(view)
+        self._assumed_states: dict[tuple[ObservationKind, str], list[bytes]] = {}
+        for item in assumed:
+            self._assumed_states.setdefault((item.kind, item.subject), []).append(item.state)
+
+    def find_changes(self, observations: Iterable[Observation]) -> list[Observation]:
+        """Return the distinct `observations` that no longer hold or cannot be checked."""
+        with suspend_tracing():
+            unproven = list(dict.fromkeys(self._skip_untouched_files(list(observations))))
+            if not unproven:
+                return []
+            files = [item for item in unproven if item.kind in _CONTENT_KINDS]
+            others = [item for item in unproven if item.kind not in _CONTENT_KINDS]
+            states = self._get_content_states(files) + map_file_operation(self._get_state, others)
+        pairs = zip(files + others, states, strict=True)
+        return [
+            item for item, state in pairs if state != item.state and not self._apply_assumption(item, state)
+        ]
+
+    def describe_change(self, observation: Observation) -> str:
+        """Return a short phrase for a changed observation, such as "data/1998.nc content"."""
+        kind, subject = observation.kind, observation.subject
+        match kind:
+            case ObservationKind.FILE | ObservationKind.PROBE:
+                with suspend_tracing():
+                    is_present = os.path.exists(self._mapper.to_path(subject) or "")
+                change = "content" if kind == ObservationKind.FILE else "size or type"
+                change = "created" if observation.state == ABSENT else change
+                return f"{format_subject(subject)} {change if is_present else 'missing'}"
+            case ObservationKind.LISTING:
+                directory, pattern, _ = split_listing_subject(subject)
+                return f"{format_subject(os.path.join(directory, pattern))} listing"
+            case ObservationKind.LINK:
+                return f"{format_subject(subject)} link target"
+            case ObservationKind.PROGRAM:
+                return f"program {subject}"
+            case ObservationKind.ENVIRONMENT_VARIABLE:
+                return f"environment variable {subject}"
+            case ObservationKind.URL | ObservationKind.URL_LISTING:
+                return f"{get_url(subject)} {'version' if kind == ObservationKind.URL else 'listing'}"
+            case ObservationKind.LOCATION:
+                return "absolute path of the notebook directory"
+            case ObservationKind.DISTRIBUTION:
+                versions = (observation.state, self._get_state(observation))
+                return f"{subject} " + " -> ".join(version.decode() or "absent" for version in versions)
+
+    def _skip_untouched_files(self, observations: list[Observation]) -> list[Observation]:
+        """Return the observations that one stat does not prove. A slow file system gets threads."""
+        start = time.monotonic()
+        unproven = self._compare_signatures(observations[:_SAMPLE_SIZE])
+        if time.monotonic() - start < _SAMPLE_SIZE * _SLOW_STAT_SECONDS:
+            return unproven + self._compare_signatures(observations[_SAMPLE_SIZE:])
+        offsets = range(_SAMPLE_SIZE, len(observations), _SAMPLE_SIZE)
+        batches = [observations[offset : offset + _SAMPLE_SIZE] for offset in offsets]
+        return unproven + [
+            item for rest in map_file_operation(self._compare_signatures, batches) for item in rest
+        ]
+
+    def _compare_signatures(self, observations: Sequence[Observation]) -> list[Observation]:
+        # PathMapper.to_path and get_signature are inlined: this loop runs once per input file.
+        directories, stat, file_kind = self._mapper.root_directories, os.stat, ObservationKind.FILE
+        unproven = []
+        for item in observations:
+            if item.signature and item.kind is file_kind:
+                root, _, relative_path = item.subject.partition("/")
+                try:
+                    status = stat(f"{directories[root]}/{relative_path}")
+                except (OSError, KeyError):
+                    pass
+                else:
+                    if item.signature == pack_signature(
+                        status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino
+                    ):
+                        continue
+            unproven.append(item)
+        return unproven
+
+    def _get_content_states(self, observations: list[Observation]) -> list[bytes]:
+        paths = [self._find_file(item) or "" for item in observations]
+        return [
+            version.digest if version else _UNAVAILABLE if os.path.exists(path) else ABSENT
+            for path, version in zip(paths, self._digests.get_versions(paths), strict=True)
+        ]
+
+    def _find_file(self, observation: Observation) -> str | None:
+        if observation.kind == ObservationKind.PROGRAM:
+            return find_program(observation.subject, self._view.environ)
+        return self._mapper.to_path(observation.subject)
+
+    def _get_state(self, observation: Observation) -> bytes:
+        kind, subject = observation.kind, observation.subject
+        try:
+            match kind:
+                case ObservationKind.PROBE:
+                    state = get_probe_state(get_status(self._mapper.require_path(subject)))
+                    return state[:1] if observation.state == ANY_FILE else state
+                case ObservationKind.LISTING:
+                    directory, pattern, excluded_names = split_listing_subject(subject)
+                    return hash_listing(
+                        list_directory(self._mapper.require_path(directory)), pattern, excluded_names
+                    )
+                case ObservationKind.LINK:
+                    return read_link(self._mapper.require_path(subject))
+                case ObservationKind.ENVIRONMENT_VARIABLE:
+                    return get_variable_state(subject, self._view.environ)
+                case ObservationKind.LOCATION:
+                    return hash_parts(os.fsencode(self._view.directory))
+                case ObservationKind.DISTRIBUTION:
+                    from recell.fingerprint.environment import get_version
+
+                    return (get_version(subject) or "").encode()
+                case _:
+                    return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()
+        except (OSError, InvalidInputError, VersionUnavailableError):
+            return _UNAVAILABLE
+
+    def _apply_assumption(self, observation: Observation, state: bytes) -> bool:
+        assumed_states = self._assumed_states.get((observation.kind, observation.subject), ())
+        if state in (ABSENT, _UNAVAILABLE) and observation.state in assumed_states:
+            self.used_assumptions.add(observation)
+            return True
+        return False

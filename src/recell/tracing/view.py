@@ -1,0 +1,70 @@
+"""Capturing a client's view of files and the environment, and adopting it in a task child."""
+
+import os
+import re
+import time
+
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.errors import InvalidInputError
+from recell.formats.trace import View
+from recell.tracing.environment_variables import is_host_variable
+from recell.tracing.paths import PathMapper, is_utf8
+from recell.tracing.scope import suspend_tracing
+
+_ROOT_NAME = re.compile(r"\w[\w.-]*")
+
+
+def capture_view(directory: str | os.PathLike[str]) -> View:
+    """Return this process's present view, for a notebook or script in `directory`.
+
+    Raises InvalidInputError if RECELL_DATA_ROOTS is malformed.
+    """
+    with suspend_tracing():
+        environ = {name: value for name, value in os.environ.items() if is_utf8(name + value)}
+        directory = os.path.realpath(directory)
+        ignored_paths = environ.get("RECELL_IGNORE_PATHS", "").split(":")
+        return View(
+            directory=directory,
+            working_directory=os.getcwd(),
+            roots=_parse_roots(environ.get("RECELL_DATA_ROOTS", ""), directory),
+            ignored_paths=[_make_absolute(path, directory) for path in ignored_paths if path.strip()],
+            immutable_url_prefixes=environ.get("RECELL_IMMUTABLE_URLS", "").replace(",", " ").split(),
+            environ=environ,
+        )
+
+
+def apply_view(view: View) -> None:
+    """Adopt the working directory and the environment variables of `view`, except host variables.
+
+    The working directory is left unchanged if this machine does not have the client's.
+    """
+    with suspend_tracing():
+        for name in os.environ.keys() - view.environ.keys():
+            if not is_host_variable(name):
+                del os.environ[name]
+        os.environ.update({name: value for name, value in view.environ.items() if not is_host_variable(name)})
+        time.tzset()
+        if os.path.isdir(view.working_directory):
+            os.chdir(view.working_directory)
+
+
+def hash_settings(view: View) -> Digest:
+    """Return the digest of the settings that work uses with no observable access."""
+    working_directory = PathMapper(view).to_subject(view.working_directory)
+    return hash_parts(view.environ.get("TZ", "").encode(), os.fsencode(working_directory))
+
+
+def _parse_roots(text: str, directory: str) -> dict[str, str]:
+    roots: dict[str, str] = {}
+    for pair in filter(str.strip, text.split(":")):
+        name, _, path = (part.strip() for part in pair.partition("="))
+        if not path or not _ROOT_NAME.fullmatch(name):
+            raise InvalidInputError(f"RECELL_DATA_ROOTS has the entry {pair!r}; expected name=/path")
+        if name in roots:
+            raise InvalidInputError(f"RECELL_DATA_ROOTS defines the root {name!r} twice")
+        roots[name] = _make_absolute(path, directory)
+    return roots
+
+
+def _make_absolute(path: str, directory: str) -> str:
+    return os.path.normpath(os.path.join(directory, os.path.expanduser(path.strip())))

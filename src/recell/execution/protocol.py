@@ -1,0 +1,202 @@
+"""The RPC methods between clients, task queues and workers."""
+
+from typing import TypeAlias
+
+import msgspec
+
+from recell.execution.messages import Call, Failure, Outcomes
+from recell.formats.digest import Digest
+from recell.formats.entry import KEY_SIZE, Entry, Key
+from recell.formats.errors import ClusterError
+from recell.rpc.method import Method
+
+# The index key of the task, plus a suffix if it must not merge with ordinary calls of that key.
+TaskId: TypeAlias = bytes
+GroupId: TypeAlias = bytes
+
+HEARTBEAT_INTERVAL = 0.5
+CLAIM_TIMEOUT = 4.0
+MAX_LEASE_SIZE = 2048
+
+
+class QueueFullError(ClusterError):
+    """A task queue holds its maximum number of calls. The client retries."""
+
+
+def get_task_key(task_id: TaskId) -> Key:
+    return task_id[:KEY_SIZE]
+
+
+# Clients
+
+
+class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
+    """A TaskGroup as opaque `data`, with the fields that a queue reads. `id` is a digest of `data`."""
+
+    id: GroupId
+    name: str
+    environment: dict[str, str]
+    retries: int
+    cache: bool
+    data: bytes
+
+
+class CallBatch(msgspec.Struct, array_like=True):
+    """Calls for one queue. `id` is unique on its connection, and outcomes name calls by `indexes`."""
+
+    id: int
+    group_id: GroupId
+    indexes: list[int]
+    calls: list[Call]
+
+
+class SubmitRequest(msgspec.Struct, array_like=True):
+    gc_epoch: int
+    groups: list[EncodedGroup]
+    batches: list[CallBatch]
+
+
+class CancelRequest(msgspec.Struct, array_like=True):
+    """Withdraw batches. `interrupt` also stops their running tasks, unless another call waits for them."""
+
+    batch_ids: list[int]
+    interrupt: bool
+
+
+class BatchUpdate(msgspec.Struct, omit_defaults=True):
+    """New outcomes and the present state of one batch.
+
+    `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
+    package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
+    """
+
+    batch_id: int
+    outcomes: Outcomes
+    running_count: int = 0
+    blocked_reason: str = ""
+    has_environment_mismatch: bool = False
+    error: bytes = b""
+
+
+SUBMIT = Method("queue.submit", SubmitRequest, None)
+CANCEL = Method("queue.cancel", CancelRequest, None)
+UPDATE_BATCHES = Method("queue_client.update_batches", list[BatchUpdate], None)
+
+
+# Workers
+
+
+class WorkerInfo(msgspec.Struct, frozen=True):
+    """`owner`, if set, is the only user whose tasks the worker runs. `address` serves its cached blobs."""
+
+    node_id: str
+    slot_count: int
+    environment: dict[str, str]
+    owner: str | None = None
+    address: str = ""
+
+
+class PullRequest(msgspec.Struct, array_like=True):
+    """Ask for up to `lease_count` leases. Zero declines a wake-up.
+
+    `lease_sizes` limits the tasks per lease for each group whose cost the worker has measured; other
+    groups get 1. `queue_count` is the number of queues that share the workers.
+    """
+
+    lease_count: int
+    lease_sizes: dict[GroupId, int] = {}
+    queue_count: int = 1
+
+
+class Lease(msgspec.Struct, array_like=True):
+    """Claimed tasks of one group. `group_data` is empty if it is large: GET_GROUP returns it."""
+
+    group_id: GroupId
+    group_data: bytes
+    gc_epoch: int
+    task_ids: list[TaskId]
+    calls: list[Call]
+
+
+class Grant(msgspec.Struct, array_like=True):
+    """The answer to a PullRequest. Unless `has_more`, the queue sends WAKE when it has work again."""
+
+    leases: list[Lease]
+    has_more: bool
+
+
+class TaskResult(msgspec.Struct, array_like=True, gc=False):
+    task_id: TaskId
+    entry: Entry
+
+
+class VolatileResult(msgspec.Struct, array_like=True):
+    task_id: TaskId
+    entry: Entry
+    reasons: list[str]
+
+
+class TaskFailure(msgspec.Struct, array_like=True):
+    """`crashed` means that the task's process died. `can_retry` is false after irreversible effects."""
+
+    task_id: TaskId
+    failure: Failure
+    crashed: bool = False
+    can_retry: bool = True
+
+
+class MissingInput(msgspec.Struct, array_like=True):
+    task_id: TaskId
+    digests: list[Digest]
+
+
+class Completion(msgspec.Struct, omit_defaults=True):
+    """Finished attempts of one group. Their contents were stored or confirmed at `gc_epoch`."""
+
+    group_id: GroupId
+    gc_epoch: int
+    results: list[TaskResult] = []
+    volatile: list[VolatileResult] = []
+    failures: list[TaskFailure] = []
+    missing_inputs: list[MissingInput] = []
+
+
+REGISTER_WORKER = Method("queue.register_worker", WorkerInfo, None)
+HEARTBEAT = Method("queue.heartbeat", None, None)
+PULL = Method("queue.pull", PullRequest, None)
+GET_GROUP = Method("queue.get_group", GroupId, bytes)
+COMPLETE = Method("queue.complete", Completion, None)
+RELEASE = Method("queue.release", list[TaskId], None)
+RECLAIM = Method("queue.reclaim", list[TaskId], None)
+WAKE = Method("worker.wake", None, None)
+GRANT = Method("worker.grant", Grant, None)
+REVOKE = Method("worker.revoke", list[TaskId], None)
+
+
+# Monitoring
+
+
+class GroupStatus(msgspec.Struct):
+    user: str
+    name: str
+    environment: dict[str, str]
+    queued_count: int
+    running_count: int
+
+
+class WorkerStatus(msgspec.Struct):
+    node_id: str
+    slot_count: int
+    claim_count: int
+    owner: str | None
+
+
+class QueueStatus(msgspec.Struct):
+    """The state of one store node's queue. Every worker registers with every queue."""
+
+    groups: list[GroupStatus]
+    workers: list[WorkerStatus]
+    counters: dict[str, int]
+
+
+GET_QUEUE_STATUS = Method("queue.get_status", None, QueueStatus)

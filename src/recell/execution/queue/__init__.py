@@ -1,0 +1,1 @@
+"""The state of one store node's task queue, without I/O."""

@@ -1,0 +1,62 @@
+"""The order in which lanes receive workers."""
+
+from collections import OrderedDict
+from collections.abc import Iterator
+
+from recell.execution.protocol import EncodedGroup, GroupId
+from recell.execution.queue.records import Lane, WorkerRecord
+
+
+class _UserShare:
+    def __init__(self) -> None:
+        self.lanes: OrderedDict[GroupId, Lane] = OrderedDict()
+        self.lease_count = 0.0
+
+
+class FairShare:
+    """Serves the user with the fewest recent leases, and that user's lanes in rotation.
+
+    Lease counts decay exponentially. A user who has just arrived therefore precedes those with long
+    backlogs until the counts are level, and afterwards all users receive leases at the same rate.
+    """
+
+    HALF_LIFE = 10.0
+
+    def __init__(self) -> None:
+        self._shares: dict[str, _UserShare] = {}
+
+    def __iter__(self) -> Iterator[Lane]:
+        return (lane for share in self._shares.values() for lane in share.lanes.values())
+
+    def open_lane(self, user: str, group: EncodedGroup) -> Lane:
+        """Return the lane of `user` and `group`, creating it if necessary."""
+        lanes = self._shares.setdefault(user, _UserShare()).lanes
+        if group.id not in lanes:
+            lanes[group.id] = Lane(user, group)
+            lanes.move_to_end(group.id, last=False)
+        return lanes[group.id]
+
+    def close_lane(self, lane: Lane) -> None:
+        del self._shares[lane.user].lanes[lane.group.id]
+
+    def find_lane(self, worker: WorkerRecord) -> Lane | None:
+        """Return the lane from which `worker` should receive its next lease."""
+        best_lane, best_count = None, float("inf")
+        for share in self._shares.values():
+            if share.lease_count < best_count:
+                for lane in share.lanes.values():
+                    if lane.queued and worker.can_run(lane):
+                        best_lane, best_count = lane, share.lease_count
+                        break
+        return best_lane
+
+    def record_lease(self, lane: Lane) -> None:
+        share = self._shares[lane.user]
+        share.lease_count += 1
+        share.lanes.move_to_end(lane.group.id)
+
+    def advance_time(self, elapsed: float) -> None:
+        for user, share in list(self._shares.items()):
+            share.lease_count *= 0.5 ** (elapsed / self.HALF_LIFE)
+            if not share.lanes and share.lease_count < 0.01:
+                del self._shares[user]

@@ -1,0 +1,26 @@
+"""The instructions that a task queue accumulates for its service to carry out."""
+
+from collections.abc import Hashable
+
+import msgspec
+
+from recell.execution.messages import Outcomes
+from recell.execution.protocol import BatchUpdate, TaskId
+from recell.execution.queue.records import Batch, Task
+
+
+class Outbox(msgspec.Struct):
+    """`lookups` are answered with `TaskQueue.finish_lookup` or `TaskQueue.reject_tasks`."""
+
+    lookups: list[Task] = []
+    updates: dict[Batch, BatchUpdate] = {}
+    wakes: list[Hashable] = []
+    revocations: dict[Hashable, list[TaskId]] = {}
+    expired_workers: list[Hashable] = []
+
+    def get_update(self, batch: Batch) -> BatchUpdate:
+        """Return the pending update of `batch`, creating it if necessary."""
+        update = self.updates.get(batch)
+        if update is None:
+            update = self.updates[batch] = BatchUpdate(batch.id, Outcomes())
+        return update

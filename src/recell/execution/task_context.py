@@ -1,0 +1,45 @@
+"""What the client library needs when it runs inside a task, for nested submits."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from recell.formats.trace import FileEffect, Observation, View
+
+
+class TaskContext(msgspec.Struct):
+    """The running task.
+
+    `finalizers` run after its result is serialized. They add what its nested tasks read and wrote to
+    `observations`, `effects` and `volatile_reasons`, which become part of the task's entry.
+    """
+
+    view: View
+    set_blocked: Callable[[bool], None]
+    finalizers: list[Callable[[], None]] = []
+    observations: list[Observation] = []
+    effects: list[FileEffect] = []
+    volatile_reasons: list[str] = []
+
+    @contextlib.contextmanager
+    def release_slot(self) -> Iterator[None]:
+        """Let the worker run another task while this one waits, so that nested tasks cannot deadlock."""
+        self.set_blocked(True)
+        try:
+            yield
+        finally:
+            self.set_blocked(False)
+
+
+_context: TaskContext | None = None
+
+
+def get_task_context() -> TaskContext | None:
+    """Return the context of the task that this process is running, if any."""
+    return _context
+
+
+def set_task_context(context: TaskContext | None) -> None:
+    global _context
+    _context = context

@@ -1,0 +1,130 @@
+"""Detection of arrays in one payload that overlap in memory, so that they are restored as views."""
+
+import collections
+import itertools
+import pickle
+from collections.abc import Iterator
+from typing import Any, NamedTuple, TypeAlias
+
+import msgspec
+import numpy
+
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.registry import Reduction, Sharing, register_reducer
+
+Array: TypeAlias = "numpy.ndarray[Any, Any]"
+
+_MAX_PAIRWISE_COUNT = 64
+_MAX_OVERLAP_WORK: Any = 10_000
+
+
+class ArrayUse(NamedTuple):
+    """An array that a payload holds. If `is_borrowed`, its holder copies it before a shared write."""
+
+    array: Array
+    is_borrowed: bool
+
+
+class SharedMemory(msgspec.Struct):
+    """Stands for the bytes from address `start` to `stop` of the memory that `owner` keeps alive."""
+
+    owner: object
+    start: int
+    stop: int
+
+    @property
+    def __array_interface__(self) -> dict[str, Any]:
+        return {
+            "version": 3,
+            "typestr": "|u1",
+            "shape": (self.stop - self.start,),
+            "data": (self.start, True),
+        }
+
+
+def find_memory_owner(array: Any) -> object:
+    while True:
+        base = array.obj if isinstance(array, memoryview) else getattr(array, "base", None)
+        if base is None:
+            return array
+        array = base
+
+
+def get_address(array: Array) -> int:
+    address: int = array.__array_interface__["data"][0]
+    return address
+
+
+def make_layout_key(use: ArrayUse) -> object:
+    """Identify an array by its memory, because reducers create new views each time that they run."""
+    return get_address(use.array), use.array.shape, use.array.strides, use.array.itemsize, use.is_borrowed
+
+
+def plan_shared_memory(uses: list[ArrayUse]) -> dict[object, SharedMemory]:
+    """Return, by layout key, the shared memory of each array that overlaps another one."""
+    uses_by_owner = collections.defaultdict(list)
+    for use in uses:
+        uses_by_owner[id(find_memory_owner(use.array))].append(use)
+    layouts = {}
+    for candidates in uses_by_owner.values():
+        if len(candidates) < 2 or all(use.is_borrowed for use in candidates):
+            continue
+        for cluster, start, stop in _cluster_by_bounds(_drop_shared_borrowers(candidates)):
+            if _has_overlap([use.array for use in cluster], stop - start):
+                memory = SharedMemory(cluster[0].array, start, stop)
+                layouts.update({make_layout_key(use): memory for use in cluster})
+    return layouts
+
+
+def ensure_writable(buffer: Any) -> Any:
+    return bytearray(buffer) if memoryview(buffer).readonly else buffer
+
+
+@register_reducer(SharedMemory)
+def _reduce_shared_memory(memory: SharedMemory, encoder: Encoder) -> Reduction:
+    return Reduction(
+        ensure_writable, (pickle.PickleBuffer(numpy.asarray(memory).data),), sharing=Sharing.PRESERVED
+    )
+
+
+def get_bounds(array: Array) -> tuple[int, int]:
+    extents = [(length - 1) * stride for length, stride in zip(array.shape, array.strides, strict=True)]
+    address = get_address(array)
+    start = address + sum(extent for extent in extents if extent < 0)
+    return start, address + sum(extent for extent in extents if extent > 0) + array.itemsize
+
+
+def _drop_shared_borrowers(uses: list[ArrayUse]) -> list[ArrayUse]:
+    """Restored borrowers do not know of each other, so those that overlap get private copies."""
+    clusters = _cluster_by_bounds([use for use in uses if use.is_borrowed])
+    kept = [use for use in uses if not use.is_borrowed]
+    for cluster, start, stop in clusters:
+        if not _has_overlap([use.array for use in cluster], stop - start):
+            kept += cluster
+    return kept
+
+
+def _cluster_by_bounds(uses: list[ArrayUse]) -> Iterator[tuple[list[ArrayUse], int, int]]:
+    cluster: list[ArrayUse] = []
+    cluster_start = cluster_stop = 0
+    for (start, stop), use in sorted(
+        ((get_bounds(use.array), use) for use in uses), key=lambda item: item[0]
+    ):
+        if start >= cluster_stop:
+            if cluster:
+                yield cluster, cluster_start, cluster_stop
+            cluster, cluster_start = [], start
+        cluster.append(use)
+        cluster_stop = max(cluster_stop, stop)
+    if cluster:
+        yield cluster, cluster_start, cluster_stop
+
+
+def _has_overlap(arrays: list[Array], span_size: int) -> bool:
+    """Return False only if no two of `arrays` share a byte, as two columns of one matrix do not."""
+    if len(arrays) < 2:
+        return False
+    if len(arrays) > _MAX_PAIRWISE_COUNT or sum(array.nbytes for array in arrays) > span_size:
+        return True
+    pairs = itertools.combinations(arrays, 2)
+    return any(numpy.may_share_memory(first, second, _MAX_OVERLAP_WORK) for first, second in pairs)

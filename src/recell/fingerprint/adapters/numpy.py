@@ -1,0 +1,219 @@
+"""Reducers for numpy. An array is its dtype, shape, axis order, writability and viewed bytes."""
+
+import mmap
+import pickle
+from typing import Any
+
+import numpy
+
+from recell.fingerprint.adapters.array_memory import (
+    Array,
+    ArrayUse,
+    ensure_writable,
+    find_memory_owner,
+    get_address,
+    get_bounds,
+    make_layout_key,
+)
+from recell.fingerprint.adapters.standard_library import register_singletons
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import reduce_file
+from recell.fingerprint.registry import (
+    Reduction,
+    Reference,
+    Sharing,
+    Unaliased,
+    make_call,
+    reduce_by_protocol,
+    reduce_immutable,
+    register_reducer,
+)
+
+# x87 extended precision uses 10 bytes of each item and leaves the others uninitialized.
+_EXTENDED_PRECISION_SIZE = 10 if numpy.finfo(numpy.longdouble).nmant == 63 else None
+# Reading `flags.writeable` warns for the results of broadcast_arrays.
+_WRITABLE_FLAG = 0x400
+
+register_singletons("numpy.random.mtrand.RandomState", Reference("numpy.random.mtrand", "_rand"))
+
+
+def _describe_dtype(dtype: Any) -> Any:
+    is_simple = dtype.kind in "biufcSUMmO" and dtype.metadata is None and dtype.isbuiltin != 2
+    return dtype.str if is_simple and dtype.names is None else dtype
+
+
+@register_reducer(numpy.dtype, subclasses=True)
+def _reduce_dtype(dtype: Any, encoder: Encoder) -> Reduction | Reference:
+    description = _describe_dtype(dtype)
+    if description is not dtype:
+        return make_call(numpy.dtype, description)
+    function, arguments, *state = dtype.__reduce__()
+    # The state holds the dtype's own dict of fields, whose identity is not part of the value.
+    parts = tuple(dict(part) if isinstance(part, dict) else part for part in state[0]) if state else None
+    return Reduction(function, arguments, parts and Unaliased(parts), sharing=Sharing.IGNORED)
+
+
+@register_reducer(numpy.generic, subclasses=True)
+def _reduce_scalar(scalar: Any, encoder: Encoder) -> Reduction | Reference:
+    if scalar.dtype.kind not in "biufcMm" or type(scalar) is not scalar.dtype.type:
+        return reduce_immutable(scalar, encoder)
+    return make_call(restore_scalar, scalar.dtype.str, _clear_padding(numpy.asarray(scalar)).tobytes())
+
+
+def restore_scalar(dtype: str, data: bytes) -> Any:
+    return numpy.frombuffer(data, dtype)[0]
+
+
+@register_reducer(numpy.ndarray, subclasses=True)
+def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
+    cls = type(array)
+    if cls is numpy.ndarray:
+        return Reduction(*_reduce_array_use(ArrayUse(array, False), encoder)[:-1], Sharing.ALIASED)
+    if any(
+        getattr(cls, name) is not getattr(numpy.ndarray, name) for name in ("__reduce__", "__reduce_ex__")
+    ):
+        _report_memory(ArrayUse(array, False), encoder)
+        return reduce_by_protocol(array)
+    arguments = (numpy.ndarray.view(array, numpy.ndarray), cls)
+    return Reduction(numpy.ndarray.view, arguments, object.__getstate__(array), state_setter=set_attributes)
+
+
+def set_attributes(array: Array, state: Any) -> None:
+    for attributes in state if isinstance(state, tuple) else (state,):
+        for name, value in (attributes or {}).items():
+            object.__setattr__(array, name, value)
+
+
+def _report_memory(use: ArrayUse, encoder: Encoder) -> None:
+    owner = find_memory_owner(use.array)
+    if type(owner) is not bytes:
+        (encoder.findings.borrowed if use.is_borrowed else encoder.findings.objects)[id(owner)] = owner
+
+
+@register_reducer(ArrayUse)
+def _reduce_array_use(use: ArrayUse, encoder: Encoder) -> Reduction:
+    array = use.array
+    dtype, flags = _describe_dtype(array.dtype), array.flags
+    is_writable = use.is_borrowed or bool(flags.num & _WRITABLE_FLAG)
+    if array.nbytes:
+        _report_memory(use, encoder)
+        encoder.findings.arrays.append(use)
+    layouts = encoder.context.array_layouts
+    memory = layouts.get(make_layout_key(use)) if layouts else None
+    if array.dtype.hasobject:
+        if (
+            memory is not None
+            and not use.is_borrowed
+            and is_writable
+            and encoder.context.namespace is not None
+        ):
+            raise TypeError("overlapping views of an object array cannot be restored as views")
+        state = (array.ravel().tolist(), is_writable)
+        arguments = (array.shape, dtype, "F" if flags.fnc else "C")
+        return Reduction(numpy.empty, arguments, state, state_setter=fill_array, sharing=Sharing.IGNORED)
+    if memory is not None:
+        offset = get_address(array) - memory.start
+        return make_call(restore_array, memory, dtype, array.shape, is_writable, array.strides, offset)
+    strides = None
+    if not flags.c_contiguous:
+        array, strides = _compact_array(array)
+    data: Any = _clear_padding(array).reshape(-1).view(numpy.uint8) if array.nbytes else b""
+    return make_call(restore_array, pickle.PickleBuffer(data), dtype, use.array.shape, is_writable, strides)
+
+
+def restore_array(
+    buffer: Any,
+    dtype: Any,
+    shape: tuple[int, ...],
+    is_writable: bool,
+    strides: tuple[int, ...] | None,
+    offset: int = 0,
+) -> Array:
+    array: Array = numpy.ndarray(shape, dtype, ensure_writable(buffer), offset, strides)
+    if not is_writable:
+        array.flags.writeable = False
+    return array
+
+
+def fill_array(array: Array, state: tuple[list[Any], bool]) -> None:
+    items, is_writable = state
+    array[...] = numpy.fromiter(items, array.dtype, len(items)).reshape(array.shape)
+    array.flags.writeable = is_writable
+
+
+def _compact_array(array: Array) -> tuple[Array, tuple[int, ...] | None]:
+    """Return the items in a C-contiguous array, and the strides that give `array` from its bytes.
+
+    The order of axes in memory is kept, because it decides the order of floating-point sums.
+    Broadcast axes are stored once.
+    """
+    distinct = array[tuple(slice(None) if stride else slice(1) for stride in array.strides)]
+    axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
+    compact = numpy.ascontiguousarray(distinct.transpose(axes))
+    view = compact.transpose(numpy.argsort(axes))
+    if view.shape == array.shape and view.flags.c_contiguous:
+        return compact, None
+    return compact, tuple(
+        stride * (length > 1) for length, stride in zip(view.shape, view.strides, strict=True)
+    )
+
+
+def _clear_padding(array: Array) -> Array:
+    """Return the C-contiguous `array`, or a copy with zeros in the bytes that belong to no field."""
+    if array.dtype.char not in "VgG":
+        return array
+    mask = _build_data_mask(array.dtype)
+    if mask.all():
+        return array
+    cleared: Array = array.reshape(-1).view(numpy.uint8).reshape(-1, array.itemsize) * mask
+    return cleared
+
+
+def _build_data_mask(dtype: Any) -> Array:
+    if dtype.subdtype is not None:
+        return numpy.tile(_build_data_mask(dtype.base), int(numpy.prod(dtype.shape)))
+    mask = numpy.full(dtype.itemsize, dtype.names is None)
+    for field_dtype, offset, *_ in (dtype.fields or {}).values():
+        mask[offset : offset + field_dtype.itemsize] |= _build_data_mask(field_dtype)
+    if dtype.char in "gG" and dtype.isnative and _EXTENDED_PRECISION_SIZE:
+        mask.reshape(-1, numpy.dtype("g").itemsize)[:, _EXTENDED_PRECISION_SIZE:] = False
+    return mask
+
+
+@register_reducer("numpy.ma.MaskedArray", "numpy.ma.core.MaskedArray")
+def _reduce_masked_array(array: Any, encoder: Encoder) -> Reduction:
+    mask = None if array._mask is numpy.ma.nomask else array._mask
+    # Reading `fill_value` stores the default, so an unset one is encoded as that default.
+    fill_value = numpy.array(array.view().fill_value)
+    return Reduction(restore_masked_array, (array.data, mask, fill_value, array.hardmask, array.sharedmask))
+
+
+def restore_masked_array(data: Array, mask: Any, fill_value: Array, is_hard: bool, is_shared: bool) -> Any:
+    array: Any = data.view(numpy.ma.MaskedArray)
+    array._mask = numpy.ma.nomask if mask is None else mask
+    array._fill_value, array._hardmask, array._sharedmask = fill_value, is_hard, is_shared
+    return array
+
+
+@register_reducer(numpy.memmap)
+def _reduce_memory_map(array: Any, encoder: Encoder) -> Reduction | Reference:
+    """A variable that maps a file read-only is saved as a reference. A task receives the viewed bytes."""
+    is_mapped = array.filename is not None and isinstance(find_memory_owner(array), mmap.mmap)
+    if not is_mapped or encoder.context.namespace is None or array.mode == "c" or not array.size:
+        return _reduce_array(array.view(numpy.ndarray), encoder)
+    if array.mode != "r":
+        raise TypeError(f"restoring it would open {array.filename} for writing")
+    start, stop = get_bounds(array)
+    mapping_address = get_address(numpy.frombuffer(array._mmap, numpy.uint8))
+    file_offset = array.offset - array.offset % mmap.ALLOCATIONGRANULARITY + start - mapping_address
+    layout = (array.shape, array.dtype, get_address(array) - start, array.strides)
+    path = reduce_file(str(array.filename), encoder)
+    return Reduction(restore_memory_map, (path, file_offset, stop - start, layout))
+
+
+def restore_memory_map(path: str, file_offset: int, size: int, layout: tuple[Any, ...]) -> Any:
+    shape, dtype, offset, strides = layout
+    mapping = numpy.memmap(path, numpy.uint8, "r", file_offset, (size,))
+    array = numpy.ndarray.__new__(numpy.memmap, shape, dtype, mapping, offset, strides)
+    vars(array).update(vars(mapping))
+    return array

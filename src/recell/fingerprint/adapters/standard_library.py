@@ -1,0 +1,233 @@
+"""Reducers for the standard library. Classes are named by string so that nothing is imported."""
+
+import gc
+import io
+import operator
+import os
+import pickle
+import sys
+import types
+import typing
+import weakref
+from typing import Any, NoReturn
+
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import reduce_path
+from recell.fingerprint.modules import find_attribute, is_user_module
+from recell.fingerprint.registry import (
+    Reduction,
+    Reference,
+    Sharing,
+    make_call,
+    reduce_by_protocol,
+    reduce_immutable,
+    register_reducer,
+)
+from recell.fingerprint.scopes import reduce_extension_reference
+
+register_reducer(
+    complex,
+    range,
+    slice,
+    types.GenericAlias,
+    types.UnionType,
+    types.MethodDescriptorType,
+    types.MethodWrapperType,
+    types.WrapperDescriptorType,
+    types.MemberDescriptorType,
+    "_collections._tuplegetter",
+    "collections._tuplegetter",
+    "datetime.date",
+    "datetime.datetime",
+    "datetime.time",
+    "datetime.timedelta",
+    "datetime.timezone",
+    "decimal.Decimal",
+    "fractions.Fraction",
+    "operator.attrgetter",
+    "operator.itemgetter",
+    "re.Pattern",
+    "recell.formats.arguments.InputSlot",
+    "uuid.UUID",
+    "zoneinfo.ZoneInfo",
+)(reduce_immutable)
+register_reducer(
+    "logging.Logger", "pathlib.PurePath", "pathlib._local.PurePath", "typing._Final", subclasses=True
+)(reduce_immutable)
+
+
+def register_singletons(cls: type | str, *references: Reference) -> None:
+    """Encode the instances of `cls` at `references`, which are process state, by reference."""
+
+    @register_reducer(cls)
+    def reduce_singleton(value: object, encoder: Encoder) -> Reduction | Reference:
+        return _find_singleton(value, references) or reduce_by_protocol(value)
+
+
+def _find_singleton(value: object, references: typing.Iterable[Reference]) -> Reference | None:
+    return next((reference for reference in references if find_attribute(*reference) is value), None)
+
+
+register_singletons("random.Random", Reference("random", "_inst"))
+register_singletons(
+    "dataclasses._FIELD_BASE",
+    *(Reference("dataclasses", name) for name in ("_FIELD", "_FIELD_CLASSVAR", "_FIELD_INITVAR")),
+)
+
+
+@register_reducer("os._Environ", subclasses=True)
+def _reduce_environ(value: object, encoder: Encoder) -> Reference:
+    return Reference("os", "environb" if value is os.environb else "environ")
+
+
+_sentinels: dict[object, Reference | None] = {}
+
+
+@register_reducer(object)
+def _reduce_sentinel(value: object, encoder: Encoder) -> Reduction | Reference:
+    """A bare `object()` matters only by identity, so a library's must be restored by reference."""
+    if value not in _sentinels:
+        references = [
+            Reference(module_name, name)
+            for module_name, module in list(sys.modules.items())
+            if type(module) is types.ModuleType and not is_user_module(module_name)
+            for name, candidate in list(vars(module).items())
+            if candidate is value and module_name != "builtins"
+        ]
+        # A module enters `sys.modules` again when its import ends, so the defining one comes first.
+        _sentinels[value] = references[0] if references else None
+    return _sentinels[value] or Reduction(object, ())
+
+
+@register_reducer(bytearray)
+def _reduce_bytearray(value: bytearray, encoder: Encoder) -> Reduction:
+    # An exported buffer would keep the user's bytearray from being resized.
+    return Reduction(bytearray, (pickle.PickleBuffer(bytes(value)),))
+
+
+@register_reducer(memoryview)
+def _reduce_memoryview(value: memoryview, encoder: Encoder) -> Reduction:
+    if not value.readonly and encoder.context.namespace is not None:
+        raise TypeError("a writable view cannot be reattached to its buffer")
+    data = bytes(value) if value.readonly else bytearray(value)
+    return Reduction(restore_memoryview, (data, value.format, value.shape))
+
+
+def restore_memoryview(data: bytes, item_format: Any, shape: tuple[int, ...]) -> Any:
+    return memoryview(data).cast(item_format, shape) if data else memoryview(data)
+
+
+@register_reducer(types.MethodType)
+def _reduce_method(method: types.MethodType, encoder: Encoder) -> Reduction:
+    owner, name = method.__self__, getattr(method, "__name__", "")
+    cls = owner if isinstance(owner, type) else type(owner)
+    attribute = getattr(cls, name, None)
+    if getattr(attribute, "__func__", None) is method.__func__ and not is_user_module(cls.__module__):
+        return make_call(getattr, owner, name)
+    return make_call(types.MethodType, method.__func__, owner)
+
+
+@register_reducer(types.BuiltinMethodType)
+def _reduce_builtin(function: Any, encoder: Encoder) -> Reduction | Reference:
+    reduction = reduce_immutable(function, encoder)
+    if isinstance(reduction, Reference) and is_user_module(reduction.module_name):
+        return reduce_extension_reference(reduction.module_name, reduction) or reduction
+    return reduction
+
+
+@register_reducer(classmethod, staticmethod)
+def _reduce_method_decorator(value: Any, encoder: Encoder) -> Reduction:
+    return make_call(type(value), value.__func__)
+
+
+@register_reducer(property)
+def _reduce_property(value: property, encoder: Encoder) -> Reduction:
+    return make_call(property, value.fget, value.fset, value.fdel, value.__doc__)
+
+
+@register_reducer("functools.cached_property")
+def _reduce_cached_property(value: Any, encoder: Encoder) -> Reduction:
+    return Reduction(type(value), (value.func,), {"attrname": value.attrname}, sharing=Sharing.IGNORED)
+
+
+@register_reducer(types.GetSetDescriptorType, types.ClassMethodDescriptorType)
+def _reduce_descriptor(value: Any, encoder: Encoder) -> Reduction:
+    return make_call(operator.getitem, make_call(vars, value.__objclass__), value.__name__)
+
+
+@register_reducer(types.MappingProxyType)
+def _reduce_mapping_proxy(value: Any, encoder: Encoder) -> Reduction:
+    return make_call(types.MappingProxyType, gc.get_referents(value)[0] if value else {})
+
+
+@register_reducer(
+    *(f"builtins.{cls}_{view}" for cls in ("dict", "odict") for view in ("keys", "values", "items"))
+)
+def _reduce_dict_view(view: Any, encoder: Encoder) -> Reduction:
+    method_name = type(view).__name__.partition("_")[2]
+    return make_call(call_method, gc.get_referents(view)[0], method_name)
+
+
+def call_method(value: object, method_name: str) -> Any:
+    return getattr(value, method_name)()
+
+
+@register_reducer(weakref.ref)
+def _reduce_weak_reference(reference: Any, encoder: Encoder) -> Reduction:
+    return make_call(weakref.ref, set() if reference() is None else reference())
+
+
+@register_reducer(weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
+def _reduce_weak_mapping(mapping: Any, encoder: Encoder) -> Reduction:
+    return Reduction(type(mapping), (), dict_items=list(mapping.items()))
+
+
+@register_reducer(weakref.WeakSet)
+def _reduce_weak_set(items: Any, encoder: Encoder) -> Reduction:
+    return Reduction(weakref.WeakSet, (), set(items), state_setter=weakref.WeakSet.update)
+
+
+@register_reducer(typing.TypeVar)
+def _reduce_type_variable(value: Any, encoder: Encoder) -> Reduction | Reference:
+    reference = Reference(value.__module__, value.__name__)
+    if not is_user_module(value.__module__) and find_attribute(*reference) is value:
+        return reference
+    options = tuple((name, getattr(value, f"__{name}__")) for name in ("bound", "covariant", "contravariant"))
+    arguments = (value.__name__, value.__constraints__, options)
+    return Reduction(create_type_variable, arguments, sharing=Sharing.PRESERVED)
+
+
+def create_type_variable(name: str, constraints: tuple[Any, ...], options: Any) -> Any:
+    create: Any = typing.TypeVar
+    return create(name, *constraints, **dict(options))
+
+
+@register_reducer(typing.ForwardRef)
+def _reduce_forward_reference(value: typing.ForwardRef, encoder: Encoder) -> Reduction:
+    return make_call(typing.ForwardRef, value.__forward_arg__)
+
+
+@register_reducer("_io._IOBase", subclasses=True)
+def _reduce_stream(stream: Any, encoder: Encoder) -> Reduction | Reference:
+    """A closed file is restored without touching the file system. An open one is refused."""
+    if reference := _find_singleton(
+        stream, (Reference("sys", name) for name in ("stdout", "stderr", "stdin"))
+    ):
+        return reference
+    if type(stream).__module__ in sys.stdlib_module_names and stream.closed:
+        is_text = isinstance(stream, io.TextIOBase)
+        name = reduce_path(getattr(stream, "name", None))
+        return make_call(create_closed_file, name, getattr(stream, "mode", None), is_text)
+    return reduce_by_protocol(stream)
+
+
+def create_closed_file(name: object, mode: object, is_text: bool) -> io.IOBase:
+    stream = io.StringIO() if is_text else io.BytesIO()
+    vars(stream).update(name=name, mode=mode)
+    stream.close()
+    return stream
+
+
+@register_reducer("weakref.finalize", "tempfile._TemporaryFileCloser", "subprocess.Popen")
+def _refuse_resource(value: object, encoder: Encoder) -> NoReturn:
+    raise TypeError("it owns a resource that ends with this process")

@@ -1,0 +1,86 @@
+"""Reducers for xarray, without caches, lock tokens, file manager ids or absolute paths."""
+
+import os
+from typing import Any
+
+import xarray
+from xarray.backends import locks
+from xarray.backends.common import AbstractDataStore
+from xarray.backends.file_manager import CachingFileManager
+
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import reduce_file, reduce_path
+from recell.fingerprint.registry import (
+    Reduction,
+    Reference,
+    Sharing,
+    Unaliased,
+    make_call,
+    reduce_by_protocol,
+    reduce_immutable,
+    reduce_with_state,
+    register_reducer,
+)
+
+_GLOBAL_LOCK_NAMES = ("HDF5_LOCK", "NETCDFC_LOCK")
+
+register_reducer("xarray.core.indexes.PandasIndex", "xarray.core.utils.ReprObject")(reduce_immutable)
+register_reducer("xarray.core.indexing.PandasIndexingAdapter", subclasses=True)(reduce_immutable)
+
+
+def _get_fields(value: object) -> dict[str, Any]:
+    state: Any = object.__getstate__(value)
+    parts = state if isinstance(state, tuple) else (state,)
+    return dict(sorted(item for part in parts if part for item in part.items()))
+
+
+@register_reducer(xarray.Dataset, xarray.DataArray, xarray.Variable, xarray.IndexVariable)
+def _reduce_container(value: object, encoder: Encoder) -> Reduction:
+    fields = _get_fields(value)
+    fields.pop("_cache", None)
+    for name in fields.keys() & {"_attrs", "_encoding"}:
+        fields[name] = fields[name] or None
+    if "source" in (encoding := fields.get("_encoding") or {}):
+        fields["_encoding"] = {**encoding, "source": reduce_path(encoding["source"])}
+    return reduce_with_state(value, (None, fields))
+
+
+@register_reducer(AbstractDataStore, subclasses=True)
+def _reduce_data_store(store: object, encoder: Encoder) -> Reduction | Reference:
+    if type(store).__module__.partition(".")[0] != "xarray":
+        return reduce_by_protocol(store)
+    fields = {
+        name: reduce_path(item) if name == "_filename" else item for name, item in _get_fields(store).items()
+    }
+    return reduce_with_state(store, Unaliased((None, fields)), Sharing.PRESERVED)
+
+
+@register_reducer(CachingFileManager)
+def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
+    opener, arguments, mode, keyword_arguments, lock, _ = manager.__getstate__()
+    if arguments and isinstance(arguments[0], str | os.PathLike) and os.path.isabs(arguments[0]):
+        path = os.fspath(arguments[0])
+        is_read_only = not isinstance(mode, str) or mode in ("r", "rb")
+        if not is_read_only and encoder.context.namespace is not None:
+            raise TypeError(f"restoring it would open {path} with mode {mode!r}")
+        arguments = (reduce_file(path, encoder) if is_read_only else reduce_path(path), *arguments[1:])
+    # A manager id of None makes the restored manager draw a new one, so it never gets a cached handle.
+    state = (opener, arguments, mode, dict(keyword_arguments), lock, None)
+    return reduce_with_state(manager, state, Sharing.PRESERVED)
+
+
+def _find_global_lock_name(lock: object) -> str:
+    token = getattr(lock, "token", None)
+    return next((name for name in _GLOBAL_LOCK_NAMES if getattr(locks, name).token == token), "")
+
+
+@register_reducer(locks.SerializableLock)
+def _reduce_lock(lock: object, encoder: Encoder) -> Reduction | Reference:
+    if name := _find_global_lock_name(lock):
+        return Reference(locks.__name__, name)
+    return Reduction(locks.SerializableLock, (), sharing=Sharing.PRESERVED)
+
+
+@register_reducer(locks.CombinedLock)
+def _reduce_combined_lock(lock: Any, encoder: Encoder) -> Reduction:
+    return make_call(locks.CombinedLock, tuple(sorted(lock.locks, key=_find_global_lock_name)))

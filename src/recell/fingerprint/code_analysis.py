@@ -1,0 +1,107 @@
+"""Static analysis of the globals, attributes and imports that bytecode uses."""
+
+import dis
+import functools
+import re
+import types
+from collections.abc import Iterator
+from typing import NamedTuple, TypeAlias
+
+import msgspec
+
+AttributePath: TypeAlias = tuple[str, ...]
+
+_GLOBAL_LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"}
+_ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
+_DYNAMIC_BUILTINS = {"eval", "exec", "globals"}
+_DYNAMIC_ATTRIBUTES = {"f_globals", "__globals__"}
+# Functions that look up the names of an expression string in their caller's frame.
+_QUERY_FUNCTIONS = {"query", "eval"}
+_FORMULA_FUNCTIONS = {"evaluate", "from_formula", "dmatrix", "dmatrices", "ols", "glm"}
+
+
+class Import(NamedTuple):
+    module_name: str
+    imported_names: tuple[str, ...]
+    level: int
+
+
+class CodeReferences(msgspec.Struct):
+    """What a code object and the code nested in it refer to.
+
+    `attribute_paths` has, per global, each chain of attributes loaded from it: `np.fft.rfft` gives
+    `("fft", "rfft")`, and any other use the empty chain. `global_names` includes `written_globals`.
+    """
+
+    global_names: set[str] = set()
+    written_globals: set[str] = set()
+    attribute_paths: dict[str, set[AttributePath]] = {}
+    attribute_names: set[str] = set()
+    imports: list[Import] = []
+    reads_all_globals: bool = False
+    writes_outer_state: bool = False
+
+
+def iterate_code(code: types.CodeType) -> Iterator[types.CodeType]:
+    """Yield `code` and all code nested in it, in pre-order."""
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from iterate_code(constant)
+
+
+@functools.lru_cache(maxsize=4096)
+def analyze_code(code: types.CodeType) -> CodeReferences:
+    """Return the references of `code`. The result is cached and must not be modified."""
+    references = CodeReferences()
+    for nested_code in iterate_code(code):
+        _analyze_instructions(nested_code, references)
+        _analyze_strings(nested_code, references)
+    references.global_names = references.attribute_paths.keys() | references.written_globals
+    references.writes_outer_state |= bool(references.written_globals) or "setattr" in references.global_names
+    references.reads_all_globals |= bool(
+        references.global_names & _DYNAMIC_BUILTINS
+        or references.attribute_names & _DYNAMIC_ATTRIBUTES
+        or any(statement.module_name == "__main__" for statement in references.imports)
+    )
+    return references
+
+
+def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> None:
+    instructions = [item for item in dis.get_instructions(code) if item.opname not in ("EXTENDED_ARG", "NOP")]
+    for index, instruction in enumerate(instructions):
+        operation, name = instruction.opname, instruction.argval
+        if operation in _GLOBAL_LOADS:
+            end = index + 1
+            while instructions[end].opname in _ATTRIBUTE_LOADS:
+                end += 1
+            path = tuple(item.argval for item in instructions[index + 1 : end])
+            references.attribute_paths.setdefault(name, set()).add(path)
+        elif operation in _ATTRIBUTE_LOADS:
+            references.attribute_names.add(name)
+        elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
+            references.written_globals.add(name)
+        elif operation in ("STORE_ATTR", "DELETE_ATTR") or (
+            operation in ("STORE_DEREF", "DELETE_DEREF") and name in code.co_freevars
+        ):
+            references.writes_outer_state = True
+        elif operation == "IMPORT_NAME":
+            level, imported_names = instructions[index - 2].argval, instructions[index - 1].argval
+            references.imports.append(Import(name, imported_names or (), level))
+
+
+def _analyze_strings(code: types.CodeType, references: CodeReferences) -> None:
+    if "modules" in code.co_names and ("__name__" in code.co_names or "__main__" in code.co_consts):
+        references.reads_all_globals = True
+    if _FORMULA_FUNCTIONS.intersection(code.co_names):
+        pattern = r"[^\W\d]\w*"
+    elif _QUERY_FUNCTIONS.intersection(code.co_names):
+        pattern = r"@(\w*)"
+    else:
+        return
+    for constant in code.co_consts:
+        for name in re.findall(pattern, constant) if isinstance(constant, str) else ():
+            if name:
+                references.attribute_paths.setdefault(name, set()).add(())
+            else:
+                references.reads_all_globals = True

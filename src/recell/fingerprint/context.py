@@ -1,0 +1,89 @@
+"""The inputs and side outputs of encoding, and the ambient state of decoding."""
+
+import contextvars
+import pickle
+import types
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from recell.formats.digest import Buffer, Digest
+from recell.formats.errors import RecellError, SerializationError
+
+
+class EncodingContext(msgspec.Struct):
+    """Options, and caches that are valid while no user code runs.
+
+    With a `namespace`, variables are being saved: notebook functions leave out their globals, and local
+    modules go by reference. Without one the payload is self-contained.
+    """
+
+    namespace: dict[str, Any] | None = None
+    # ids of the variables' own values, whose saved attributes replace those of a live definition.
+    variable_ids: frozenset[int] = frozenset()
+    # The output is only hashed, so definitions need no tokens.
+    is_digest_only: bool = False
+    # Layout key of an array -> the memory that it shares with other arrays of the payload.
+    array_layouts: dict[object, Any] = {}
+    # Caches by id. Each entry holds its object, so that the id is not reused.
+    digests: dict[int, tuple[Digest, set[str], object]] = {}
+    probes: dict[int, tuple[bool, object]] = {}
+    scopes: dict[int, object] = {}
+
+
+class Findings(msgspec.Struct):
+    """What an encoder met besides the bytes that it wrote."""
+
+    objects: dict[int, object] = {}
+    borrowed: dict[int, object] = {}
+    arrays: list[Any] = []
+    links: dict[Digest, None] = {}
+    modules: set[str] = set()
+    module_objects: set[str] = set()
+    complete_scope_ids: set[int] = set()
+    files: set[str] = set()
+    classes: list[type] = []
+    code_objects: list[types.CodeType] = []
+    global_names: set[str] = set()
+    global_values: dict[str, object] = {}
+    unfamiliar_types: set[type] = set()
+    reads_all_globals: bool = False
+    has_mutable_code_state: bool = False
+
+    def copy(self) -> "Findings":
+        fields = msgspec.structs.astuple(self)
+        return Findings(*[field if type(field) is bool else field.copy() for field in fields])  # type: ignore[arg-type]
+
+
+class DecodingContext(msgspec.Struct):
+    """Where a payload's functions and classes are bound.
+
+    If `is_isolated`, every definition is built anew and none is registered as live. `classes` (by
+    structure key) and `modules` (by name) collect what the payload defined.
+    """
+
+    namespace: dict[str, Any] | None = None
+    is_isolated: bool = False
+    code_objects: dict[Digest, types.CodeType] = {}
+    classes: dict[Digest, type] = {}
+    modules: dict[str, types.ModuleType] = {}
+    # ids of live definitions that were reused and must keep their attributes.
+    reused_ids: set[int] = set()
+    resolved_tokens: set[Digest] = set()
+
+
+_decoding_context: contextvars.ContextVar[DecodingContext] = contextvars.ContextVar("decoding_context")
+get_decoding_context = _decoding_context.get
+
+
+def decode_frames(frames: Sequence[Buffer], context: DecodingContext) -> Any:
+    token = _decoding_context.set(context)
+    try:
+        return pickle.loads(frames[0], buffers=frames[1:])
+    except (RecellError, MemoryError):
+        raise
+    except Exception as error:
+        raise SerializationError(f"Cannot load a saved value: {type(error).__name__}: {error}") from error
+    finally:
+        _decoding_context.reset(token)

@@ -1,0 +1,74 @@
+"""Tokens, which make separately saved copies of one class or function load as one object.
+
+A saved variable names a definition by its digest when it was first saved, which survives later changes
+to its attributes. A self-contained value names a class by its present digest and, if the class is a
+module's attribute, also by a structure key: like a plain pickle, it then loads as the live class.
+"""
+
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+from recell.fingerprint.context import get_decoding_context
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.modules import MAIN_MODULE, find_attribute
+from recell.fingerprint.scopes import hash_definition
+from recell.formats.digest import Digest
+
+_first_tokens: "weakref.WeakKeyDictionary[Any, Digest]" = weakref.WeakKeyDictionary()
+# (id of the namespace, token) -> definition
+_definitions: "weakref.WeakValueDictionary[tuple[int, Digest], Any]" = weakref.WeakValueDictionary()
+_variable_resolver: Callable[[str], Any] | None = None
+
+
+def set_variable_resolver(resolver: Callable[[str], Any] | None) -> None:
+    """Install the function that returns a notebook variable, or None, when a value names its class."""
+    global _variable_resolver
+    _variable_resolver = resolver
+
+
+def find_live_definition(module_name: str, qualified_name: str) -> Any:
+    """Return the object that has this name in the notebook or in an imported module, or None."""
+    if module_name != MAIN_MODULE or _variable_resolver is None:
+        return find_attribute(module_name, qualified_name)
+    name, *attributes = qualified_name.split(".")
+    value = _variable_resolver(name)
+    for attribute in attributes:
+        value = getattr(value, attribute, None)
+    return value
+
+
+def assign_token(definition: object, encoder: Encoder) -> tuple[Digest, bool]:
+    """Return the token of `definition`, and whether its saved attributes replace a live copy's."""
+    context = encoder.context
+    if context.is_digest_only:
+        return b"", False
+    if context.namespace is None:
+        token = hash_definition(definition, encoder)
+    elif (token := _first_tokens.get(definition, b"")) == b"":
+        token = _first_tokens[definition] = hash_definition(definition, encoder, context.namespace)
+    _definitions[id(context.namespace), token] = definition
+    return token, id(definition) in context.variable_ids
+
+
+def resolve_token(token: Digest, replaces_attributes: bool, create: Callable[[], Any]) -> Any:
+    """Return the live definition for `token`, or register the result of `create` as it."""
+    context = get_decoding_context()
+    if context.is_isolated:
+        return create()
+    key = (id(context.namespace), token)
+    definition = _definitions.get(key)
+    # Two definitions of one payload are distinct objects even if they are equal.
+    if definition is None or token in context.resolved_tokens:
+        definition = _definitions[key] = create()
+        if context.namespace is not None:
+            _first_tokens[definition] = token
+    elif not replaces_attributes:
+        context.reused_ids.add(id(definition))
+    context.resolved_tokens.add(token)
+    return definition
+
+
+def clear_definitions() -> None:
+    if _definitions:
+        _definitions.clear()

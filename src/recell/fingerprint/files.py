@@ -1,0 +1,70 @@
+"""Paths inside file-backed values, encoded as root-relative paths and content digests."""
+
+import os
+from typing import Protocol
+
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.registry import Reduction, make_call
+from recell.formats.errors import SerializationError
+
+
+class FileResolver(Protocol):
+    """Maps between this process's absolute paths and site-independent ones."""
+
+    def get_logical_path(self, path: str, /) -> str: ...
+
+    def get_absolute_path(self, logical_path: str, /) -> str: ...
+
+    def get_file_state(self, path: str, /) -> bytes:
+        """Return bytes that identify the content of the file at `path`, or its absence."""
+
+
+class _AbsolutePathResolver:
+    def get_logical_path(self, path: str) -> str:
+        return path
+
+    def get_absolute_path(self, logical_path: str) -> str:
+        return logical_path
+
+    def get_file_state(self, path: str) -> bytes:
+        return hash_file(path) if os.path.isfile(path) else b""
+
+
+_resolver: FileResolver = _AbsolutePathResolver()
+
+
+def set_file_resolver(resolver: FileResolver | None) -> None:
+    """Install `resolver` for this process. None selects absolute paths and direct hashing."""
+    global _resolver
+    _resolver = resolver or _AbsolutePathResolver()
+
+
+def hash_file(path: str) -> bytes:
+    from recell.formats.merkle import hash_stream
+
+    with open(path, "rb") as file:
+        return hash_stream(file)
+
+
+def reduce_path(path: object) -> object:
+    """Return a stand-in that decodes to the loading site's form of `path`, if it is an absolute path."""
+    if not isinstance(path, str) or not os.path.isabs(path):
+        return path
+    return make_call(restore_path, _resolver.get_logical_path(path))
+
+
+def reduce_file(path: str, encoder: Encoder) -> Reduction:
+    """As `reduce_path`, but the file's content is part of the encoding and is checked on decoding."""
+    encoder.findings.files.add(path)
+    return make_call(restore_file, _resolver.get_logical_path(path), _resolver.get_file_state(path))
+
+
+def restore_path(logical_path: str) -> str:
+    return _resolver.get_absolute_path(logical_path)
+
+
+def restore_file(logical_path: str, expected_state: bytes) -> str:
+    path = restore_path(logical_path)
+    if _resolver.get_file_state(path) != expected_state:
+        raise SerializationError(f"Cannot load a value backed by {path}: the file changed or is missing")
+    return path

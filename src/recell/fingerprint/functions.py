@@ -1,0 +1,123 @@
+"""Encoding of functions: by reference in libraries, otherwise by code, closure, defaults and globals."""
+
+import functools
+import types
+from collections.abc import Callable
+from typing import Any
+
+from recell.fingerprint.context import get_decoding_context
+from recell.fingerprint.definitions import assign_token, resolve_token
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module
+from recell.fingerprint.registry import Reduction, Reference, Sharing, register_reducer
+from recell.fingerprint.scopes import (
+    capture_references,
+    get_scope,
+    reduce_extension_reference,
+    reduce_local_reference,
+)
+from recell.formats.digest import Digest
+
+_ATTRIBUTES = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__")
+_MAPPING_ATTRIBUTES = ("__kwdefaults__", "__annotations__", "__dict__")
+
+
+def reduce_importable(value: Any, encoder: Encoder) -> Reduction | Reference | None:
+    """Return a reference to the function or class `value`, or None if it must be encoded by value."""
+    reference = Reference(value.__module__, getattr(value, "__qualname__", "<unnamed>"))
+    if reference.module_name == MAIN_MODULE or find_attribute(*reference) is not value:
+        return None
+    if not is_local_module(reference.module_name):
+        return reference
+    if extension_reference := reduce_extension_reference(reference.module_name, reference):
+        return extension_reference
+    if encoder.context.namespace is None:
+        return None
+    return reduce_local_reference(value, reference, encoder)._replace(sharing=Sharing.PRESERVED)
+
+
+@register_reducer(types.FunctionType)
+def _reduce_function(function: Any, encoder: Encoder) -> Reduction | Reference:
+    # A notebook's wrapper that replaced a library function has that function's name.
+    is_notebook_function = function.__globals__.get("__name__") == MAIN_MODULE
+    if not is_notebook_function and (reference := reduce_importable(function, encoder)):
+        return reference
+    code = function.__code__
+    if code.co_qualname == "singledispatch.<locals>.wrapper":
+        implementations = dict(function.registry)
+        arguments = (implementations.pop(object),)
+        return Reduction(
+            functools.singledispatch, arguments, implementations, state_setter=register_overloads
+        )
+    capture_references(function, encoder)
+    token = None
+    if function.__globals__ is encoder.context.namespace and code.co_qualname.isidentifier():
+        token = assign_token(function, encoder)
+    state = (
+        *(getattr(function, name) for name in _ATTRIBUTES),
+        *(tuple((getattr(function, name) or {}).items()) for name in _MAPPING_ATTRIBUTES),
+    )
+    is_anonymous = encoder.context.namespace is not None and "<" in function.__qualname__
+    has_data = any(not name.startswith("__") for name in vars(function))
+    return Reduction(
+        create_function,
+        (code, get_scope(function.__globals__, encoder), function.__closure__, token),
+        state,
+        state_setter=set_function_state,
+        sharing=Sharing.ALIASED if has_data or (is_anonymous and is_notebook_function) else Sharing.PRESERVED,
+    )
+
+
+def create_function(
+    code: types.CodeType,
+    scope: dict[str, Any] | types.ModuleType,
+    closure: tuple[types.CellType, ...] | None,
+    token: tuple[Digest, bool] | None,
+) -> Any:
+    def create() -> types.FunctionType:
+        return types.FunctionType(code, scope if isinstance(scope, dict) else vars(scope), closure=closure)
+
+    return create() if token is None else resolve_token(*token, create)
+
+
+def set_function_state(function: types.FunctionType, state: tuple[Any, ...]) -> None:
+    if id(function) in get_decoding_context().reused_ids:
+        return
+    *values, keyword_defaults, annotations, attributes = state
+    for name, value in zip(_ATTRIBUTES, values, strict=True):
+        setattr(function, name, value)
+    function.__kwdefaults__ = dict(keyword_defaults) or None
+    function.__annotations__ = dict(annotations)
+    function.__dict__ = dict(attributes)
+
+
+def register_overloads(dispatcher: Any, implementations: dict[type, Callable[..., Any]]) -> None:
+    for cls, implementation in implementations.items():
+        dispatcher.register(cls, implementation)
+
+
+@register_reducer(types.CellType)
+def _reduce_cell(cell: types.CellType, encoder: Encoder) -> Reduction:
+    try:
+        contents = cell.cell_contents
+    except ValueError:
+        return Reduction(create_cell, ())
+    # The cells of `super()` and of decorators are never rebound, and must not alias all instances.
+    sharing = Sharing.PRESERVED if isinstance(contents, type | types.FunctionType) else Sharing.ALIASED
+    return Reduction(create_cell, (), (None, {"cell_contents": contents}), sharing=sharing)
+
+
+def create_cell() -> types.CellType:
+    return types.CellType()
+
+
+@register_reducer("functools._lru_cache_wrapper")
+def _reduce_cached_function(wrapper: Any, encoder: Encoder) -> Reduction | Reference:
+    """The cache's content is not saved."""
+    parameters = wrapper.cache_parameters()
+    arguments = (wrapper.__wrapped__, parameters["maxsize"], parameters["typed"])
+    return reduce_importable(wrapper, encoder) or Reduction(create_cached_function, arguments)
+
+
+def create_cached_function(function: Callable[..., Any], max_size: int | None, is_typed: bool) -> Any:
+    return functools.lru_cache(max_size, is_typed)(function)

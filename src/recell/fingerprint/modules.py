@@ -1,0 +1,89 @@
+"""Classification of modules. A library is identified by its version, a local module by its code."""
+
+import importlib.util
+import sys
+import types
+from typing import Any
+
+from recell.fingerprint.environment import is_library_path
+
+MAIN_MODULE = "__main__"
+
+_is_local_by_path: dict[str, bool] = {}
+
+
+def is_local_module(name: str) -> bool:
+    """Return whether module `name` is outside the installed libraries, as editable installs are.
+
+    Never imports it. The notebook's own module and recell are not local.
+    """
+    package = name.partition(".")[0]
+    if package in ("recell", MAIN_MODULE, "__mp_main__"):
+        return False
+    path = _find_module_path(name if name in sys.modules else package)
+    if path is None:
+        return False
+    if path not in _is_local_by_path:
+        _is_local_by_path[path] = not is_library_path(path)
+    return _is_local_by_path[path]
+
+
+def is_user_module(name: object) -> bool:
+    return isinstance(name, str) and (name == MAIN_MODULE or is_local_module(name))
+
+
+def get_local_modules() -> dict[str, types.ModuleType]:
+    """Return the local modules that are imported."""
+    return {name: module for name, module in list(sys.modules.items()) if is_local_module(name)}
+
+
+def find_attribute(module_name: object, qualified_name: str) -> Any:
+    """Return the object at `qualified_name` in an imported module, or None."""
+    value: Any = sys.modules.get(module_name) if isinstance(module_name, str) else None
+    for name in qualified_name.split("."):
+        if value is None or name.startswith("<"):
+            return None
+        # A missing attribute of a snapshot would execute the module's file.
+        value = vars(value).get(name) if type(value) is ModuleSnapshot else getattr(value, name, None)
+    return value
+
+
+class ModuleSnapshot(types.ModuleType):
+    """A user module rebuilt from the globals that a payload's code refers to.
+
+    Any other attribute is reached dynamically. It comes from the module's file, whose read is observed.
+    """
+
+    def __getattr__(self, name: str) -> Any:
+        if self.__name__ == MAIN_MODULE or (name.startswith("__") and name not in ("__path__", "__all__")):
+            raise AttributeError(f"module {self.__name__!r} has no attribute {name!r}")
+        if "__recell_source_module__" not in vars(self):
+            installed = sys.modules.pop(self.__name__, None)
+            try:
+                self.__recell_source_module__ = importlib.import_module(self.__name__)
+            except ModuleNotFoundError as error:
+                raise AttributeError(f"module {self.__name__!r} has no attribute {name!r}") from error
+            finally:
+                if installed is not None:
+                    sys.modules[self.__name__] = installed
+        return getattr(self.__recell_source_module__, name)
+
+
+def _find_module_path(name: str) -> str | None:
+    if name in sys.modules:
+        module = sys.modules[name]
+        if type(module) is ModuleSnapshot:
+            return "<snapshot>"
+        # object.__getattribute__ does not trigger lazily loaded modules.
+        is_module = issubclass(type(module), types.ModuleType)
+        attributes = object.__getattribute__(module, "__dict__") if is_module else {}
+        path, directories = attributes.get("__file__"), attributes.get("__path__")
+    else:
+        try:
+            spec = importlib.util.find_spec(name)
+        except (ImportError, ValueError):
+            return None
+        if spec is None:
+            return None
+        path, directories = spec.origin if spec.has_location else None, spec.submodule_search_locations
+    return path or next(iter(directories or ()), None)

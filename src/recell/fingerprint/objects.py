@@ -1,0 +1,176 @@
+"""Reduction of arbitrary objects, and the entry point of encoding."""
+
+import sys
+import types
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+import recell.fingerprint.adapters.standard_library
+import recell.fingerprint.classes  # noqa: F401  (both register reducers)
+from recell.fingerprint.atoms import is_flat
+from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.modules import find_attribute, is_user_module
+from recell.fingerprint.registry import (
+    NEW_OBJECT,
+    Reduction,
+    Reference,
+    Sharing,
+    find_reducer,
+    reduce_by_protocol,
+)
+from recell.fingerprint.scopes import reduce_extension_reference
+from recell.formats.errors import RecellError, SerializationError
+
+_MAX_RECURSION_DEPTH = 50_000
+# Values of these packages are known to load. Others with custom pickling are test-loaded.
+_FAMILIAR_PACKAGES = sys.stdlib_module_names | {
+    "cftime",
+    "dask",
+    "matplotlib",
+    "numpy",
+    "pandas",
+    "pyarrow",
+    "recell",
+    "scipy",
+    "sklearn",
+    "xarray",
+    "zarr",
+}
+_PICKLE_METHODS = ("__reduce__", "__reduce_ex__", "__setstate__", "__new__", "__getattr__", "__hash__")
+
+
+def create_encoder(context: EncodingContext) -> Encoder:
+    return Encoder(_reduce_object, context)
+
+
+def encode_value(
+    value: object, context: EncodingContext, create: Callable[[EncodingContext], Encoder] = create_encoder
+) -> Encoder:
+    """Return an encoder from `create` that has encoded `value`. Raises SerializationError."""
+    encoder = _encode_deep_value(value, context, create)
+    if len(encoder.findings.arrays) > 1:
+        from recell.fingerprint.adapters.array_memory import plan_shared_memory
+
+        if layouts := plan_shared_memory(encoder.findings.arrays):
+            context = msgspec.structs.replace(context, array_layouts=layouts)
+            encoder = _encode_deep_value(value, context, create_encoder)
+    return encoder
+
+
+def verify_loadable(encoder: Encoder) -> None:
+    """Raise SerializationError unless a copy of the encoder's payload loads."""
+    frames = [bytearray(frame) for frame in encoder.build_payload().frames]
+    try:
+        decode_frames(frames, DecodingContext(encoder.context.namespace, is_isolated=True))
+    except SerializationError as error:
+        names = ", ".join(sorted(cls.__qualname__ for cls in encoder.findings.unfamiliar_types))
+        raise SerializationError(f"Cannot serialize a value that contains {names}. {error}") from error
+
+
+def _encode_deep_value(
+    value: object, context: EncodingContext, create: Callable[[EncodingContext], Encoder]
+) -> Encoder:
+    recursion_limit = sys.getrecursionlimit()
+    try:
+        encoder = create(context)
+        encoder.encode(value)
+        return encoder
+    except RecursionError:
+        if recursion_limit >= _MAX_RECURSION_DEPTH:
+            raise SerializationError(
+                f"Cannot serialize a {type(value).__qualname__}: "
+                f"its nesting exceeds {_MAX_RECURSION_DEPTH} stack frames"
+            ) from None
+    # The encoder recurses through Python frames only, which do not use the C stack.
+    sys.setrecursionlimit(_MAX_RECURSION_DEPTH)
+    try:
+        return _encode_deep_value(value, context, create)
+    finally:
+        sys.setrecursionlimit(recursion_limit)
+
+
+def _reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
+    cls = type(value)
+    try:
+        return (find_reducer(cls) or _reduce_instance)(value, encoder)
+    except (RecellError, MemoryError):
+        raise
+    except Exception as error:
+        # A shallow overflow comes from the encoder's depth. A deep one is the object's own recursion,
+        # which may pass through C and would crash under a higher limit.
+        if isinstance(error, RecursionError) and _count_frames(error.__traceback__) < 100:
+            raise
+        raise SerializationError(
+            f"Cannot serialize an object of type {cls.__module__}.{cls.__qualname__}: {error}"
+        ) from error
+
+
+def _count_frames(traceback: types.TracebackType | None) -> int:
+    frame_count = 0
+    while traceback is not None:
+        traceback, frame_count = traceback.tb_next, frame_count + 1
+    return frame_count
+
+
+def _reduce_instance(value: Any, encoder: Encoder) -> Reduction | Reference:
+    cls: Any = type(value)
+    if value is encoder.context.namespace:
+        raise TypeError("it is the notebook's namespace")
+    is_user_class = is_user_module(cls.__module__)
+    if not is_user_class and (sentinel := _find_sentinel(value)):
+        return sentinel
+    is_immutable = getattr(cls, "__recell_immutable__", False)
+    reduction = reduce_by_protocol(value, Sharing.IGNORED if is_immutable else Sharing.ALIASED)
+    if isinstance(reduction, Reference):
+        return _check_reference(value, reduction)
+    if isinstance(value, set | frozenset) and cls.__reduce__ in (set.__reduce__, frozenset.__reduce__):
+        reduction = reduction._replace(arguments=(encoder.sort_items(value),))
+    elif cls.__reduce__ is BaseException.__reduce__ and isinstance(cls.__init__, types.FunctionType):
+        # The default reduction calls `cls(*value.args)`, which need not match a custom constructor.
+        reduction = reduction._replace(function=NEW_OBJECT, arguments=(cls, *value.args))
+    elif _is_value_record(value):
+        reduction = reduction._replace(sharing=Sharing.IGNORED)
+    is_familiar = not is_user_class and str(cls.__module__).partition(".")[0] in _FAMILIAR_PACKAGES
+    # Discarding a test-loaded copy would run `__del__`, which may release what the original owns.
+    if not is_familiar and _has_custom_pickling(cls) and not hasattr(cls, "__del__"):
+        encoder.findings.unfamiliar_types.add(cls)
+    return reduction
+
+
+def _check_reference(value: object, reference: Reference) -> Reduction | Reference:
+    if find_attribute(*reference) is not value:
+        raise TypeError(f"it is not importable as {'.'.join(reference)}")
+    if not is_user_module(reference.module_name):
+        return reference
+    return reduce_extension_reference(reference.module_name, reference) or Reduction(
+        object.__new__, (type(value),), object.__getstate__(value)
+    )
+
+
+def _find_sentinel(value: object) -> Reference | None:
+    """Return a reference to `value` if it has no state and is a global of its class's module."""
+    cls = type(value)
+    if cls.__new__ is not object.__new__ or getattr(value, "__dict__", None) or object.__getstate__(value):
+        return None
+    for name, candidate in getattr(sys.modules.get(cls.__module__), "__dict__", {}).items():
+        if candidate is value:
+            return Reference(cls.__module__, name)
+    return None
+
+
+def _is_value_record(value: Any) -> bool:
+    """Return whether `value` is a named tuple, or a frozen dataclass of atoms that compares by value."""
+    if isinstance(value, tuple):
+        return not hasattr(value, "__dict__")
+    parameters = vars(type(value)).get("__dataclass_params__")
+    if parameters is None or not (parameters.frozen and parameters.eq):
+        return False
+    fields = [getattr(value, name, None) for name in value.__dataclass_fields__]
+    return is_flat([*fields, *getattr(value, "__dict__", {}).values()])
+
+
+def _has_custom_pickling(cls: type) -> bool:
+    return any(vars(base).get(name) for base in cls.__mro__[:-1] for name in _PICKLE_METHODS)

@@ -1,0 +1,315 @@
+"""Encoding of modules, and of the globals and imports that a function reaches."""
+
+import ast
+import builtins
+import contextlib
+import importlib
+import importlib.machinery
+import importlib.util
+import re
+import sys
+import types
+import warnings
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from recell.fingerprint.atoms import ATOM_ENCODERS
+from recell.fingerprint.code_analysis import AttributePath, CodeReferences, Import, analyze_code
+from recell.fingerprint.context import EncodingContext, get_decoding_context
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import hash_file
+from recell.fingerprint.modules import (
+    MAIN_MODULE,
+    ModuleSnapshot,
+    find_attribute,
+    is_local_module,
+    is_user_module,
+)
+from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
+from recell.formats.digest import Digest
+from recell.formats.errors import SerializationError
+
+_SHELL_NAMES = re.compile(r"In|Out|exit|quit|get_ipython|_+|_i+|_i?\d+|_[iod]h|_exit_code")
+_IMPORT_SYSTEM_NAMES = re.compile(r"__(builtins?|cached|file|loader|name|path|spec|warningregistry)__")
+_ACCESSOR_OWNERS = [
+    Reference("pandas", "DataFrame"),
+    Reference("pandas", "Series"),
+    Reference("xarray", "DataArray"),
+    Reference("xarray", "Dataset"),
+]
+_MISSING = object()
+
+
+def get_scope(function_globals: dict[str, Any], encoder: Encoder) -> object:
+    """Return an object that decodes to the globals dict, or the module, for a function."""
+    if function_globals is encoder.context.namespace:
+        return make_call(get_namespace)
+    module = _find_owner(function_globals)
+    if module is not None and not _is_encoded_by_value(module, encoder):
+        return make_call(importlib.import_module, module.__name__)
+    return encoder.context.scopes.setdefault(id(function_globals), _Scope(function_globals))
+
+
+def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
+    """Make the payload, or its findings, cover everything that the code of `function` names."""
+    scope, findings = function.__globals__, encoder.findings
+    module = _find_owner(scope)
+    is_notebook_function = scope is encoder.context.namespace
+    if module is not None and not is_notebook_function and not _is_encoded_by_value(module, encoder):
+        findings.modules.add(module.__name__)
+        if is_local_module(module.__name__):
+            encoder.defer_statement(id(function), make_call(bytes, hash_definition(function, encoder)))
+        return
+    references = analyze_code(function.__code__)
+    if is_notebook_function:
+        findings.global_names |= references.global_names
+        findings.reads_all_globals |= references.reads_all_globals
+        findings.modules.update(item.module_name for item in references.imports if not item.level)
+        return
+    findings.has_mutable_code_state |= references.writes_outer_state or references.reads_all_globals
+    for name in sorted(references.global_names - {"__name__", "__builtins__"}):
+        _capture_global(scope, name, references.attribute_paths.get(name, [()]), encoder)
+    if references.reads_all_globals:
+        _capture_all_globals(scope, encoder)
+    for statement in references.imports:
+        _capture_import(statement, scope, encoder)
+    _capture_accessors(references, encoder)
+
+
+def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] | None = None) -> Digest:
+    """Return a digest of `value` and all that it reaches, except the variables of `namespace`."""
+    context = encoder.context
+    if id(value) not in context.digests:
+        sibling = encoder.create_sibling(
+            EncodingContext(namespace, is_digest_only=True, probes=context.probes)
+        )
+        sibling.encode(value)
+        context.digests[id(value)] = (sibling.compute_digest(), sibling.findings.modules, value)
+    digest, modules, _ = context.digests[id(value)]
+    encoder.findings.modules |= modules
+    return digest
+
+
+def reduce_local_reference(value: object, reference: object, encoder: Encoder) -> Reduction:
+    """Reduce part of a local module to `reference`, with an encoding that changes with its code."""
+    return make_call(select_first, reference, hash_definition(value, encoder))
+
+
+def reduce_extension_reference(module_name: str, reference: object) -> Reduction | None:
+    """Add the file's digest to `reference` if the local module `module_name` is compiled."""
+    path = _get_extension_path(sys.modules.get(module_name))
+    return make_call(select_first, reference, hash_file(path)) if path else None
+
+
+def select_first(value: Any, *identity: object) -> Any:
+    return value
+
+
+def get_namespace() -> dict[str, Any]:
+    context = get_decoding_context()
+    if context.namespace is None:
+        context.namespace = {"__name__": MAIN_MODULE, "__builtins__": builtins}
+    return context.namespace
+
+
+def create_scope(name: str, is_importable: bool) -> types.ModuleType:
+    module = ModuleSnapshot(name)
+    vars(module).update(__builtins__=builtins, __recell_importable__=is_importable)
+    if is_importable:
+        get_decoding_context().modules.setdefault(name, module)
+    return module
+
+
+def import_modules(*names: str) -> None:
+    for name in names:
+        importlib.import_module(name)
+
+
+def evaluate_global(module_name: str, package: str | None, source: str, name: str) -> Any:
+    """Rebuild an unserializable global of a local module by running the module's saved `source`."""
+    module = types.ModuleType(module_name)
+    module.__package__ = package
+    exec(compile(source, f"<saved module {module_name}>", "exec"), vars(module))
+    return vars(module)[name]
+
+
+class _Scope(msgspec.Struct):
+    """Stands for the module that is rebuilt from some of the globals in `variables`."""
+
+    variables: dict[str, Any]
+
+
+@register_reducer(_Scope)
+def _reduce_scope(scope: _Scope, encoder: Encoder) -> Reduction:
+    name = str(scope.variables.get("__name__"))
+    is_importable = scope.variables.get("__recell_importable__", False) if name != MAIN_MODULE else True
+    is_importable = is_importable or _find_owner(scope.variables) is not None
+    if is_importable:
+        encoder.findings.modules.add(name)
+    return Reduction(create_scope, (name, is_importable), sharing=Sharing.PRESERVED)
+
+
+@register_reducer(types.ModuleType, subclasses=True)
+def _reduce_module(module: types.ModuleType, encoder: Encoder) -> Reduction:
+    if _is_encoded_by_value(module, encoder):
+        if vars(module) is encoder.context.namespace:
+            raise SerializationError("Cannot serialize the notebook's own module")
+        _capture_all_globals(vars(module), encoder)
+        return make_call(select_first, get_scope(vars(module), encoder))
+    name = module.__name__
+    encoder.findings.modules.add(name)
+    encoder.findings.module_objects.add(name)
+    reference = make_call(importlib.import_module, name)
+    if not is_local_module(name):
+        return reference
+    return reduce_extension_reference(name, reference) or reduce_local_reference(module, reference, encoder)
+
+
+def _find_owner(scope: dict[str, Any]) -> types.ModuleType | None:
+    module = sys.modules.get(scope.get("__name__", ""))
+    return module if getattr(module, "__dict__", None) is scope else None
+
+
+def _get_extension_path(module: types.ModuleType | None) -> str | None:
+    path = getattr(module, "__file__", None) or ""
+    return path if path.endswith(tuple(importlib.machinery.EXTENSION_SUFFIXES)) else None
+
+
+def _is_encoded_by_value(module: types.ModuleType, encoder: Encoder) -> bool:
+    name = module.__name__
+    if name == MAIN_MODULE or type(module) is ModuleSnapshot or name not in sys.modules:
+        return True
+    return encoder.context.namespace is None and is_local_module(name) and not _get_extension_path(module)
+
+
+def _capture_global(
+    scope: dict[str, Any], name: str, paths: Iterable[AttributePath], encoder: Encoder
+) -> None:
+    """Bind `scope[name]` in the rebuilt scope. Of a module, only the attributes on `paths` are needed."""
+    value = scope.get(name, _MISSING)
+    # IPython shadows `open` with a wrapper that protects the kernel's standard streams.
+    if value is _MISSING or (name == "open" and getattr(value, "__wrapped__", None) is builtins.open):
+        return
+    module_name = scope.get("__name__")
+    if isinstance(value, types.ModuleType) and _is_encoded_by_value(value, encoder):
+        _capture_attributes(value, paths, encoder)
+        value = get_scope(vars(value), encoder)
+    elif isinstance(value, types.ModuleType):
+        for path in sorted(paths):
+            _require_libraries(_find_submodules(value, path), encoder)
+    else:
+        if module_name != MAIN_MODULE and "__file__" in scope and not _is_serializable(value, encoder):
+            value = _reduce_to_source(scope, name, encoder)
+        encoder.findings.global_values[name if module_name == MAIN_MODULE else f"{module_name}.{name}"] = (
+            value
+        )
+    encoder.defer_statement((id(scope), name), make_call(setattr, get_scope(scope, encoder), name, value))
+
+
+def _capture_attributes(module: types.ModuleType, paths: Iterable[AttributePath], encoder: Encoder) -> None:
+    for path in sorted(paths):
+        if path and path[0] in vars(module):
+            _capture_global(vars(module), path[0], [path[1:]], encoder)
+        else:
+            _capture_all_globals(vars(module), encoder)
+
+
+def _capture_all_globals(scope: dict[str, Any], encoder: Encoder) -> None:
+    """Capture a scope that is read dynamically. Reading a variable that is left out raises NameError."""
+    if id(scope) in encoder.findings.complete_scope_ids:
+        return
+    encoder.findings.complete_scope_ids.add(id(scope))
+    is_notebook = scope.get("__name__") == MAIN_MODULE
+    for name in sorted(scope):
+        if _IMPORT_SYSTEM_NAMES.fullmatch(name) or name.startswith("__recell"):
+            continue
+        if not is_notebook or (not _SHELL_NAMES.fullmatch(name) and _is_serializable(scope[name], encoder)):
+            _capture_global(scope, name, [()], encoder)
+
+
+def _is_serializable(value: object, encoder: Encoder) -> bool:
+    if type(value) in ATOM_ENCODERS:
+        return True
+    if isinstance(value, type | types.FunctionType) and value.__module__ != MAIN_MODULE:
+        return True
+    probes = encoder.context.probes
+    if id(value) not in probes:
+        probes[id(value)] = (True, value)
+        try:
+            encoder.create_sibling(EncodingContext(is_digest_only=True, probes=probes)).encode(value)
+        except SerializationError:
+            probes[id(value)] = (False, value)
+    return probes[id(value)][0]
+
+
+def _reduce_to_source(scope: dict[str, Any], name: str, encoder: Encoder) -> Reduction:
+    """Rebuild `scope[name]` from its module's source. The module's other globals join the identity."""
+    _capture_all_globals(scope, encoder)
+    with open(scope["__file__"], "rb") as file:
+        source = ast.unparse(ast.parse(file.read()))
+    encoder.findings.has_mutable_code_state = True
+    return make_call(evaluate_global, scope["__name__"], scope.get("__package__"), source, name)
+
+
+def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) -> None:
+    """Cover an import statement in a function body. A local module is imported now and shipped."""
+    name = statement.module_name
+    try:
+        if statement.level:
+            _capture_global(scope, "__package__", [()], encoder)
+            name = importlib.util.resolve_name("." * statement.level + name, scope.get("__package__"))
+        if not is_local_module(name):
+            encoder.findings.modules.add(name)
+            return
+        __import__(name, fromlist=statement.imported_names)
+    except Exception:
+        # The statement may never run. If it does, it fails in the task, where its reads are observed.
+        return
+    module = sys.modules[name]
+    if not _is_encoded_by_value(module, encoder):
+        encoder.defer_statement(name, make_call(select_first, module))
+        return
+    _capture_attributes(module, [(item,) for item in statement.imported_names] or [()], encoder)
+    while "." in name:
+        name, _, child_name = name.rpartition(".")
+        if statement.imported_names:
+            _capture_global(vars(sys.modules[name]), child_name, [], encoder)
+        else:
+            _capture_all_globals(vars(sys.modules[name]), encoder)
+
+
+def _find_submodules(module: types.ModuleType, path: AttributePath) -> list[str]:
+    """Return the submodules on `path`. Lazy ones are loaded, so that earlier use makes no difference."""
+    names = []
+    for attribute in path:
+        child = vars(module).get(attribute)
+        if child is None:
+            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+                child = getattr(module, attribute)
+        if not isinstance(child, types.ModuleType) or child.__name__ not in sys.modules:
+            break
+        names.append(child.__name__)
+        module = child
+    return names
+
+
+def _require_libraries(names: list[str], encoder: Encoder) -> None:
+    if names:
+        encoder.findings.modules.update(names)
+        encoder.defer_statement(tuple(names), make_call(import_modules, *names))
+
+
+def _capture_accessors(references: CodeReferences, encoder: Encoder) -> None:
+    """Cover xarray and pandas accessors such as `dataset.rio`, which no global leads to."""
+    for owner in _ACCESSOR_OWNERS:
+        attributes = getattr(find_attribute(*owner), "__dict__", {})
+        for name in sorted(references.attribute_names.intersection(attributes)):
+            accessor = getattr(attributes[name], "_accessor", None)
+            if not isinstance(accessor, type) or accessor.__module__.partition(".")[0] == owner.module_name:
+                continue
+            if is_user_module(accessor.__module__):
+                encoder.defer_statement((owner, name), make_call(setattr, owner, name, attributes[name]))
+            else:
+                _require_libraries([accessor.__module__], encoder)

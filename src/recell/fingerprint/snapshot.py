@@ -1,0 +1,150 @@
+"""Function snapshots: the identity of a task's code, and exactly that code for workers to run."""
+
+import functools
+import mmap
+import os
+import sys
+import types
+import weakref
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import msgspec
+
+from recell.fingerprint.classes import set_snapshot_classes
+from recell.fingerprint.code import encode_code, encode_sidecar, load_sidecar
+from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
+from recell.fingerprint.custom_serializers import get_custom_serializers, install_serializers
+from recell.fingerprint.definitions import clear_definitions
+from recell.fingerprint.environment import get_environment
+from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.objects import encode_value, verify_loadable
+from recell.fingerprint.values import hash_value
+from recell.formats.content import Payload
+from recell.formats.digest import Buffer, Digest, hash_parts
+
+# Part of every function's identity. Increment it when equal encodings stop meaning equal behaviour.
+FINGERPRINT_VERSION = 1
+
+_MIN_MAPPED_SIZE = 1024 * 1024
+
+
+class FunctionSnapshot(msgspec.Struct, frozen=True):
+    """A callable with everything that it reaches, as of one moment.
+
+    `identity` covers code, captured values and `environment`. `payload` owns its bytes and also has
+    source positions. `components` has a digest per global and function, to explain a changed identity.
+    `modules` are the libraries that the callable uses.
+    """
+
+    identity: Digest
+    payload: Payload
+    environment: dict[str, str]
+    components: dict[str, Digest]
+    modules: list[str]
+
+
+class _Trailer(msgspec.Struct, array_like=True):
+    """The last frame of a snapshot. It is not part of the identity."""
+
+    is_stateful: bool
+    sidecar: bytes
+    serializers: list[list[bytes]]
+
+
+def snapshot_function(function: Callable[..., Any]) -> FunctionSnapshot:
+    """Capture `function`, which may be any callable. Raises SerializationError."""
+    encoder = encode_value(function, EncodingContext())
+    findings = encoder.findings
+    if findings.unfamiliar_types:
+        verify_loadable(encoder)
+    modules = sorted(name for name in findings.modules if not is_user_module(name))
+    environment = get_environment(modules)
+    identity = hash_parts(
+        msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)), encoder.compute_digest()
+    )
+    is_stateful = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
+    trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers())
+    payload = encoder.build_payload()
+    payload.frames = [*map(bytes, payload.frames), msgspec.msgpack.encode(trailer)]
+    return FunctionSnapshot(identity, payload, environment, _hash_components(findings), modules)
+
+
+class LoadedFunction:
+    """A snapshot in a process that runs its tasks."""
+
+    def __init__(self, frames: Sequence[Buffer]) -> None:
+        self._trailer = msgspec.msgpack.decode(frames[-1], type=_Trailer)
+        self._code_objects = load_sidecar(self._trailer.sidecar)
+        self._pickle = bytes(frames[0])
+        self._buffer_factories = [_create_buffer_factory(frame) for frame in frames[1:-1]]
+        self._is_used = False
+        self._load_function()
+
+    def prepare_call(self) -> Callable[..., Any]:
+        """Return the callable for one task. Call this before deserializing the task's arguments.
+
+        No earlier task has changed the callable's globals. The snapshot's classes become the live ones,
+        and its local modules replace those in `sys.modules`.
+        """
+        global _active_context
+        if self._is_used and self._trailer.is_stateful:
+            self._load_function()
+        self._is_used = True
+        clear_definitions()
+        if _active_context is not self._context:
+            _active_context = self._context
+            _install_modules(self._context.modules)
+            set_snapshot_classes(self._context.classes)
+            install_serializers(self._trailer.serializers)
+        return self._function
+
+    def _load_function(self) -> None:
+        self._context = DecodingContext(is_isolated=True, code_objects=self._code_objects)
+        frames = [self._pickle, *(create_buffer() for create_buffer in self._buffer_factories)]
+        self._function: Callable[..., Any] = decode_frames(frames, self._context)
+
+
+_active_context: DecodingContext | None = None
+_displaced_modules: dict[str, types.ModuleType | None] = {}
+
+
+def load_function(frames: Sequence[Buffer]) -> LoadedFunction:
+    """Load the frames of `FunctionSnapshot.payload`. This imports the libraries that it uses."""
+    return LoadedFunction(frames)
+
+
+def _install_modules(modules: dict[str, types.ModuleType]) -> None:
+    while _displaced_modules:
+        name, displaced = _displaced_modules.popitem()
+        if displaced is None:
+            sys.modules.pop(name, None)
+        else:
+            sys.modules[name] = displaced
+    _displaced_modules.update({name: sys.modules.get(name) for name in modules})
+    sys.modules.update(modules)
+
+
+def _create_buffer_factory(frame: Buffer) -> Callable[[], Buffer]:
+    """Return a function that gives private copies of `frame`. Large ones are copy-on-write mappings."""
+    if len(frame) < _MIN_MAPPED_SIZE or not hasattr(os, "memfd_create"):
+        return functools.partial(bytearray, frame)
+    descriptor = os.memfd_create("recell-snapshot")
+    with open(descriptor, "wb", closefd=False) as file:
+        file.write(frame)
+
+    def map_buffer() -> Buffer:
+        return memoryview(mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY))
+
+    weakref.finalize(map_buffer, os.close, descriptor)
+    return map_buffer
+
+
+def _hash_components(findings: Findings) -> dict[str, Digest]:
+    components: dict[str, Digest] = {}
+    for code in findings.code_objects:
+        components[code.co_qualname] = hash_parts(components.get(code.co_qualname, b""), encode_code(code))
+    for name, value in findings.global_values.items():
+        if not isinstance(value, type | types.FunctionType):
+            components[name] = hash_value(value)
+    return components

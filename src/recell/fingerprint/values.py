@@ -1,0 +1,87 @@
+"""Canonical serialization of self-contained values, such as task arguments and results.
+
+Equal values give equal payloads in any process, a payload is unchanged by loading and saving it again,
+and values that code can tell apart give different payloads.
+"""
+
+import pickle
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from recell.fingerprint.atoms import ATOM_ENCODERS, HEADER
+from recell.fingerprint.classes import is_user_class
+from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.objects import create_encoder, encode_value, verify_loadable
+from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload
+from recell.formats.digest import Buffer, Digest
+
+_INLINE_TEMPLATE = INLINE_TAG + HEADER + b"%b" + pickle.STOP
+_STACK_GLOBAL = pickle.STACK_GLOBAL[0]
+
+
+def serialize(value: object) -> Payload:
+    """Return the payload of `value`, or raise SerializationError.
+
+    Frames after the first alias the value's arrays: store or copy them before the value can change.
+    """
+    return _Batch().serialize(value)
+
+
+def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
+    """Serialize each of `values`, giving the content of a payload that is inline."""
+    batch = _Batch()
+    results: list[Content | Payload] = []
+    for value in values:
+        encode_atom = ATOM_ENCODERS.get(type(value))
+        if encode_atom and len(content := _INLINE_TEMPLATE % encode_atom(value)) <= MAX_INLINE_SIZE + 1:
+            results.append(content)
+            continue
+        payload = batch.serialize(value)
+        frames = payload.frames
+        is_inline = len(frames) == 1 and len(frames[0]) <= MAX_INLINE_SIZE and not payload.links
+        results.append(INLINE_TAG + frames[0] if is_inline else payload)
+    return results
+
+
+def hash_value(value: object) -> Digest:
+    """Return a digest that identifies `value`. It is cheaper than, and differs from, its content digest."""
+    return encode_value(value, EncodingContext(is_digest_only=True)).compute_digest()
+
+
+def deserialize(frames: Sequence[Buffer]) -> Any:
+    """Invert `serialize`. This runs code. Arrays adopt the frames after the first if they are writable."""
+    return decode_frames(frames, DecodingContext())
+
+
+def deserialize_inline(contents: Iterable[Content]) -> list[Any]:
+    """Return the values of inline `contents`."""
+    loads = pickle.loads
+    return [deserialize([item[1:]]) if _STACK_GLOBAL in item else loads(item[1:]) for item in contents]
+
+
+class _Batch:
+    """Serializes values between which no user code runs, encoding and verifying each class once."""
+
+    def __init__(self) -> None:
+        self._context = EncodingContext()
+        self._class_encoders: dict[type, Encoder] = {}
+        self._verified_types: set[type] = set()
+
+    def serialize(self, value: object) -> Payload:
+        cls = type(value)
+        if cls.__module__ != "builtins" and is_user_class(cls):
+            encoder = encode_value(value, self._context, lambda context: self._continue_from_class(cls))
+        else:
+            encoder = encode_value(value, self._context)
+        if not encoder.findings.unfamiliar_types <= self._verified_types:
+            verify_loadable(encoder)
+            self._verified_types |= encoder.findings.unfamiliar_types
+        return encoder.build_payload()
+
+    def _continue_from_class(self, cls: type) -> Encoder:
+        if cls not in self._class_encoders:
+            encoder = create_encoder(self._context)
+            encoder.encode_statement(cls)
+            self._class_encoders[cls] = encoder
+        return self._class_encoders[cls].clone()

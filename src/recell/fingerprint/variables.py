@@ -1,0 +1,83 @@
+"""Serialization of notebook variables, whose functions stay bound to the live namespace."""
+
+import sys
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from recell.fingerprint.code import encode_sidecar, load_sidecar
+from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
+from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
+from recell.fingerprint.modules import get_local_modules, is_local_module
+from recell.fingerprint.objects import encode_value, verify_loadable
+from recell.fingerprint.values import hash_value
+from recell.formats.content import Payload
+from recell.formats.digest import Buffer, Digest
+
+
+class SerializedVariables(msgspec.Struct):
+    """A group of variables and what it depends on.
+
+    `payload` aliases live arrays. `sidecar` has source positions and is part of no identity.
+    `objects` has, by id, the mutable objects and owners of array memory that the group reaches, and
+    `borrowed` the owners of its copy-on-write memory. Two groups are aliases if the `objects` of one
+    meet the `objects` or `borrowed` of the other. `global_names` are the variables that its notebook
+    functions use, and those that hold its notebook classes.
+    """
+
+    payload: Payload
+    sidecar: bytes
+    objects: dict[int, object]
+    borrowed: dict[int, object]
+    global_names: set[str]
+    reads_all_globals: bool
+    has_code: bool
+    modules: set[str]
+    local_modules: set[str]
+    files: set[str]
+
+
+def serialize_variables(variables: Mapping[str, object], namespace: dict[str, Any]) -> SerializedVariables:
+    """Serialize `variables` together, preserving what they share. Raises SerializationError.
+
+    Local modules and their definitions are saved by reference, with a digest of what they reach.
+    """
+    context = EncodingContext(namespace, frozenset(map(id, variables.values())))
+    encoder = encode_value(tuple(variables.items()), context)
+    findings = encoder.findings
+    if findings.unfamiliar_types:
+        verify_loadable(encoder)
+    local_modules = set(filter(is_local_module, findings.modules))
+    return SerializedVariables(
+        encoder.build_payload(),
+        encode_sidecar(findings, _list_submodules(findings.module_objects)),
+        findings.objects,
+        findings.borrowed,
+        findings.global_names,
+        findings.reads_all_globals,
+        bool(findings.code_objects or findings.classes),
+        findings.modules - local_modules,
+        local_modules,
+        findings.files,
+    )
+
+
+def deserialize_variables(
+    frames: Sequence[Buffer], namespace: dict[str, Any], sidecar: bytes = b""
+) -> dict[str, Any]:
+    """Invert `serialize_variables`. Functions get `namespace` as their globals; it is not modified."""
+    return dict(decode_frames(frames, DecodingContext(namespace, code_objects=load_sidecar(sidecar))))
+
+
+def hash_local_modules() -> dict[str, Digest]:
+    """Return a digest of the loaded code and data of each imported local module."""
+    return {name: hash_value(module) for name, module in get_local_modules().items()}
+
+
+def _list_submodules(package_names: set[str]) -> list[str]:
+    """Return the imported public submodules, which `import a.b` makes attributes of the variable `a`."""
+    prefixes = tuple(f"{name}." for name in package_names)
+    if not prefixes:
+        return []
+    return sorted(name for name in list(sys.modules) if name.startswith(prefixes) and "._" not in name)

@@ -2,12 +2,25 @@
 
 import contextlib
 import functools
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any
+
+import uvloop
 
 from recell.cluster.credentials import Authority, create_authority
 from recell.rpc.credential import Credential, Role
 from recell.rpc.pool import ConnectionPool
 from recell.rpc.server import Server
+
+
+def run_async(test: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
+    """Decorate an `async` test so that it runs on a new event loop."""
+
+    @functools.wraps(test)
+    def run_test(*arguments: Any, **fixtures: Any) -> None:
+        uvloop.run(test(*arguments, **fixtures))
+
+    return run_test
 
 
 @functools.cache

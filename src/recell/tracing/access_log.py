@@ -20,6 +20,8 @@ class NoteKind(enum.IntEnum):
     VOLATILE = 8  # the subject is the reason
     URL = 9  # `detail` is the version
     URL_LISTING = 10
+    IGNORE_READS = 11  # until the matching RECORD_READS
+    RECORD_READS = 12
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):
@@ -60,5 +62,8 @@ class AccessLog(msgspec.Struct):
     @property
     def touched_files(self) -> bool:
         """Whether the process may now cache external data, which would hide a read by later work."""
-        has_urls = any(note.kind in (NoteKind.URL, NoteKind.URL_LISTING) for note in self.notes)
-        return has_urls or bool(self.inputs or self.writes or self.modified_in_place or self.connections)
+        kinds = (NoteKind.URL, NoteKind.URL_LISTING, NoteKind.IGNORE_READS)
+        has_other_reads = any(note.kind in kinds for note in self.notes)
+        return has_other_reads or bool(
+            self.inputs or self.writes or self.modified_in_place or self.connections
+        )

@@ -42,6 +42,7 @@ class Recorder:
         self._listings: dict[tuple[str, str], Observation] = {}
         self._signatures_before_update: dict[str, bytes] = {}
         self._own_sockets: set[str] = set()
+        self._ignore_depth = 0
 
     def normalize_path(self, path: str, working_directory: str = "") -> str | None:
         """Return the normalized absolute form of `path`, or None if it is not tracked."""
@@ -68,7 +69,12 @@ class Recorder:
             self.log.volatile_reasons.append(reason)
 
     def record_note(self, note: Note) -> None:
-        if note.kind == NoteKind.VOLATILE:
+        if note.kind in (NoteKind.IGNORE_READS, NoteKind.RECORD_READS):
+            self._ignore_depth += 1 if note.kind == NoteKind.IGNORE_READS else -1
+            self.log.notes.add(note)
+        elif self._ignore_depth:
+            return
+        elif note.kind == NoteKind.VOLATILE:
             self.mark_volatile(note.subject)
         elif note.kind not in (NoteKind.READ, NoteKind.PROBE, NoteKind.GLOB, NoteKind.ANCHOR):
             self.log.notes.add(note)
@@ -117,7 +123,7 @@ class Recorder:
         self._inputs.pop((kind, path), None)
 
     def record_listing(self, path: str, pattern: str = "*") -> None:
-        if (path, pattern) in self._listings or self.outputs.is_cleared(path):
+        if self._ignore_depth or (path, pattern) in self._listings or self.outputs.is_cleared(path):
             return
         try:
             entries = self.overlay.list_directory(self.outputs.resolve_directory(path))
@@ -227,6 +233,7 @@ class Recorder:
         """Record a connection to an IP address, or to a Unix socket if `port` is 0."""
         if (
             address
+            and not self._ignore_depth
             and port != _DNS_PORT
             and address not in self._own_sockets
             and not _SYSTEM_SOCKET.search(address)
@@ -301,7 +308,8 @@ class Recorder:
     def _add_input(
         self, kind: ObservationKind, subject: str, state: bytes = b"", signature: bytes = b""
     ) -> None:
-        self._inputs.setdefault((kind, subject), Observation(kind, subject, state, signature))
+        if not self._ignore_depth:
+            self._inputs.setdefault((kind, subject), Observation(kind, subject, state, signature))
 
 
 def _observe_listing(

@@ -1,11 +1,12 @@
 """The process-wide observation in progress. Every function here is safe to call with no tracer."""
 
+import contextlib
 import enum
 import os
 import posix
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from recell.formats.trace import View
@@ -106,6 +107,21 @@ def mark_volatile(reason: str) -> None:
 def record_read(path: str | os.PathLike[str]) -> None:
     """Make the content of the file at `path` an input of the work in progress."""
     add_note(NoteKind.READ, make_absolute(path))
+
+
+@contextlib.contextmanager
+def ignore_reads() -> Iterator[None]:
+    """Drop the file and network reads of all threads. The caller verifies what it reads by other means."""
+    if state.view is None:
+        yield
+        return
+    sent_notes, url_versions = set(state.sent_notes), dict(state.url_versions)
+    state.send_note(Note(NoteKind.IGNORE_READS))
+    try:
+        yield
+    finally:
+        state.send_note(Note(NoteKind.RECORD_READS))
+        state.sent_notes, state.url_versions = sent_notes, url_versions
 
 
 def locate_output(path: str | os.PathLike[str]) -> str:

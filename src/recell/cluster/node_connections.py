@@ -1,0 +1,40 @@
+"""Calls to store nodes that fail as soon as the node is declared down."""
+
+from collections.abc import Collection
+
+from recell.rpc.connection import DEFAULT_TIMEOUT, Connection
+from recell.rpc.method import Method, Request, Response
+from recell.rpc.pool import ConnectionPool
+
+# The attempt to connect continues after this timeout, so a slow handshake costs only a retry.
+CONNECT_TIMEOUT = 1.0
+
+
+class NodeConnections:
+    """A paused or partitioned node keeps its connections open, so calls to it would time out slowly."""
+
+    def __init__(self, pool: ConnectionPool) -> None:
+        self._pool = pool
+        self._connections: dict[str, Connection] = {}
+
+    async def get_connection(self, address: str) -> Connection:
+        connection = self._connections[address] = await self._pool.get(address, CONNECT_TIMEOUT)
+        return connection
+
+    async def call(
+        self,
+        address: str,
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Response:
+        connection = await self.get_connection(address)
+        return await connection.call(method, request, timeout)
+
+    def retain_addresses(self, live_addresses: Collection[str]) -> None:
+        """Close the connections to all other addresses, which fails their pending calls."""
+        for address in [address for address in self._connections if address not in live_addresses]:
+            self._connections.pop(address).close()
+
+    def close(self) -> None:
+        self._pool.close()

@@ -1,0 +1,110 @@
+"""The placement map: which store nodes hold each partition of the keys and digests."""
+
+from collections.abc import Iterable
+from typing import TypeAlias
+
+import msgspec
+
+NodeId: TypeAlias = str
+# An index key or a blob digest. Both end with a digest, whose first two bytes select the partition.
+ObjectName: TypeAlias = bytes
+
+_PREFIX_BITS = 16
+
+
+def get_partition_indexes(names: Iterable[ObjectName], partition_count: int) -> list[int]:
+    return [(name[-32] << 8 | name[-31]) * partition_count >> _PREFIX_BITS for name in names]
+
+
+class Member(msgspec.Struct, array_like=True, frozen=True):
+    """A store node. `boot_id` identifies one run of its process, and `disk_id` its data directory."""
+
+    address: str
+    machine: str
+    disk_id: str
+    boot_id: str
+    is_up: bool = True
+    is_draining: bool = False
+
+
+class Partition(msgspec.Struct, array_like=True, frozen=True):
+    epoch: int = 0
+    """The placement version at which `replicas` or `sources` last changed or one of them restarted."""
+    replicas: tuple[NodeId, ...] = ()
+    """The primary, then the backups. Empty while the partition is unavailable."""
+    sources: tuple[NodeId, ...] = ()
+    """The former replicas that the primary reads until recovery ends."""
+    target: tuple[NodeId, ...] = ()
+    """The value of `replicas` when every member is up."""
+    history: tuple[tuple[NodeId, ...], ...] = ()
+    """Each replica set since the last finished recovery. A committed write is on all nodes of some set."""
+    holders: dict[NodeId, int] = {}
+    """The nodes in `history`, each with the epoch since which it has been there without interruption."""
+    is_clean: bool = False
+    """Whether every replica holds every committed write."""
+
+    @property
+    def primary(self) -> NodeId | None:
+        return self.replicas[0] if self.replicas else None
+
+    @property
+    def backups(self) -> tuple[NodeId, ...]:
+        return self.replicas[1:]
+
+    @property
+    def peers(self) -> tuple[NodeId, ...]:
+        """The nodes that the primary needs in this epoch."""
+        return self.replicas[1:] + self.sources
+
+
+class RoutingTable(msgspec.Struct, array_like=True, frozen=True):
+    """The part of the placement map that clients and workers need."""
+
+    version: int = 0
+    addresses: dict[NodeId, str] = {}
+    """The store nodes that are up."""
+    primaries: list[str | None] = []
+    """The address of each partition's primary, or None while the partition is unavailable."""
+    readers: dict[int, list[str]] = {}
+    """For each unavailable partition, the addresses of the live nodes that may hold its blobs."""
+
+
+class Placement(msgspec.Struct, frozen=True):
+    version: int
+    replica_count: int
+    members: dict[NodeId, Member]
+    partitions: list[Partition]
+    is_restored: bool = False
+    """The coordinator lost the map, and this is a store node's copy. Another node may hold a newer one."""
+
+    @property
+    def is_clean(self) -> bool:
+        """Whether no partition is unavailable or recovering."""
+        return all(partition.is_clean for partition in self.partitions)
+
+    def get_indexes(self, names: Iterable[ObjectName]) -> list[int]:
+        """Return the partition index of each name."""
+        return get_partition_indexes(names, len(self.partitions))
+
+    def get_prefixes(self, index: int) -> range:
+        """Return the two-byte digest prefixes that belong to the partition at `index`."""
+        start, stop = (-(-(bound << _PREFIX_BITS) // len(self.partitions)) for bound in (index, index + 1))
+        return range(start, stop)
+
+    def select_primary_indexes(self, node_id: NodeId) -> list[int]:
+        return [index for index, partition in enumerate(self.partitions) if partition.primary == node_id]
+
+    def build_routing_table(self) -> RoutingTable:
+        addresses = {node_id: member.address for node_id, member in self.members.items() if member.is_up}
+        primaries = [partition.primary and addresses[partition.primary] for partition in self.partitions]
+        readers = {
+            index: [addresses[node_id] for node_id in partition.holders if node_id in addresses]
+            for index, partition in enumerate(self.partitions)
+            if not partition.replicas
+        }
+        return RoutingTable(self.version, addresses, primaries, readers)
+
+
+def create_placement(partition_count: int, replica_count: int) -> Placement:
+    """Return the placement map of a cluster that no node has joined."""
+    return Placement(0, replica_count, {}, [Partition()] * partition_count)

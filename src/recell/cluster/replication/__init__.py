@@ -1,0 +1,1 @@
+"""Primary-backup replication of partitions, and its reconfiguration."""

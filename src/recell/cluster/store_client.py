@@ -1,0 +1,151 @@
+"""The asynchronous client of the replicated index and blob store."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Self, TypeVar
+
+from recell.cluster import store_messages as messages
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.config import ClusterConfig
+from recell.cluster.placement import NodeId, ObjectName, Placement
+from recell.cluster.store_router import DISCOVERY_TIMEOUT, StoreRouter
+from recell.formats.blob import Blob
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry, Key
+from recell.formats.errors import SessionExpiredError
+from recell.rpc.method import Method, Request
+
+# Bounds the time for which one request occupies a store node's event loop.
+MAX_BATCH_SIZE = 4096
+# The requests of one operation that may be in flight to one node.
+PIPELINE_DEPTH = 4
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+class StoreClient(StoreRouter):
+    """Every operation takes any number of items, returns results in order and retries through failovers.
+
+    Index operations are linearizable per key, and return only entries that every replica has fsynced.
+    ClusterUnavailableError never means absence, and a write that raises it may still take effect.
+    """
+
+    gc_epoch = 0
+    """The epoch of the GC session that protects what this client writes or confirms. 0: no session."""
+    on_session_expired: Callable[[], Awaitable[object]] | None = None
+    """Awaited when a node refuses `gc_epoch`. If it changes `gc_epoch`, the refused request is repeated."""
+
+    @classmethod
+    async def connect(cls, config: ClusterConfig, timeout: float = DISCOVERY_TIMEOUT) -> Self:
+        """Raises ClusterUnavailableError, AuthenticationError or FormatVersionError."""
+        client = cls(config)
+        try:
+            await client.discover_routes(timeout)
+        except BaseException:
+            client.close()
+            raise
+        return client
+
+    async def lookup(self, keys: Sequence[Key]) -> list[list[Entry]]:
+        """Return the entries of each key, oldest first."""
+        return await self._call_primaries(messages.LOOKUP, messages.NamesRequest, keys, keys)
+
+    async def publish(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
+        """Append each entry unless its key has one with that variant. Return the entries of each key."""
+        keys = [key for key, _ in items]
+        return await self._call_primaries(messages.PUBLISH, messages.PublishRequest, keys, items)
+
+    async def replace(self, swaps: Sequence[messages.Swap]) -> list[list[Entry]]:
+        """For each (key, expected, new), put `new` at the position of `expected` if the key still holds it.
+
+        Both entries must have the same variant. Returns the entries of each key afterwards.
+        """
+        return await self._call_primaries(
+            messages.SWAP, messages.SwapRequest, [swap[0] for swap in swaps], swaps
+        )
+
+    async def discard(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
+        """Remove each entry if its key still holds it. Return the remaining entries of each key."""
+        return await self.replace([(key, entry, None) for key, entry in items])
+
+    async def confirm_blobs(self, digests: Sequence[Digest]) -> list[Digest]:
+        """Return the missing `digests`. The others are durable on every replica and stamped for GC."""
+        is_saved = await self._call_primaries(messages.CONFIRM_BLOBS, messages.NamesRequest, digests, digests)
+        return [digest for digest, is_present in zip(digests, is_saved, strict=True) if not is_present]
+
+    async def put_blobs(self, blobs: Sequence[Blob]) -> None:
+        """Return when every replica has verified and fsynced `blobs`. May raise StorageFullError."""
+        digests = [blob.digest for blob in blobs]
+
+        async def send_batch(address: str, batch: list[Blob]) -> list[None]:
+            await self._call_pipelined(
+                address, messages.PUT_BLOBS, messages.PutBlobsRequest, messages.split_blobs(batch)
+            )
+            return [None] * len(batch)
+
+        await self.route_items(digests, blobs, send_batch)
+
+    async def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
+        """Return each blob, or None if no replica has an intact copy. The caller verifies the digests."""
+
+        async def fetch_batch(address: str, batch: list[Digest]) -> list[Blob | None]:
+            blobs: list[Blob | None] = []
+            request_size = MAX_BATCH_SIZE
+            while len(blobs) < len(batch):
+                request = batch[len(blobs) : len(blobs) + request_size]
+                response = await self.connections.call(address, messages.GET_BLOBS, request)
+                request_size = min(2 * len(response), MAX_BATCH_SIZE)
+                blobs += response
+            return blobs
+
+        return await self.route_items(digests, digests, fetch_batch, allow_readers=True)
+
+    async def fetch_placement(self) -> Placement:
+        """Return the whole placement map, as one store node knows it."""
+        return await self.call_any(messages.GET_PLACEMENT, None)
+
+    async def change_member(self, node_id: NodeId, action: messages.MemberAction) -> None:
+        """Change a store node's membership. This needs an admin credential.
+
+        "drain" starts moving its partitions away; it is done when no partition lists the node in `holders`.
+        "resume" cancels that. "remove" forgets a node that is down, and gives up the data on its disk.
+        """
+        await self.call_any(messages.CHANGE_MEMBER, messages.MemberRequest(node_id, action))
+
+    async def _call_primaries(
+        self,
+        method: Method[Request, list[Result]],
+        create_request: Callable[[int, list[Item]], Request],
+        names: Sequence[ObjectName],
+        items: Sequence[Item],
+    ) -> list[Result]:
+        async def send_batch(address: str, batch: list[Item]) -> list[Result]:
+            parts = [batch[start : start + MAX_BATCH_SIZE] for start in range(0, len(batch), MAX_BATCH_SIZE)]
+            responses = await self._call_pipelined(address, method, create_request, parts)
+            return [result for response in responses for result in response]
+
+        return await self.route_items(names, items, send_batch)
+
+    async def _call_pipelined(
+        self,
+        address: str,
+        method: Method[Request, Result],
+        create_request: Callable[[int, list[Item]], Request],
+        batches: list[list[Item]],
+    ) -> list[Result]:
+        slots = asyncio.Semaphore(PIPELINE_DEPTH)
+
+        async def send_request(batch: list[Item]) -> Result:
+            async with slots:
+                while True:
+                    gc_epoch = self.gc_epoch
+                    try:
+                        return await self.connections.call(address, method, create_request(gc_epoch, batch))
+                    except SessionExpiredError:
+                        if self.gc_epoch == gc_epoch and self.on_session_expired is not None:
+                            await self.on_session_expired()
+                        if self.gc_epoch <= gc_epoch:
+                            raise
+
+        return await run_concurrently(map(send_request, batches))

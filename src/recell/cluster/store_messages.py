@@ -1,0 +1,82 @@
+"""The RPC methods that store nodes offer to clients, workers and administrators."""
+
+from typing import Literal, TypeAlias
+
+import msgspec
+
+from recell.cluster.placement import NodeId, ObjectName, Placement, RoutingTable
+from recell.formats.blob import Blob
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry, Key
+from recell.formats.errors import ClusterUnavailableError
+from recell.rpc.method import Method
+
+# A node answers WATCH_ROUTES after this many seconds if the routing table has not changed.
+WATCH_INTERVAL = 1.0
+# The blob data in one message stops at the first blob that reaches this size.
+BLOB_BATCH_BYTES = 4 << 20
+
+# A key, the entry that it must hold, and the entry that replaces it or None to remove it.
+Swap: TypeAlias = tuple[Key, Entry, Entry | None]
+MemberAction: TypeAlias = Literal["drain", "resume", "remove"]
+
+
+class NotPrimaryError(ClusterUnavailableError):
+    """A partition has another primary, or its epoch ended during the request. A write may take effect."""
+
+
+class NamesRequest(msgspec.Struct, array_like=True):
+    gc_epoch: int
+    names: list[ObjectName]
+
+
+class PublishRequest(msgspec.Struct, array_like=True):
+    gc_epoch: int
+    items: list[tuple[Key, Entry]]
+
+
+class SwapRequest(msgspec.Struct, array_like=True):
+    gc_epoch: int
+    swaps: list[Swap]
+
+
+class PutBlobsRequest(msgspec.Struct, array_like=True):
+    gc_epoch: int
+    blobs: list[Blob]
+
+
+class MemberRequest(msgspec.Struct, array_like=True):
+    node_id: NodeId
+    action: MemberAction
+
+
+LOOKUP = Method("store.lookup", NamesRequest, list[list[Entry]])
+PUBLISH = Method("store.publish", PublishRequest, list[list[Entry]])
+SWAP = Method("store.swap", SwapRequest, list[list[Entry]])
+# Returns whether each blob is saved.
+CONFIRM_BLOBS = Method("store.confirm_blobs", NamesRequest, list[bool])
+PUT_BLOBS = Method("store.put_blobs", PutBlobsRequest, None)
+# Answers a non-empty prefix of the digests, of about BLOB_BATCH_BYTES.
+GET_BLOBS = Method("store.get_blobs", list[Digest], list[Blob | None])
+# Takes the caller's version. Returns a newer table, or None after WATCH_INTERVAL.
+WATCH_ROUTES: Method[int, RoutingTable | None] = Method("store.watch_routes", int, RoutingTable | None)
+GET_PLACEMENT = Method("store.get_placement", None, Placement)
+CHANGE_MEMBER = Method("store.change_member", MemberRequest, None)
+
+
+def split_blobs(blobs: list[Blob]) -> list[list[Blob]]:
+    """Split `blobs`, in order, into batches of about BLOB_BATCH_BYTES."""
+    batches: list[list[Blob]] = []
+    byte_count = BLOB_BATCH_BYTES
+    for blob in blobs:
+        if byte_count >= BLOB_BATCH_BYTES:
+            batches.append([])
+            byte_count = 0
+        batches[-1].append(blob)
+        byte_count += measure_blob(blob)
+    return batches
+
+
+def measure_blob(blob: Blob) -> int:
+    """Return the approximate encoded size of `blob` in bytes."""
+    return len(blob.digest) + len(blob.children) + len(blob.data)

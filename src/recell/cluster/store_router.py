@@ -1,0 +1,225 @@
+"""Follows the routing table, and retries requests through failovers."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, TypeVar
+
+from recell.cluster.concurrency import Notifier, run_concurrently
+from recell.cluster.config import ClusterConfig
+from recell.cluster.node_connections import NodeConnections
+from recell.cluster.placement import ObjectName, RoutingTable, get_partition_indexes
+from recell.cluster.store_messages import WATCH_INTERVAL, WATCH_ROUTES
+from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
+from recell.rpc.connection import DEFAULT_TIMEOUT
+from recell.rpc.errors import ConnectionLostError
+from recell.rpc.method import Method, Request, Response
+from recell.rpc.pool import ConnectionPool
+
+RETRY_TIMEOUT = 120.0
+DISCOVERY_TIMEOUT = 20.0
+# Discovery ends this early if no address accepts a connection.
+REFUSAL_TIMEOUT = 3.0
+
+_DISCOVERY_STAGGER = 0.25
+_MIN_RETRY_DELAY = 0.01
+_MAX_RETRY_DELAY = 0.5
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+_logger = logging.getLogger(__name__)
+
+
+class StoreRouter:
+    """Use an instance on one event loop only."""
+
+    def __init__(
+        self, config: ClusterConfig, pool: ConnectionPool | None = None, rng: random.Random | None = None
+    ) -> None:
+        self.config = config
+        self.pool = pool or ConnectionPool(config.credential)
+        self.connections = NodeConnections(self.pool)
+        """Connections obtained here close when their node is declared down."""
+        self.routes = RoutingTable(primaries=[None])
+        self.retry_timeout = RETRY_TIMEOUT
+        """Seconds from the first failure of a request until it raises ClusterUnavailableError."""
+        self._random = rng or random.Random()
+        self._preferred_address = ""
+        self._callbacks: list[Callable[[], object]] = []
+        self._routes_changed = Notifier()
+        self._watcher: asyncio.Task[None] | None = None
+        self._is_closed = False
+
+    async def discover_routes(self, timeout: float = DISCOVERY_TIMEOUT) -> None:
+        """Fetch the routing table from the first seed address that answers, then follow its changes."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        seeds = self._random.sample(self.config.store_addresses, len(self.config.store_addresses))
+        errors: dict[str, ClusterUnavailableError] = {}
+
+        async def poll_seed(index: int, address: str) -> None:
+            await asyncio.sleep(min(index * _DISCOVERY_STAGGER, REFUSAL_TIMEOUT / 2))
+            while not self.routes.version:
+                try:
+                    await self._fetch_routes(address)
+                    errors[address] = ClusterUnavailableError(f"{address}: the store nodes are starting")
+                except ClusterUnavailableError as error:
+                    errors[address] = error
+                    await asyncio.sleep(_DISCOVERY_STAGGER)
+            self._preferred_address = address
+
+        tasks = [asyncio.create_task(poll_seed(*seed)) for seed in enumerate(seeds)]
+        try:
+            while not self.routes.version:
+                await asyncio.wait(tasks, timeout=_DISCOVERY_STAGGER, return_when=asyncio.FIRST_COMPLETED)
+                for failure in [task.exception() for task in tasks if task.done()]:
+                    if failure is not None:
+                        raise failure
+                is_refused = all(isinstance(errors.get(seed), ConnectionLostError) for seed in seeds)
+                limit = min(timeout, REFUSAL_TIMEOUT) if is_refused else timeout
+                if not self.routes.version and loop.time() - start_time >= limit:
+                    cause = next(iter(errors.values()), f"{seeds[0]}: no response")
+                    raise ClusterUnavailableError(
+                        f"The cluster is unreachable ({cause}); check it with `recell cluster status`"
+                    )
+        finally:
+            for task in tasks:
+                task.cancel()
+        self.start_watching()
+
+    def start_watching(self) -> None:
+        """Follow the routing table in the background. Requests wait until there is one."""
+        if self._watcher is None:
+            self._watcher = asyncio.create_task(self._watch_routes())
+
+    def close(self) -> None:
+        """Close every connection. Requests in progress raise ClusterError."""
+        self._is_closed = True
+        if self._watcher is not None:
+            self._watcher.cancel()
+        self.connections.close()
+        self._routes_changed.notify_all()
+
+    def get_primary(self, name: ObjectName) -> str | None:
+        """Return the address of the primary of a key or digest, or None while it has none."""
+        return self.get_primaries([name])[0]
+
+    def get_primaries(self, names: Sequence[ObjectName]) -> list[str | None]:
+        primaries = self.routes.primaries
+        return [primaries[index] for index in get_partition_indexes(names, len(primaries))]
+
+    def add_placement_callback(self, callback: Callable[[], object]) -> None:
+        """Call `callback()` after each change of `routes`."""
+        self._callbacks.append(callback)
+
+    async def call_any(
+        self, method: Method[Request, Response], request: Request, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> Response:
+        """Call the idempotent `method` on any store node. `timeout` applies to each attempt."""
+        failure_time = None
+        while True:
+            address = self._preferred_address or self._replace_preferred_address("")
+            try:
+                return await self.connections.call(address, method, request, timeout)
+            except ClusterUnavailableError as error:
+                self._replace_preferred_address(address)
+                failure_time = await self._wait_for_retry(error, failure_time)
+
+    async def route_items(
+        self,
+        names: Sequence[ObjectName],
+        items: Sequence[Item],
+        send_batch: Callable[[str, list[Item]], Awaitable[list[Result]]],
+        *,
+        allow_readers: bool = False,
+    ) -> list[Result]:
+        """Send each item to the primary of its name, and return the results in the order of `items`.
+
+        `send_batch(address, items)` must be idempotent. With `allow_readers`, the items of an unavailable
+        partition go to one of its live holders.
+        """
+        results: list[Any] = [None] * len(items)
+        failures: list[tuple[list[int], ClusterUnavailableError]] = []
+
+        async def send_group(address: str | None, indexes: list[int]) -> None:
+            try:
+                if address is None:
+                    raise ClusterUnavailableError("too few of the store nodes that hold the data are up")
+                batch_results = await send_batch(address, [items[index] for index in indexes])
+            except ClusterUnavailableError as error:
+                failures.append((indexes, error))
+            else:
+                for index, result in zip(indexes, batch_results, strict=True):
+                    results[index] = result
+
+        remaining: Sequence[int] = range(len(items))
+        remaining_names = names
+        failure_time = None
+        while True:
+            addresses = self._choose_addresses(remaining_names, allow_readers)
+            groups: dict[str | None, list[int]] = {address: [] for address in dict.fromkeys(addresses)}
+            for index, address in zip(remaining, addresses, strict=True):
+                groups[address].append(index)
+            await run_concurrently(send_group(*group) for group in groups.items())
+            if not failures:
+                return results
+            failure_time = await self._wait_for_retry(failures[0][1], failure_time)
+            remaining = [index for indexes, _ in failures for index in indexes]
+            remaining_names = [names[index] for index in remaining]
+            failures.clear()
+
+    def _choose_addresses(self, names: Sequence[ObjectName], allow_readers: bool) -> list[str | None]:
+        if not (allow_readers and self.routes.readers):
+            return self.get_primaries(names)
+        addresses = list(self.routes.primaries)
+        for index, readers in self.routes.readers.items():
+            addresses[index] = self._random.choice(readers) if readers else None
+        return [addresses[index] for index in get_partition_indexes(names, len(addresses))]
+
+    async def _wait_for_retry(self, error: ClusterUnavailableError, failure_time: float | None) -> float:
+        """Back off, and return the time of the request's first failure. Raises after `retry_timeout`."""
+        now = asyncio.get_running_loop().time()
+        failure_time = now if failure_time is None else failure_time
+        if now - failure_time >= self.retry_timeout:
+            raise ClusterUnavailableError(
+                f"The cluster was unavailable for {self.retry_timeout:g} s ({error}); "
+                "check it with `recell cluster status`"
+            ) from None
+        if not self._is_closed:
+            delay = min(_MIN_RETRY_DELAY + (now - failure_time) / 2, _MAX_RETRY_DELAY)
+            await self._routes_changed.wait(delay * self._random.uniform(0.5, 1.0))
+        if self._is_closed:
+            raise ClusterError("The store client is closed") from None
+        return failure_time
+
+    def _replace_preferred_address(self, failed_address: str) -> str:
+        """Choose another node for requests that any node can serve, unless that has already happened."""
+        if self._preferred_address == failed_address:
+            addresses = dict.fromkeys([*self.routes.addresses.values(), *self.config.store_addresses])
+            others = [address for address in addresses if address != failed_address]
+            self._preferred_address = self._random.choice(others) if others else failed_address
+        return self._preferred_address
+
+    async def _watch_routes(self) -> None:
+        while True:
+            address = self._preferred_address or self._replace_preferred_address("")
+            try:
+                await self._fetch_routes(address)
+            except RecellError:
+                self._replace_preferred_address(address)
+                await asyncio.sleep(self._random.uniform(0.02, 0.2))
+
+    async def _fetch_routes(self, address: str) -> None:
+        routes = await self.connections.call(address, WATCH_ROUTES, self.routes.version, 2 * WATCH_INTERVAL)
+        if routes is None or routes.version <= self.routes.version:
+            return
+        self.routes = routes
+        self.connections.retain_addresses(set(routes.addresses.values()))
+        self._routes_changed.notify_all()
+        for callback in self._callbacks:
+            try:
+                callback()
+            except Exception:
+                _logger.exception("a placement callback failed")

@@ -64,9 +64,11 @@ class AuditBackend:
             "os.remove": functools.partial(_record_removal, False),
             "os.rmdir": functools.partial(_record_removal, True),
             "os.rename": _record_rename,
+            "os.link": _record_link,
+            "os.symlink": lambda recorder, _, path, dir_fd: _record_link(recorder, None, path, -1, dir_fd),
             "socket.connect": _record_connection,
         }
-        for event in (*_PROCESS_EVENTS, "os.link", "os.symlink", "sqlite3.connect", "ctypes.dlopen"):
+        for event in (*_PROCESS_EVENTS, "sqlite3.connect", "ctypes.dlopen"):
             self._handlers[event] = functools.partial(_record_unobservable, event)
         sys.addaudithook(self._handle_event)
         # The "open" event omits dir_fd, so rmtree has to use whole paths.
@@ -187,6 +189,11 @@ def _record_rename(recorder: Recorder, source: Any, destination: Any, *dir_fds: 
         for path, dir_fd in zip((source, destination), dir_fds, strict=True)
     ]
     recorder.record_rename(*paths)
+
+
+def _record_link(recorder: Recorder, source: Any, destination: Any, *dir_fds: int) -> None:
+    if path := _normalize_path(recorder, destination, dir_fds[1]):
+        recorder.record_link(_normalize_path(recorder, source, dir_fds[0]), path)
 
 
 def _record_connection(recorder: Recorder, connection: Any, address: Any) -> None:

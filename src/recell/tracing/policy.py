@@ -16,8 +16,9 @@ _INSTALLATION_NAMES = ("bin", "sbin", "lib", "lib64", "libexec", "share", "etc",
 _HOME_NAMES = (
     *(".cache", ".config", ".local", ".conda", ".pyenv", ".ipython", ".jupyter", ".matplotlib", ".dask"),
     *(".fonts", ".fonts.conf", ".fonts.conf.d", ".fontconfig", ".terminfo", ".inputrc", ".nv", ".recell"),
-    *(".aws", ".boto", ".netrc", ".ssh", ".ncrc", ".daprc", ".dodsrc", "Library"),
+    *(".aws", ".boto", ".netrc", ".ssh", "Library"),
 )
+_IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection settings
 _SHARED_MEMORY_PREFIXES = ("/dev/shm/sem.", "/dev/shm/psm_", "/dev/shm/pym-", "/dev/shm/__KMP")
 
 
@@ -34,7 +35,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
 
     def is_tracked(self, path: str) -> bool:
         path += "/"
-        if "/__pycache__/" in path:
+        if "/__pycache__/" in path or path.endswith(_IGNORED_SUFFIXES):
             return False
         if not path.startswith(self.ignored_prefixes):
             return True
@@ -43,9 +44,9 @@ class PathPolicy(msgspec.Struct, frozen=True):
         return _match_longest(path, self.tracked_prefixes) > _match_longest(path, self.ignored_prefixes)
 
     def contains_root(self, path: str) -> bool:
-        """Return whether `path` is a root or one of its ancestors."""
+        """Return whether `path` is a root, or an ancestor of a root or of an ignored directory."""
         prefix = path.rstrip("/") + "/"
-        return any(root.startswith(prefix) for root in self.tracked_prefixes)
+        return any(root.startswith(prefix) for root in self.tracked_prefixes + self.ignored_prefixes)
 
 
 def create_policy(view: View, internal_directories: Iterable[str]) -> PathPolicy:

@@ -1,1 +1,44 @@
 """A replay engine for notebooks whose cells fan out large distributed computations."""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from recell.client.failures import TaskError as TaskError
+    from recell.client.file import File as File
+    from recell.client.refs import Ref as Ref
+    from recell.client.refs import RefList as RefList
+    from recell.client.session import connect as connect
+    from recell.client.task import Task as Task
+    from recell.client.task import put as put
+    from recell.client.task import task as task
+    from recell.fingerprint.custom_serializers import register_serializer as register_serializer
+    from recell.formats.errors import RecellError as RecellError
+
+# Each name is imported on first use, because start-up is part of every wait.
+_MODULES = {
+    "Executor": "client.executor",
+    "File": "client.file",
+    "RecellError": "formats.errors",
+    "Ref": "client.refs",
+    "RefList": "client.refs",
+    "Task": "client.task",
+    "TaskError": "client.failures",
+    "connect": "client.session",
+    "dask_get": "client.dask.scheduler",
+    "load_checkpoint": "notebook.checkpoint_mapping",
+    "put": "client.task",
+    "register_serializer": "fingerprint.custom_serializers",
+    "task": "client.task",
+}
+__all__ = list(_MODULES)
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULES:
+        raise AttributeError(f"module 'recell' has no attribute {name!r}")
+    return getattr(importlib.import_module(f"recell.{_MODULES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

@@ -1,0 +1,95 @@
+"""The tasks of one `map` or `submit`, held as columns."""
+
+import asyncio
+import collections
+from collections.abc import Sequence
+
+import msgspec
+from blake3 import blake3
+
+from recell.client.capture import CapturedArgument, Unhashed, resolve_argument
+from recell.client.refs import RefList
+from recell.client.results import ResultColumn
+from recell.execution.messages import TaskGroup
+from recell.formats.arguments import Argument
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.merkle import ContentTree
+from recell.formats.trace import Effects, Observation
+
+
+class TaskDefinition(msgspec.Struct, frozen=True):
+    """A function with its options. `identity` covers all of a fingerprint except the arguments."""
+
+    identity: Digest
+    group: TaskGroup
+    components: dict[str, Digest]
+
+
+class Batch(ResultColumn):
+    """`arguments` has one column per positional parameter. `trees` are uploaded before the first miss."""
+
+    def __init__(
+        self,
+        definition: TaskDefinition,
+        task_count: int,
+        arguments: list[Sequence[CapturedArgument]],
+        keywords: dict[str, CapturedArgument],
+        trees: list[ContentTree],
+        namespace: str,
+    ) -> None:
+        super().__init__(definition.group.name, [None] * task_count)
+        self.definition = definition
+        self.arguments = arguments
+        self.keywords = keywords
+        self.trees = trees
+        self.upload: asyncio.Task[None] | None = None
+        self.namespace = namespace
+        self.sequence_number = 0
+        self.fingerprints = [b""] * task_count
+        self.variants = [b""] * task_count
+        self.executed_count = 0
+        self.observations: set[Observation] = set()
+        self.changed_observations: list[Observation] = []
+        self.effects: dict[int, Effects] = {}
+        self.volatile_reasons: dict[int, list[str]] = {}
+        self.nondeterministic_indices: list[int] = []
+        self.retry_counts: dict[int, int] = collections.defaultdict(int)
+        self._group: TaskGroup | None = None
+        self._prefix = b""
+
+    def get_group(self) -> TaskGroup:
+        """Return the group with its keyword arguments, which must be saved by now."""
+        if self._group is None:
+            keywords = {name: resolve_argument(argument) for name, argument in self.keywords.items()}
+            group = self.definition.group
+            self._group = msgspec.structs.replace(group, shared_keywords=keywords) if keywords else group
+            self._prefix = hash_parts(self.definition.identity, msgspec.msgpack.encode(keywords))
+        return self._group
+
+    def get_arguments(
+        self, indices: Sequence[int], is_for_identity: bool = False
+    ) -> list[tuple[Argument, ...]]:
+        """Return the positional arguments of the tasks at `indices`, whose inputs must be saved."""
+        columns = [_resolve_column(column, indices, is_for_identity) for column in self.arguments]
+        return list(zip(*columns, strict=True)) if columns else [()] * len(indices)
+
+    def compute_fingerprints(self, indices: Sequence[int]) -> list[Digest]:
+        self.get_group()
+        prefix, encode = self._prefix, msgspec.msgpack.Encoder().encode
+        fingerprints = [blake3(prefix + encode(row)).digest() for row in self.get_arguments(indices, True)]
+        for index, fingerprint in zip(indices, fingerprints, strict=True):
+            self.fingerprints[index] = fingerprint
+        return fingerprints
+
+
+def _resolve_column(
+    column: Sequence[CapturedArgument], indices: Sequence[int], is_for_identity: bool
+) -> list[Argument]:
+    if isinstance(column, RefList) and len(column.segments) == 1:
+        source, source_indices = column.segments[0]
+        return [source.results[source_indices[index]] or b"" for index in indices]
+    skipped_type = Unhashed if is_for_identity else None
+    return [
+        item if type(item) is bytes else b"" if type(item) is skipped_type else resolve_argument(item)
+        for item in map(column.__getitem__, indices)
+    ]

@@ -1,0 +1,124 @@
+"""Freezes values and task arguments at submit time."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any, TypeAlias
+
+import msgspec
+
+from recell.client.refs import Ref, RefList
+from recell.client.results import Segment
+from recell.cluster.blocking_store import BlockingStore
+from recell.fingerprint.values import serialize_many
+from recell.formats.arguments import Argument, Composite, InputSlot, replace_leaves
+from recell.formats.content import Content, Payload, get_size
+from recell.formats.merkle import ContentTree, build_tree
+
+# Captured bytes beyond this are uploaded at submit instead of being held until a task misses.
+MAX_HELD_SIZE = 64 * 1024 * 1024
+_BLOCK_LENGTH = 1024
+_ATOM_TYPES = frozenset({int, float, str, bytes, bool, type(None)})
+
+
+class Unhashed(msgspec.Struct, frozen=True):
+    """A positional argument that reaches the task as `value` but is not part of its fingerprint.
+
+    It is sound only if the other arguments determine the result.
+    """
+
+    value: Any
+
+
+class PendingComposite(msgspec.Struct, frozen=True):
+    template: Content
+    inputs: RefList
+
+
+CapturedArgument: TypeAlias = Content | Ref | PendingComposite | Unhashed
+
+
+class Capture:
+    """Serializes the values of one submit. `trees` holds the blobs that are not uploaded yet."""
+
+    def __init__(self, store: BlockingStore) -> None:
+        self.trees: list[ContentTree] = []
+        self._store = store
+        self._held_size = 0
+
+    def capture_arguments(self, values: Sequence[Any]) -> Sequence[CapturedArgument]:
+        if isinstance(values, RefList):
+            return values
+        arguments: list[CapturedArgument] = []
+        for start in range(0, len(values), _BLOCK_LENGTH):
+            block = values[start : start + _BLOCK_LENGTH]
+            is_plain = _ATOM_TYPES.issuperset(map(type, block))
+            arguments += (
+                self.capture_payloads(serialize_many(block)) if is_plain else self._capture_block(block)
+            )
+        return arguments
+
+    def capture_payloads(self, items: Iterable[Content | Payload]) -> list[Content]:
+        contents = [item if isinstance(item, bytes) else self._add_payload(item) for item in items]
+        if self._held_size > MAX_HELD_SIZE:
+            self._store.put_trees(self.trees)
+            self.trees, self._held_size = [], 0
+        return contents
+
+    def _add_payload(self, payload: Payload) -> Content:
+        tree = build_tree(payload)
+        if tree.nodes:
+            self.trees.append(tree)
+            # The chunks of a larger tree alias the caller's arrays, so they cannot be held.
+            self._held_size += get_size(tree.content) if len(tree.nodes) == 1 else MAX_HELD_SIZE + 1
+        return tree.content
+
+    def _capture_block(self, values: Sequence[Any]) -> list[CapturedArgument]:
+        inner_values = [value.value if type(value) is Unhashed else value for value in values]
+        templates = [_extract_refs(value) for value in inner_values if type(value) is not Ref]
+        contents = self.capture_payloads(serialize_many(template for template, _ in templates))
+        serialized = (
+            PendingComposite(content, RefList(segments=segments)) if segments is not None else content
+            for content, (_, segments) in zip(contents, templates, strict=True)
+        )
+        arguments = [value if type(value) is Ref else next(serialized) for value in inner_values]
+        pairs = zip(values, arguments, strict=True)
+        return [Unhashed(argument) if type(value) is Unhashed else argument for value, argument in pairs]
+
+
+def get_segments(argument: CapturedArgument) -> Sequence[Segment]:
+    """Return the results that `argument` waits for."""
+    if isinstance(argument, bytes):
+        return ()
+    if isinstance(argument, Ref):
+        return [(argument.column, range(argument.index, argument.index + 1))]
+    return get_segments(argument.value) if isinstance(argument, Unhashed) else argument.inputs.segments
+
+
+def resolve_argument(argument: CapturedArgument) -> Argument:
+    """Return the wire form of `argument`, all of whose Refs are saved."""
+    if isinstance(argument, bytes):
+        return argument
+    if isinstance(argument, Ref):
+        return argument.column.results[argument.index] or b""
+    if isinstance(argument, Unhashed):
+        return resolve_argument(argument.value)
+    return Composite(argument.template, argument.inputs.get_contents())
+
+
+def _extract_refs(value: object) -> tuple[object, list[Segment] | None]:
+    """Return `value` with InputSlots for its Refs, and their segments, which are None if it has no slots."""
+    segments: list[Segment] = []
+    input_count = 0
+
+    def create_slot(refs: Ref | RefList) -> InputSlot:
+        nonlocal input_count
+        start = input_count
+        if isinstance(refs, Ref):
+            segments.extend(get_segments(refs))
+            input_count += 1
+            return InputSlot(start)
+        segments.extend(refs.segments)
+        input_count += len(refs)
+        return InputSlot(start, input_count)
+
+    template = replace_leaves(value, (Ref, RefList), create_slot)
+    return template, None if template is value else segments

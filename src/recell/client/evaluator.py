@@ -1,0 +1,127 @@
+"""Walks a session's task graph on the I/O thread. The public methods are for other threads."""
+
+import asyncio
+import collections
+import functools
+import itertools
+from collections.abc import Callable, Sequence
+from concurrent.futures import CancelledError
+from typing import TYPE_CHECKING
+
+from recell.client.background import BackgroundTasks
+from recell.client.batch import Batch
+from recell.client.dependencies import DependencyTracker
+from recell.client.lineage import Lineage
+from recell.client.refs import Ref, RefList
+from recell.client.resolver import Resolver
+from recell.client.results import ResultColumn, Segment
+from recell.fingerprint.values import deserialize
+from recell.formats.errors import ContentMissingError
+
+if TYPE_CHECKING:
+    from recell.client.session import Session
+
+LOOKUP_LENGTH = 4096
+MAX_CONCURRENT_LOOKUPS = 4
+
+
+class Evaluator:
+    def __init__(self, session: "Session") -> None:
+        self._store = session.store
+        self._loop = session.store.loop
+        self._background = BackgroundTasks()
+        self.lineage = Lineage(session.store, self._start_batch)
+        self.resolver = Resolver(session, self.lineage, self._background)
+        self.pending_batches: set[Batch] = set()
+        self._sequence_numbers = itertools.count()
+        self._ready: collections.deque[tuple[Batch, list[int]]] = collections.deque()
+        self._lookup_count = 0
+        self._ready_splits: list[tuple[Ref, ResultColumn]] = []
+
+    def add_batch(self, batch: Batch) -> None:
+        batch.sequence_number = next(self._sequence_numbers)
+        if batch.pending_count:
+            self.pending_batches.add(batch)
+            self._loop.call_soon_threadsafe(self._start_batch, batch)
+
+    def add_callback(self, ref: Ref, callback: Callable[[Ref], object]) -> None:
+        def schedule_callback() -> None:
+            self._loop.call_soon(callback, ref)
+
+        def register_callback() -> None:
+            if ref.done():
+                schedule_callback()
+            else:
+                ref.column.index_listeners.setdefault(ref.index, []).append(schedule_callback)
+
+        self._loop.call_soon_threadsafe(register_callback)
+
+    def split_result(self, ref: Ref, count: int) -> ResultColumn:
+        column = ResultColumn(ref.column.name, [None] * count, parent=ref)
+        self.add_callback(ref, functools.partial(self._queue_split, column))
+        return column
+
+    def cancel_segments(self, segments: Sequence[Segment]) -> None:
+        async def cancel_tasks() -> None:
+            for column, indices in segments:
+                column.set_error(indices, CancelledError(f"The {column.name} task was cancelled"))
+
+        self._store.run(cancel_tasks())
+
+    def _start_batch(self, batch: Batch) -> None:
+        def release_batch(indices: list[int]) -> None:
+            if not batch.pending_count:
+                self.pending_batches.discard(batch)
+                self.resolver.cancel_submissions(batch)
+
+        self.lineage.add_column(batch)
+        batch.listeners.append(release_batch)
+        DependencyTracker(batch, self._queue_lookup, self._queue_failure).start()
+
+    def _queue_failure(self, batch: Batch, indices: Sequence[int], error: BaseException) -> None:
+        # A direct call would recurse once per task of a dependency chain.
+        self._loop.call_soon(batch.set_error, indices, error)
+
+    def _queue_lookup(self, batch: Batch, indices: Sequence[int]) -> None:
+        ready = self._ready
+        for start in range(0, len(indices), LOOKUP_LENGTH):
+            if not ready or ready[-1][0] is not batch or len(ready[-1][1]) >= LOOKUP_LENGTH:
+                ready.append((batch, []))
+            ready[-1][1].extend(indices[start : start + LOOKUP_LENGTH])
+            if self._lookup_count < MAX_CONCURRENT_LOOKUPS:
+                self._lookup_count += 1
+                self._background.start(self._run_lookups(), ())
+
+    async def _run_lookups(self) -> None:
+        while self._ready:
+            parts: list[tuple[Batch, list[int]]] = []
+            task_count = 0
+            while self._ready and task_count < LOOKUP_LENGTH:
+                parts.append(self._ready.popleft())
+                task_count += len(parts[-1][1])
+            await asyncio.wait([self._background.start(self.resolver.resolve_tasks(parts), parts)])
+        self._lookup_count -= 1
+
+    def _queue_split(self, column: ResultColumn, ref: Ref) -> None:
+        if error := ref.column.errors.get(ref.index):
+            column.set_error(range(len(column.results)), error)
+            return
+        if not self._ready_splits:
+            self._loop.call_soon(self._start_splits)
+        self._ready_splits.append((ref, column))
+
+    def _start_splits(self) -> None:
+        splits, self._ready_splits = self._ready_splits, []
+        affected = [(column, range(len(column.results))) for _, column in splits]
+        self._background.start(self._resolve_splits(splits), affected)
+
+    async def _resolve_splits(self, splits: list[tuple[Ref, ResultColumn]]) -> None:
+        contents = RefList(ref for ref, _ in splits).get_contents()
+        try:
+            payloads = await self._store.contents.get(contents)
+        except ContentMissingError as error:
+            await self.lineage.recover_results(error)
+            payloads = await self._store.contents.get(contents)
+        for (_, column), frames in zip(splits, payloads, strict=True):
+            self.lineage.add_column(column)
+            column.set_results(range(len(column.results)), RefList(deserialize(frames)).get_contents())

@@ -1,0 +1,48 @@
+"""Turns a task's failure into the exception that its waiter raises."""
+
+import contextlib
+import sys
+
+from recell.execution.messages import Failure
+from recell.formats.content import ContentStore
+from recell.formats.errors import ClusterError, ContentMissingError, RecellError
+
+
+class TaskError(RecellError):
+    """A task crashed, could not be scheduled, or raised an exception that cannot be transferred."""
+
+
+class InputMismatchError(ClusterError):
+    """A worker and this client see different content at one path."""
+
+
+class ResultDivergedError(ContentMissingError):
+    """A lost result was recomputed with different bytes, so its Ref has no value."""
+
+
+class RemoteTraceback(Exception):
+    """The worker's traceback, shown as the cause of a task's exception."""
+
+
+class DeferredFailure(Exception):
+    """A task's failure before deserialization, which runs user code and so stays off the I/O thread."""
+
+    def __init__(self, task_name: str, failure: Failure) -> None:
+        super().__init__(failure.message)
+        self.task_name = task_name
+        self.failure = failure
+
+    def create_exception(self, store: ContentStore) -> BaseException:
+        from recell.fingerprint.values import deserialize
+
+        failure = self.failure
+        sys.stdout.write(failure.stdout)
+        sys.stderr.write(failure.stderr)
+        exception: BaseException = TaskError(failure.message)
+        if failure.exception:
+            with contextlib.suppress(Exception):
+                exception = deserialize(store.get([failure.exception])[0])
+        if failure.traceback:
+            exception.__cause__ = RemoteTraceback("\n" + failure.traceback.rstrip())
+            exception.add_note(f"In task {self.task_name}({', '.join(failure.argument_reprs)})")
+        return exception

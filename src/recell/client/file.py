@@ -1,0 +1,138 @@
+"""`File`: a file or directory that travels through the store."""
+
+import contextlib
+import os
+import shutil
+import stat
+import tempfile
+import time
+from typing import Any
+
+import msgspec
+
+import recell.client.session  # noqa: F401 (installs the default process store)
+from recell.cluster.process_store import get_process_store
+from recell.formats.content import NO_CONTENT, Content, Links, pack_links
+from recell.formats.digest import hash_parts
+from recell.formats.errors import SerializationError
+from recell.formats.merkle import hash_stream
+from recell.tracing.file_states import get_signature
+from recell.tracing.scope import locate_output, make_absolute, record_read, suspend_tracing
+
+# A received copy is deleted once no process has requested it for this many seconds.
+CACHE_RETENTION = 3 * 24 * 3600
+
+
+class _Member(msgspec.Struct, array_like=True, frozen=True):
+    """`path` starts with the File's own name. A directory has no content."""
+
+    path: str
+    content: Content
+    is_executable: bool
+
+
+class File(os.PathLike[str]):
+    """Carries the file or directory at `path`. It is identified by its name and content.
+
+    The content is read when the File is created, and again if it has changed when the File is passed
+    on. The receiver gets the path of a read-only local copy.
+    """
+
+    __recell_immutable__ = True
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self._given_path = os.fspath(path)
+        self._source_path: str | None = os.path.normpath(make_absolute(path))
+        self._copy_path: str | None = None
+        self._members: list[_Member] = []
+        self._contents: dict[bytes, Content] = {}
+        self._capture_members()
+
+    @property
+    def name(self) -> str:
+        return os.path.basename(self._source_path) if self._source_path else self._members[0].path
+
+    def __fspath__(self) -> str:
+        if self._source_path:
+            return self._source_path
+        with suspend_tracing():
+            if self._copy_path is None or not os.path.exists(self._copy_path):
+                self._copy_path = _materialize_members(self._members)
+        return self._copy_path
+
+    __str__ = __fspath__
+
+    def __repr__(self) -> str:
+        return f"<File {self.name}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        self._capture_members()
+        if not self._members:
+            raise SerializationError(f"recell.File({self._given_path!r}) does not exist")
+        links = Links(pack_links(member.content for member in self._members))
+        return restore_file, (msgspec.msgpack.encode(self._members), links)
+
+    def _capture_members(self) -> None:
+        if self._source_path and os.path.exists(self._source_path):
+            self._members = self._capture_tree(self._source_path, self.name)
+
+    def _capture_tree(self, path: str, member_path: str) -> list[_Member]:
+        status = os.stat(path)
+        if stat.S_ISDIR(status.st_mode):
+            members = [_Member(member_path, NO_CONTENT, True)]
+            for name in sorted(os.listdir(path)):
+                members += self._capture_tree(os.path.join(path, name), f"{member_path}/{name}")
+            return members
+        if not stat.S_ISREG(status.st_mode):
+            raise SerializationError(f"recell.File cannot carry {path}: it is not a regular file")
+        record_read(path)
+        signature = get_signature(status)
+        content = self._contents.get(signature) or get_process_store().put_file(locate_output(path))
+        # A write within the timestamp resolution of the previous one can keep the signature.
+        if time.time() - status.st_ctime > 3:
+            self._contents[signature] = content
+        return [_Member(member_path, content, bool(status.st_mode & stat.S_IXUSR))]
+
+
+def restore_file(packed_members: bytes, links: Links) -> File:
+    file = File.__new__(File)
+    file._source_path = file._copy_path = None
+    file._members = msgspec.msgpack.decode(packed_members, type=list[_Member])
+    return file
+
+
+def _materialize_members(members: list[_Member]) -> str:
+    """Return the path of a verified copy in this user's cache."""
+    from recell.cluster.embedded import get_home_directory
+
+    cache_directory = get_home_directory() / "files"
+    cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    directory = cache_directory / hash_parts(msgspec.msgpack.encode(members)).hex()[:32]
+    directory.mkdir(exist_ok=True)
+    os.utime(directory)
+    if directory.name.startswith("00"):  # About one request in 256 pays for the scan.
+        _evict_copies(str(cache_directory))
+    for member in members:
+        path = str(directory / member.path)
+        if not member.content:
+            os.makedirs(path, exist_ok=True)
+        elif not _has_content(path, member.content):
+            with tempfile.TemporaryDirectory(dir=cache_directory) as staging_directory:
+                staged_path = os.path.join(staging_directory, "file")
+                get_process_store().get_file(member.content, staged_path)
+                os.chmod(staged_path, 0o555 if member.is_executable else 0o444)
+                os.replace(staged_path, path)
+    return str(directory / members[0].path)
+
+
+def _has_content(path: str, content: Content) -> bool:
+    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+        return hash_stream(file) == content
+    return False
+
+
+def _evict_copies(cache_directory: str) -> None:
+    for entry in os.scandir(cache_directory):
+        with contextlib.suppress(FileNotFoundError):
+            if time.time() - entry.stat().st_mtime > CACHE_RETENTION:
+                shutil.rmtree(entry.path)

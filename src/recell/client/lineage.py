@@ -1,0 +1,82 @@
+"""Recomputes lost results from the batches that live Refs keep alive."""
+
+import asyncio
+import weakref
+from collections.abc import Callable
+
+from recell.client.batch import Batch
+from recell.client.failures import ResultDivergedError
+from recell.client.lost_results import discard_tasks, flag_tasks
+from recell.client.results import ResultColumn
+from recell.cluster.blocking_store import BlockingStore
+from recell.formats.content import get_digest, is_stored
+from recell.formats.entry import SHARED_NAMESPACE
+from recell.formats.errors import ContentMissingError
+
+
+class Lineage:
+    def __init__(self, store: BlockingStore, start_batch: Callable[[Batch], None]) -> None:
+        self._store = store
+        self._start_batch = start_batch
+        self._columns: weakref.WeakSet[ResultColumn] = weakref.WeakSet()
+        self._recoveries: dict[tuple[Batch, int], asyncio.Task[None]] = {}
+
+    def add_column(self, column: ResultColumn) -> None:
+        self._columns.add(column)
+
+    async def recover_results(self, error: ContentMissingError) -> None:
+        """Rerun the producers of `error.digests`. Raises `error` if one has no repeatable producer."""
+        lost = set(error.digests)
+        producers: dict[Batch, set[int]] = {}
+        for column in list(self._columns):
+            for index, result in enumerate(column.results):
+                if result and is_stored(result) and (digest := get_digest(result)) in lost:
+                    parent = column.parent
+                    batch, index = (parent.column, parent.index) if parent else (column, index)
+                    if isinstance(batch, Batch) and index not in batch.volatile_reasons:
+                        producers.setdefault(batch, set()).add(index)
+                        lost.remove(digest)
+        if lost:
+            raise error
+        for batch, indices in producers.items():
+            if new_indices := sorted(index for index in indices if (batch, index) not in self._recoveries):
+                recovery = asyncio.create_task(self._recompute_tasks(batch, new_indices))
+                self._recoveries.update({(batch, index): recovery for index in new_indices})
+        await asyncio.gather(
+            *{self._recoveries[batch, index] for batch, indices in producers.items() for index in indices}
+        )
+
+    async def _recompute_tasks(self, batch: Batch, indices: list[int]) -> None:
+        try:
+            expected = [batch.results[index] or b"" for index in indices]
+            tasks = [(batch.fingerprints[index], batch.variants[index]) for index in indices]
+            await flag_tasks(self._store.client, dict(zip(tasks, expected, strict=True)))
+            rerun = await self._rerun_tasks(batch, indices)
+        finally:
+            for index in indices:
+                del self._recoveries[batch, index]
+        batch.executed_count += rerun.executed_count
+        changed = {
+            task: old for task, old, new in zip(tasks, expected, rerun.results, strict=True) if old != new
+        }
+        digests = tuple(map(get_digest, changed.values()))
+        for error in rerun.errors.values():
+            raise ContentMissingError(f"A lost result of {batch.name} cannot be recomputed: {error}", digests)
+        if changed:
+            await discard_tasks(self._store.client, changed, [batch.namespace])
+            raise ResultDivergedError(
+                f"{len(changed)} lost result(s) of {batch.name} were recomputed with different values, which "
+                "replace the saved ones. Run again to recompute what depends on them",
+                digests,
+            )
+
+    async def _rerun_tasks(self, batch: Batch, indices: list[int]) -> Batch:
+        arguments = [[column[index] for index in indices] for column in batch.arguments]
+        rerun = Batch(
+            batch.definition, len(indices), list(arguments), batch.keywords, batch.trees, SHARED_NAMESPACE
+        )
+        finished = asyncio.Event()
+        rerun.listeners.append(lambda _: None if rerun.pending_count else finished.set())
+        self._start_batch(rerun)
+        await finished.wait()
+        return rerun

@@ -1,0 +1,197 @@
+"""`Ref` and `RefList`: handles on results that may not be computed yet."""
+
+import bisect
+import itertools
+import operator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any, cast, overload
+
+import msgspec
+
+from recell.client.failures import DeferredFailure
+from recell.client.fetching import fetch_values
+from recell.client.results import ResultColumn, Segment, wait_for_segments
+from recell.cluster.process_store import get_process_store
+from recell.formats.content import Content, Links, get_digest, get_size, pack_links
+from recell.formats.errors import SerializationError
+from recell.tracing.scope import mark_volatile
+
+if TYPE_CHECKING:
+    from recell.client.evaluator import Evaluator
+
+# `RefList.result` fetches each block of results while later tasks still run.
+FETCH_BLOCK_LENGTH = 1024
+
+
+class Ref:
+    """The result of one task, or a value saved with `recell.put`."""
+
+    __slots__ = ("column", "index")
+    __recell_immutable__ = True
+
+    def __init__(self, column: ResultColumn, index: int) -> None:
+        self.column = column
+        self.index = index
+
+    def result(self, timeout: float | None = None) -> Any:
+        """Block until the result is saved, then return its value or raise the task's exception."""
+        return RefList([self]).result(timeout)[0]
+
+    @property
+    def digest(self) -> str:
+        """The hex content digest of the result. Blocks until it is saved."""
+        return get_digest(RefList([self]).get_contents()[0]).hex()
+
+    def done(self) -> bool:
+        return self.column.results[self.index] is not None
+
+    def cancel(self) -> None:
+        """Stop waiting for the task. It keeps running if another client waits for it."""
+        RefList([self]).cancel()
+
+    def add_done_callback(self, callback: Callable[["Ref"], object]) -> None:
+        """Call `callback(self)` once done. It may run on the I/O thread, so it must not block."""
+        if self.done():
+            callback(self)
+        else:
+            _get_evaluator().add_callback(self, callback)
+
+    def split(self, count: int) -> list["Ref"]:
+        """Return at once the Refs in this result, which must be a sequence of `count` Refs."""
+        return list(RefList.from_column(_get_evaluator().split_result(self, count)))
+
+    def __eq__(self, other: object) -> bool:
+        """Refs are equal if their results are, as they are after a restore. Blocks until both are saved."""
+        if not isinstance(other, Ref):
+            return NotImplemented
+        return (self.column, self.index) == (other.column, other.index) or self.digest == other.digest
+
+    def __hash__(self) -> int:
+        return int(self.digest[:15], 16)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        (content,) = _get_contents_to_serialize(RefList([self]))
+        return restore_ref, (content, Links(pack_links([content])))
+
+    def __repr__(self) -> str:
+        content = self.column.results[self.index]
+        if not content:
+            return f"<Ref {self.column.name}: {'pending' if content is None else 'failed'}>"
+        return f"<Ref {get_digest(content).hex()[:12]}, {get_size(content):,} bytes>"
+
+
+class RefList(Sequence[Ref]):
+    """An immutable sequence of Refs. As a task argument it arrives as a list of values."""
+
+    __recell_immutable__ = True
+
+    def __init__(self, refs: Iterable[Ref] = (), *, segments: Iterable[Segment] = ()) -> None:
+        self.segments = [*((ref.column, range(ref.index, ref.index + 1)) for ref in refs), *segments]
+        self._offsets = list(itertools.accumulate((len(indices) for _, indices in self.segments), initial=0))
+
+    @classmethod
+    def from_column(cls, column: ResultColumn) -> "RefList":
+        return cls(segments=[(column, range(len(column.results)))])
+
+    @classmethod
+    def from_contents(cls, contents: Sequence[Content]) -> "RefList":
+        return cls.from_column(ResultColumn("", contents))
+
+    def result(self, timeout: float | None = None) -> list[Any]:
+        """Return the values in order, or raise the exception of the first task in the list that fails."""
+        if timeout is not None and not self.wait(timeout):
+            raise TimeoutError(f"Tasks are still running after timeout={timeout} seconds")
+        starts = range(0, len(self), FETCH_BLOCK_LENGTH)
+        return fetch_values(self[start : start + FETCH_BLOCK_LENGTH].get_contents() for start in starts)
+
+    def wait(self, timeout: float | None = None) -> bool:
+        """Block until every task is saved or has failed, fetching nothing. Return False on timeout."""
+        return wait_for_segments(self.segments, timeout)
+
+    def done(self) -> bool:
+        return self.wait(0)
+
+    def cancel(self) -> None:
+        if not self.done():
+            _get_evaluator().cancel_segments(self.segments)
+
+    def get_contents(self) -> list[Content]:
+        """As `result`, but return the contents instead of fetching their values."""
+        contents: list[Content | None] = []
+        for column, indices in self.segments:
+            column.wait(indices)
+            if column.errors and (error := next(filter(None, map(column.errors.get, indices)), None)):
+                mark_volatile(f"received the failure of a {column.name} task")
+                if isinstance(error, DeferredFailure):
+                    raise error.create_exception(get_process_store())
+                raise error
+            contents += map(column.results.__getitem__, indices)
+        return cast(list[Content], contents)
+
+    def __len__(self) -> int:
+        return self._offsets[-1]
+
+    def __iter__(self) -> Iterator[Ref]:
+        return (Ref(column, index) for column, indices in self.segments for index in indices)
+
+    @overload
+    def __getitem__(self, index: int) -> Ref: ...
+
+    @overload
+    def __getitem__(self, index: slice) -> "RefList": ...
+
+    def __getitem__(self, index: int | slice) -> "Ref | RefList":
+        if isinstance(index, slice):
+            if len(self.segments) == 1:
+                return RefList(segments=[(column, indices[index]) for column, indices in self.segments])
+            return RefList(self[position] for position in range(len(self))[index])
+        if not -len(self) <= operator.index(index) < len(self):
+            raise IndexError(f"Index {index} is out of range for a RefList of length {len(self)}")
+        position = index % len(self)
+        segment_index = bisect.bisect_right(self._offsets, position) - 1
+        column, indices = self.segments[segment_index]
+        return Ref(column, indices[position - self._offsets[segment_index]])
+
+    def __add__(self, other: "RefList") -> "RefList":
+        return (
+            RefList(segments=self.segments + other.segments) if isinstance(other, RefList) else NotImplemented
+        )
+
+    def __eq__(self, other: object) -> bool:
+        return self.get_contents() == other.get_contents() if isinstance(other, RefList) else NotImplemented
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        contents = _get_contents_to_serialize(self)
+        return restore_ref_list, (msgspec.msgpack.encode(contents), Links(pack_links(contents)))
+
+    def __repr__(self) -> str:
+        results = [column.results[index] for column, indices in self.segments for index in indices]
+        saved = [result for result in results if result]
+        if len(saved) == len(results):
+            return f"<RefList of {len(self):,}, {sum(map(get_size, saved)):,} bytes>"
+        return (
+            f"<RefList of {len(self):,}: {len(saved):,} saved, "
+            f"{results.count(None):,} pending, {results.count(b''):,} failed>"
+        )
+
+
+def restore_ref(content: Content, links: Links) -> Ref:
+    return Ref(ResultColumn("", [content]), 0)
+
+
+def restore_ref_list(packed_contents: bytes, links: Links) -> RefList:
+    return RefList.from_contents(msgspec.msgpack.decode(packed_contents, type=list[Content]))
+
+
+def _get_contents_to_serialize(refs: RefList) -> list[Content]:
+    refs.wait()
+    try:
+        return refs.get_contents()
+    except Exception as error:
+        raise SerializationError(f"Cannot serialize the Ref of a failed task: {error!r}") from error
+
+
+def _get_evaluator() -> "Evaluator":
+    from recell.client.session import get_session
+
+    return get_session().evaluator

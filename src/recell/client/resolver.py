@@ -1,0 +1,230 @@
+"""Resolves ready tasks: look them up, check their observed inputs, and enqueue the misses."""
+
+import asyncio
+import functools
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from recell.client.background import BackgroundTasks
+from recell.client.batch import Batch
+from recell.client.failures import DeferredFailure, InputMismatchError
+from recell.client.lineage import Lineage
+from recell.client.lost_results import flag_entries
+from recell.client.matching import Candidate, match_candidates
+from recell.execution.messages import Call, Outcomes
+from recell.execution.queue_client import QueueClient, Submission
+from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
+from recell.formats.errors import ContentMissingError
+from recell.tracing.scope import suspend_thread
+
+if TYPE_CHECKING:
+    from recell.client.session import Session
+
+# Times that one task is enqueued again because its inputs were missing, or differed from this client's.
+MAX_RETRY_COUNT = 3
+MAX_EXPLAINED_CHANGES = 5
+
+_TASK_PREFIX = make_key(EntryKind.TASK, b"")
+
+# The rejected variants of each task to enqueue, by batch and index.
+Misses = dict[Batch, dict[int, tuple[bytes, ...]]]
+
+
+class Resolver:
+    def __init__(self, session: "Session", lineage: Lineage, background: BackgroundTasks) -> None:
+        self._session = session
+        self._store = session.store
+        self._lineage = lineage
+        self._background = background
+        self._submissions: dict[Batch, set[Submission]] = {}
+        self._candidates: list[Candidate] = []
+        # If GC reclaims one of these, the worker reports it missing and it is uploaded again.
+        self._uploaded_functions: set[bytes] = set()
+        self._is_matching = False
+        self._matching_thread = ThreadPoolExecutor(1, "recell-matching", suspend_thread)
+
+    @functools.cached_property
+    def _queue(self) -> QueueClient:
+        return QueueClient(self._store.client)
+
+    def count_running_tasks(self, batch: Batch) -> int:
+        return sum(submission.running_count for submission in tuple(self._submissions.get(batch, ())))
+
+    def cancel_submissions(self, batch: Batch) -> None:
+        for submission in self._submissions.pop(batch, ()):
+            if submission.pending_count:
+                submission.cancel()
+
+    async def resolve_tasks(self, parts: list[tuple[Batch, list[int]]]) -> None:
+        misses: Misses = {}
+        keys, imported_keys = [], []
+        for batch, indices in parts:
+            fingerprints = batch.compute_fingerprints(indices)
+            if batch.definition.group.cache:
+                keys += [_TASK_PREFIX + fingerprint for fingerprint in fingerprints]
+                if batch.namespace:
+                    imported_keys += [
+                        make_key(EntryKind.TASK, item, batch.namespace) for item in fingerprints
+                    ]
+        found = await self._store.client.lookup(keys + imported_keys)
+        shared_entries, imported_entries = iter(found), iter(found[len(keys) :])
+        for batch, indices in parts:
+            if not batch.definition.group.cache:
+                misses.setdefault(batch, {}).update(dict.fromkeys(indices, ()))
+                continue
+            hit_indices, results, missed_indices = [], [], []
+            for index, entries in zip(indices, shared_entries, strict=False):
+                if batch.namespace and (imported := next(imported_entries)):
+                    # A thin bundle's entry answers by digest. Its producer runs only if the value is read.
+                    imported = [msgspec.structs.replace(e, flags=e.flags & ~DIGEST_ONLY) for e in imported]
+                    entries = imported + entries
+                if not entries:
+                    missed_indices.append(index)
+                elif (entry := entries[0]).variant or entry.effects or entry.flags:
+                    self._candidates.append(Candidate(batch, index, entries))
+                else:
+                    hit_indices.append(index)
+                    results.append(entry.result)
+            batch.set_results(hit_indices, results)
+            if missed_indices:
+                misses.setdefault(batch, {}).update(dict.fromkeys(missed_indices, ()))
+        self._start_matching()
+        await self._enqueue_misses(misses)
+
+    async def _enqueue_misses(self, misses: Misses) -> None:
+        if new_batches := [batch for batch in misses if batch.upload is None]:
+            upload = asyncio.create_task(self._upload_arguments(new_batches))
+            for batch in new_batches:
+                batch.upload = upload
+        await asyncio.gather(*{batch.upload for batch in misses if batch.upload})
+        for batch, rejected_variants in misses.items():
+            if indices := [index for index in rejected_variants if batch.results[index] is None]:
+                calls = [
+                    Call(_TASK_PREFIX + batch.fingerprints[index], arguments, rejected_variants[index])
+                    for index, arguments in zip(indices, batch.get_arguments(indices), strict=True)
+                ]
+                self._submit_calls(batch, indices, calls)
+
+    async def _upload_arguments(self, batches: list[Batch]) -> None:
+        uploaded = self._uploaded_functions
+        trees = [tree for batch in batches for tree in batch.trees if tree.content not in uploaded]
+        await self._store.contents.put_trees(trees)
+        uploaded.update(batch.definition.group.function for batch in batches)
+
+    def _submit_calls(self, batch: Batch, indices: list[int], calls: list[Call]) -> None:
+        def receive_outcomes(outcomes: Outcomes) -> None:
+            self._apply_outcomes(batch, indices, outcomes)
+            if not submission.pending_count:
+                submissions.discard(submission)
+
+        fail_tasks = functools.partial(batch.set_error, indices)
+        submissions = self._submissions.setdefault(batch, set())
+        submission = self._queue.submit(
+            batch.get_group(), calls, receive_outcomes, fail_tasks, self._session.notify
+        )
+        submissions.add(submission)
+
+    def _apply_outcomes(self, batch: Batch, indices: list[int], outcomes: Outcomes) -> None:
+        finished_indices, results = [], []
+        for saved in outcomes.saved:
+            entry = saved.entries[0]
+            if entry.variant or entry.effects or entry.flags:
+                self._candidates.append(Candidate(batch, indices[saved.index], saved.entries, saved.executed))
+            else:
+                batch.executed_count += saved.executed
+                finished_indices.append(indices[saved.index])
+                results.append(entry.result)
+        for volatile in outcomes.volatile:
+            index = indices[volatile.index]
+            batch.volatile_reasons[index] = volatile.reasons
+            if volatile.entry.effects:
+                entry = msgspec.structs.replace(volatile.entry, observations=b"", flags=0)
+                self._candidates.append(Candidate(batch, index, [entry], is_executed=True))
+            else:
+                batch.executed_count += 1
+                finished_indices.append(index)
+                results.append(volatile.entry.result)
+        batch.set_results(finished_indices, results)
+        for failed in outcomes.failed:
+            batch.set_error([indices[failed.index]], DeferredFailure(batch.name, failed.failure))
+        if outcomes.input_missing:
+            blocked = [indices[item.index] for item in outcomes.input_missing]
+            digests = {digest for item in outcomes.input_missing for digest in item.digests}
+            error = ContentMissingError(f"The store lacks an input of a {batch.name} task", tuple(digests))
+            self._background.start(self._recover_inputs(batch, blocked, error), [(batch, blocked)])
+        self._start_matching()
+
+    async def _recover_inputs(self, batch: Batch, indices: list[int], error: ContentMissingError) -> None:
+        if not all([_count_retry(batch, index) for index in indices]):  # noqa: C419
+            raise error
+        await self._store.contents.put_trees(batch.trees)
+        uploaded = {tree.nodes[-1].digest for tree in batch.trees}
+        if lost := tuple(digest for digest in error.digests if digest not in uploaded):
+            await self._lineage.recover_results(ContentMissingError(str(error), lost))
+        await self._enqueue_misses({batch: dict.fromkeys(indices, ())})
+
+    def _start_matching(self) -> None:
+        if self._candidates and not self._is_matching:
+            self._is_matching = True
+            candidates, self._candidates = self._candidates, []
+            affected = ((candidate.batch, [candidate.index]) for candidate in candidates)
+            self._background.start(self._match_candidates(candidates), affected)
+
+    async def _match_candidates(self, candidates: list[Candidate]) -> None:
+        try:
+            await asyncio.wrap_future(
+                self._matching_thread.submit(match_candidates, candidates, self._session)
+            )
+        finally:
+            self._is_matching = False
+            self._start_matching()
+        misses: Misses = {}
+        hits: dict[Batch, dict[int, bytes]] = {}
+        lost_entries = []
+        for candidate in candidates:
+            batch, index, match = candidate.batch, candidate.index, candidate.match
+            if match and not match.flags & DIGEST_ONLY:
+                batch.variants[index] = match.variant
+                batch.executed_count += candidate.is_executed
+                batch.observations.update(candidate.observations)
+                if match.flags & NONDETERMINISTIC:
+                    self._session.add_random_task(batch, index)
+                if candidate.effects:
+                    batch.effects[index] = candidate.effects
+                    self._session.add_task_output(batch, index)
+                hits.setdefault(batch, {})[index] = match.result
+            elif (candidate.is_executed or candidate.lost_entry) and not _count_retry(batch, index):
+                batch.set_error([index], await asyncio.to_thread(self._describe_mismatch, candidate))
+            else:
+                if candidate.lost_entry:
+                    lost_entries.append((_TASK_PREFIX + batch.fingerprints[index], candidate.lost_entry))
+                if len(batch.changed_observations) < MAX_EXPLAINED_CHANGES:
+                    batch.changed_observations += candidate.changes[:1]
+                misses.setdefault(batch, {})[index] = tuple(candidate.rejected_variants)
+        for batch, results in hits.items():
+            batch.set_results(list(results), list(results.values()))
+        await flag_entries(self._store.client, lost_entries)
+        await self._enqueue_misses(misses)
+
+    def _describe_mismatch(self, candidate: Candidate) -> Exception:
+        name = candidate.batch.name
+        if not candidate.changes:
+            return ContentMissingError(
+                f"The store keeps losing the files or inputs that a {name} task recorded"
+            )
+        change = candidate.changes[0]
+        description = self._session.create_validator(candidate.batch.definition.group.view).describe_change(
+            change
+        )
+        return InputMismatchError(
+            f"The worker that ran {name} and this client see different inputs ({description}; the worker saw "
+            f"state {change.state.hex()[:12]}). Mount the same data on both, or pass it as recell.File(path)"
+        )
+
+
+def _count_retry(batch: Batch, index: int) -> bool:
+    """Record a retry and return whether it is allowed."""
+    batch.retry_counts[index] += 1
+    return batch.retry_counts[index] < MAX_RETRY_COUNT

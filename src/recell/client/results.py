@@ -1,0 +1,106 @@
+"""Columns of task results, which the I/O thread fills and other threads wait for."""
+
+import contextlib
+import contextvars
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, TypeAlias
+
+from recell.execution.task_context import get_task_context
+from recell.formats.content import NO_CONTENT, Content
+from recell.formats.errors import SerializationError
+
+if TYPE_CHECKING:
+    from recell.client.refs import Ref
+
+_is_waiting_forbidden = contextvars.ContextVar("is_waiting_forbidden", default=False)
+
+
+@contextlib.contextmanager
+def forbid_waiting() -> Iterator[None]:
+    """Make the serialization of a pending Ref raise SerializationError instead of blocking."""
+    token = _is_waiting_forbidden.set(True)
+    try:
+        yield
+    finally:
+        _is_waiting_forbidden.reset(token)
+
+
+class ResultColumn:
+    """`results[index]` is None while pending and NO_CONTENT after `errors[index]`. It is set once.
+
+    `listeners` receive each group of newly finished indices, and `index_listeners` the end of one
+    index. Only the I/O thread changes a column or its listeners. `parent` is the task that
+    produced all the results of a column made by `Ref.split`.
+    """
+
+    def __init__(self, name: str, results: Sequence[Content | None], parent: "Ref | None" = None) -> None:
+        self.name = name
+        self.parent = parent
+        self.results = list(results)
+        self.errors: dict[int, BaseException] = {}
+        self.pending_count = self.results.count(None)
+        self.listeners: list[Callable[[list[int]], None]] = []
+        self.index_listeners: dict[int, list[Callable[[], None]]] = {}
+        self._changed = threading.Condition(threading.Lock()) if self.pending_count else None
+
+    def set_results(self, indices: Sequence[int], results: Sequence[Content]) -> None:
+        finished = []
+        column = self.results
+        for index, result in zip(indices, results, strict=True):
+            if column[index] is None:
+                column[index] = result
+                finished.append(index)
+        if not finished or self._changed is None:
+            return
+        self.pending_count -= len(finished)
+        for listener in self.listeners:
+            listener(finished)
+        if self.index_listeners:
+            for index in finished:
+                for index_listener in self.index_listeners.pop(index, ()):
+                    index_listener()
+        if not self.pending_count:
+            self.listeners = []
+        with self._changed:
+            self._changed.notify_all()
+
+    def set_error(self, indices: Sequence[int], error: BaseException) -> None:
+        pending = [index for index in indices if self.results[index] is None]
+        self.errors.update(dict.fromkeys(pending, error))
+        self.set_results(pending, [NO_CONTENT] * len(pending))
+
+    def wait(self, indices: range, timeout: float | None = None) -> bool:
+        """Block until every one of `indices` has a result or an error. Return False on timeout."""
+        results, position = self.results, 0
+
+        def is_finished() -> bool:
+            nonlocal position
+            if len(indices) == len(results):
+                return not self.pending_count
+            while position < len(indices) and results[indices[position]] is not None:
+                position += 1
+            return position == len(indices)
+
+        if self._changed is None or not self.pending_count or is_finished():
+            return True
+        if timeout == 0:
+            return False
+        if _is_waiting_forbidden.get():
+            raise SerializationError(f"Tasks of {self.name} are still running")
+        context = get_task_context()
+        with context.release_slot() if context else contextlib.nullcontext(), self._changed:
+            return self._changed.wait_for(is_finished, timeout)
+
+
+Segment: TypeAlias = tuple[ResultColumn, range]
+
+
+def wait_for_segments(segments: Iterable[Segment], timeout: float | None) -> bool:
+    """Block until all `segments` are finished. Return False after `timeout` seconds."""
+    deadline = None if timeout is None else time.monotonic() + timeout
+    return all(
+        column.wait(indices, None if deadline is None else max(deadline - time.monotonic(), 0))
+        for column, indices in segments
+    )

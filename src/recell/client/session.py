@@ -1,0 +1,255 @@
+"""This process's connection to a cluster."""
+
+import collections
+import contextlib
+import functools
+import os
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from typing import TYPE_CHECKING
+
+from recell.client.lost_results import SupersededResults
+from recell.client.registration import Registration
+from recell.client.task_log import TaskLog
+from recell.cluster.blocking_store import BlockingStore
+from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.config import ClusterConfig
+from recell.cluster.embedded import resolve_cluster
+from recell.cluster.process_store import set_process_store_factory
+from recell.execution.task_context import TaskContext, get_task_context
+from recell.fingerprint.files import set_file_resolver
+from recell.formats.content import Content
+from recell.formats.digest import Digest
+from recell.formats.entry import SHARED_NAMESPACE
+from recell.formats.errors import InvalidInputError
+from recell.formats.trace import FileEffect, Observation, View
+from recell.tracing.file_digests import FileDigests, FileVersion, hash_files
+from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.scope import suspend_tracing
+from recell.tracing.validation import Validator
+from recell.tracing.view import capture_view
+
+if TYPE_CHECKING:
+    from recell.client.batch import Batch, TaskDefinition
+    from recell.client.evaluator import Evaluator
+
+FILES_PER_HASH_TASK = 8
+
+
+class Session:
+    """Tasks resolve relative paths in `directory`. `namespace` is that of the import in use, if any."""
+
+    def __init__(self, config: ClusterConfig, directory: str) -> None:
+        self.config = config
+        self.user = config.credential.user
+        self.directory = os.path.realpath(directory)
+        self.namespace = SHARED_NAMESPACE
+        self.assumed_inputs: list[Observation] = []
+        self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
+        self._view = capture_view(self.directory)
+        self.store = BlockingStore(config)
+        self.catalog = CatalogClient(self.store.client)
+        self.digests = FileDigests(self.store, self._hash_remotely)
+        self._registration = Registration(self.store, self.catalog)
+        self._superseded = SupersededResults(self.store)
+        self._log: TaskLog | None = None
+        self._definitions: dict[str, TaskDefinition] = {}
+        self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
+        self._task_outputs: list[tuple[int, int, str, str]] = []
+        self._install_file_resolver()
+        self.resume()
+
+    @functools.cached_property
+    def evaluator(self) -> "Evaluator":
+        from recell.client.evaluator import Evaluator
+
+        return Evaluator(self)
+
+    def get_view(self) -> View:
+        """Return the present view. It is the same object for as long as nothing changes."""
+        if (view := capture_view(self.directory)) != self._view:
+            self._view = view
+        return self._view
+
+    def create_validator(self, view: View | None = None) -> Validator:
+        return Validator(view or self.get_view(), self.digests, self.assumed_inputs)
+
+    def install_effects(self, effects: Iterable[FileEffect], view: View | None = None) -> None:
+        from recell.tracing.effects import install_effects
+
+        for path in install_effects(effects, view or self.get_view(), self.store, self.digests):
+            self.notify(f"replaced a file whose content was not in the store; its backup is {path}")
+
+    def use_namespace(self, namespace: str) -> None:
+        """Consult the entries, assumed inputs and attached bundle of an import before the shared index."""
+        self.namespace = namespace
+        self._install_file_resolver()
+
+    def is_superseded(self, task_tree: Content) -> bool:
+        """Return whether a result in `task_tree` was lost, replaced or invalidated."""
+        return bool(task_tree) and self.store.run(
+            self._superseded.is_tree_superseded(task_tree, self.namespace)
+        )
+
+    async def commit(self, name: str, checkpoint: Content, run_id: str) -> None:
+        await self._registration.commit_checkpoint(name, checkpoint, run_id, self.namespace)
+
+    def resume(self) -> None:
+        """Protect what this client writes or looks up from GC, until `release`."""
+        if self.catalog.session is None:
+            self.store.run(self._registration.register())
+
+    def release(self) -> None:
+        """Stop holding back GC. The caller has pinned the checkpoint that it will build on."""
+        self.store.run(self.catalog.close_session())
+
+    def notify(self, text: str) -> None:
+        self.on_notice(text)
+
+    @contextlib.contextmanager
+    def record_tasks(self) -> Iterator[TaskLog]:
+        """Collect the tasks that any thread submits in this context."""
+        outer_log, self._log = self._log, TaskLog(self)
+        self._random_fingerprints.clear()
+        try:
+            yield self._log
+        finally:
+            self._log = outer_log
+
+    def intern_definition(self, definition: "TaskDefinition") -> "TaskDefinition":
+        """Return one object for consecutive equal definitions, so that a loop of submits shares a group."""
+        if self._definitions.get(definition.group.name) != definition:
+            self._definitions[definition.group.name] = definition
+            return definition
+        return self._definitions[definition.group.name]
+
+    def add_batch(self, batch: "Batch", is_recorded: bool) -> None:
+        self.resume()
+        if is_recorded and self._log is None and (context := get_task_context()):
+            self._record_nested_tasks(context)
+        if is_recorded and self._log:
+            self._log.batches.append(batch)
+        self.evaluator.add_batch(batch)
+
+    def add_random_task(self, batch: "Batch", index: int) -> None:
+        counts = self._random_fingerprints
+        counts[batch.fingerprints[index]] += 1
+        if counts[batch.fingerprints[index]] > 1 and not counts[batch.name]:
+            counts[batch.name] += 1
+            self.notify(
+                f"{batch.name} draws unseeded random numbers, and identical calls share one result. "
+                "Pass a seed or a member id to get independent samples"
+            )
+
+    def add_task_output(self, batch: "Batch", index: int) -> None:
+        effects = batch.effects[index]
+        if effects.stdout or effects.stderr:
+            self._task_outputs.append((batch.sequence_number, index, effects.stdout, effects.stderr))
+
+    def print_task_output(self) -> None:
+        """Print, in submission order, what finished tasks wrote to their standard streams."""
+        outputs = []
+        with contextlib.suppress(IndexError):
+            while self._task_outputs:
+                outputs.append(self._task_outputs.pop())
+        for _, _, stdout, stderr in sorted(outputs):
+            sys.stdout.write(stdout)
+            sys.stderr.write(stderr)
+
+    def close(self, should_wait: bool = False) -> None:
+        """Disconnect. Unless `should_wait` is set, unfinished tasks are cancelled."""
+        try:
+            if "evaluator" in vars(self):
+                pending = TaskLog(self)
+                pending.batches = list(self.evaluator.pending_batches)
+                pending.wait() if should_wait else pending.cancel()
+                self.print_task_output()
+        finally:
+            self.release()
+            self.store.close()
+
+    def _install_file_resolver(self) -> None:
+        if get_task_context() is None:
+            set_file_resolver(ViewFileResolver(self._view, self.digests, self.assumed_inputs))
+
+    def _record_nested_tasks(self, context: TaskContext) -> None:
+        log = self._log = TaskLog(self)
+
+        def merge_summary() -> None:
+            self._log = None
+            summary = log.summarize()
+            context.observations += summary.observations
+            context.effects += summary.effects
+            context.volatile_reasons += summary.volatile_reasons
+
+        context.finalizers.append(merge_summary)
+
+    def _hash_remotely(self, paths: list[str]) -> list[FileVersion | None]:
+        from recell.client.task import InternalTask
+
+        groups = [
+            paths[start : start + FILES_PER_HASH_TASK] for start in range(0, len(paths), FILES_PER_HASH_TASK)
+        ]
+        return [
+            version
+            for group in InternalTask(hash_files, cache=False).map(groups).result()
+            for version in group
+        ]
+
+
+_session: Session | None = None
+_session_lock = threading.RLock()
+
+
+def find_session() -> Session | None:
+    return _session
+
+
+def get_session() -> Session:
+    """Return this process's session, connecting to the default cluster on first use."""
+    with _session_lock:
+        return _session or start_session()
+
+
+def start_session(directory: str | None = None, config: ClusterConfig | None = None) -> Session:
+    """Replace this process's session. `directory` defaults to the working directory."""
+    global _session
+    with _session_lock, suspend_tracing():
+        close_session()
+        _session = Session(config or resolve_cluster(), directory or os.getcwd())
+        return _session
+
+
+def close_session() -> None:
+    """Wait for unfinished tasks, unless an exception is ending the program, and disconnect."""
+    global _session
+    if _session:
+        try:
+            _session.close(should_wait=not hasattr(sys, "last_value"))
+        finally:
+            _session = None
+
+
+def connect(cluster_file: str | os.PathLike[str]) -> None:
+    """Run this process's tasks on the cluster that `cluster_file` describes."""
+    with suspend_tracing():
+        config = resolve_cluster(cluster_file)
+    if _session and _session.config == config:
+        return
+    if _session and _session._log:
+        raise InvalidInputError(
+            f"A notebook cannot switch to the cluster in {cluster_file}; use --cluster or RECELL_CLUSTER"
+        )
+    start_session(config=config)
+
+
+def _forget_session() -> None:
+    global _session, _session_lock
+    _session, _session_lock = None, threading.RLock()
+
+
+set_process_store_factory(lambda: get_session().store, is_default=True)
+os.register_at_fork(after_in_child=_forget_session)
+# `atexit` handlers run after thread pools have shut down, and unfinished tasks need those.
+threading._register_atexit(close_session)  # type: ignore[attr-defined]

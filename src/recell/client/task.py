@@ -1,0 +1,164 @@
+"""The `task` decorator and `put`."""
+
+import functools
+import itertools
+import types
+from collections.abc import Callable, Iterable, Sequence, Sized
+from typing import Any, Generic, ParamSpec, TypeVar, overload
+
+from recell.client.batch import Batch, TaskDefinition
+from recell.client.capture import Capture, CapturedArgument
+from recell.client.refs import Ref, RefList
+from recell.client.session import Session, get_session
+from recell.cluster.process_store import get_process_store
+from recell.execution.messages import TaskGroup
+from recell.execution.task_context import get_task_context
+from recell.fingerprint.snapshot import snapshot_function
+from recell.fingerprint.values import serialize_many
+from recell.formats.content import Payload
+from recell.formats.digest import hash_parts
+from recell.formats.errors import SerializationError
+from recell.tracing.scope import suspend_tracing
+from recell.tracing.view import hash_settings
+
+P = ParamSpec("P")
+R = TypeVar("R")
+
+
+class Task(Generic[P, R]):
+    """A function whose calls can run on the cluster. Calling it directly is an ordinary local call."""
+
+    def __init__(
+        self,
+        function: Callable[P, R],
+        *,
+        name: str | None = None,
+        retries: int = 0,
+        timeout: float | None = None,
+        version: str = "",
+        cache: bool = True,
+    ) -> None:
+        if not callable(function):
+            raise TypeError(f"function must be callable, not {function!r}; pass task options by keyword")
+        if not isinstance(retries, int) or retries < 0:
+            raise ValueError(f"retries must be a non-negative integer, not {retries!r}")
+        if timeout is not None and not (isinstance(timeout, int | float) and timeout > 0):
+            raise ValueError(f"timeout must be a positive number of seconds, not {timeout!r}")
+        functools.update_wrapper(self, function, updated=())
+        self.function = function
+        self.name: str = name or getattr(function, "__name__", None) or type(function).__name__
+        self.retries = retries
+        self.timeout = timeout
+        self.version = str(version)
+        self.cache = bool(cache)
+
+    def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> R:
+        return self.function(*args, **kwargs)
+
+    def __get__(self, instance: object, owner: type | None = None) -> "Task[..., R]":
+        """Bind a task that is defined as a method to `instance`."""
+        if instance is None:
+            return self
+        options = {name: getattr(self, name) for name in ("name", "retries", "timeout", "version", "cache")}
+        return Task(types.MethodType(self.function, instance), **options)
+
+    def __repr__(self) -> str:
+        return f"<recell task {self.name}>"
+
+    def submit(self, /, *args: Any, **kwargs: Any) -> Ref:
+        """Start one call and return at once. Code, globals and arguments are captured now."""
+        return self._start_batch([[argument] for argument in args], kwargs)[0]
+
+    def map(self, /, *iterables: Iterable[Any], **shared_kwargs: Any) -> RefList:
+        """Start one call per element of the zipped `iterables`, each with `shared_kwargs`."""
+        if not iterables:
+            raise TypeError(f"{self.name}.map() needs at least one iterable")
+        return self._start_batch(iterables, shared_kwargs)
+
+    def _start_batch(self, iterables: Sequence[Iterable[Any]], kwargs: dict[str, Any]) -> RefList:
+        session = get_session()
+        capture = Capture(session.store)
+
+        def capture_values(values: Sequence[Any], parameter: object) -> Sequence[CapturedArgument]:
+            try:
+                return capture.capture_arguments(values)
+            except SerializationError as error:
+                raise SerializationError(f"Argument {parameter!r} of {self.name}: {error}") from None
+
+        definition = self._capture_definition(session, capture)
+        keywords = {name: capture_values([value], name)[0] for name, value in kwargs.items()}
+        columns: list[Sequence[CapturedArgument]]
+        lengths = [len(iterable) for iterable in iterables if isinstance(iterable, Sized)]
+        if len(lengths) == len(iterables):
+            length = min(lengths, default=1)
+            columns = [capture_values(_take_items(item, length), n) for n, item in enumerate(iterables, 1)]
+        else:
+            # A generator may reuse one buffer, so each row is captured before the next is produced.
+            rows = [
+                [capture_values([value], position)[0] for position, value in enumerate(row, 1)]
+                for row in zip(*iterables, strict=False)
+            ]
+            length, columns = len(rows), list(zip(*rows, strict=True))
+        batch = Batch(definition, length, columns, keywords, capture.trees, session.namespace)
+        session.add_batch(batch, is_recorded=not isinstance(self, InternalTask))
+        return RefList.from_column(batch)
+
+    def _capture_definition(self, session: Session, capture: Capture) -> TaskDefinition:
+        view = session.get_view()
+        try:
+            with suspend_tracing():
+                snapshot = snapshot_function(self.function)
+        except SerializationError as error:
+            raise SerializationError(f"A value that {self.name} uses: {error}") from None
+        group = TaskGroup(
+            self.name,
+            capture.capture_payloads([snapshot.payload])[0],
+            view,
+            snapshot.environment,
+            snapshot.modules,
+            retries=self.retries,
+            timeout=self.timeout,
+            cache=self.cache,
+        )
+        identity = hash_parts(snapshot.identity, self.version.encode(), hash_settings(view))
+        return session.intern_definition(TaskDefinition(identity, group, snapshot.components))
+
+
+class InternalTask(Task[P, R]):
+    """A task of the engine itself, which is not part of any cell."""
+
+
+@overload
+def task(function: Callable[P, R], /, **options: Any) -> Task[P, R]: ...
+
+
+@overload
+def task(**options: Any) -> Callable[[Callable[P, R]], Task[P, R]]: ...
+
+
+def task(function: Any = None, /, **options: Any) -> Any:
+    """Make `function` a Task.
+
+    `retries` is the number of further attempts after an exception, and `timeout` limits each attempt, in
+    seconds. A new `version` discards saved results. With `cache=False` every call executes.
+    """
+    return functools.partial(Task, **options) if function is None else Task(function, **options)
+
+
+def put(value: object) -> Ref:
+    """Save `value` and return its Ref."""
+    return put_many([value])[0]
+
+
+def put_many(values: Iterable[object]) -> list[Ref]:
+    store = get_process_store() if get_task_context() else get_session().store
+    items = serialize_many(values)
+    payloads = [item for item in items if isinstance(item, Payload)]
+    stored = iter(store.put(payloads) if payloads else ())
+    return list(RefList.from_contents([item if isinstance(item, bytes) else next(stored) for item in items]))
+
+
+def _take_items(iterable: Iterable[Any], length: int) -> Sequence[Any]:
+    if isinstance(iterable, RefList):
+        return iterable if len(iterable) == length else iterable[:length]
+    return list(itertools.islice(iterable, length))

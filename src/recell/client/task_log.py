@@ -1,0 +1,125 @@
+"""The tasks that one cell, or one task with nested submits, used."""
+
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from recell.client.results import Segment, wait_for_segments
+from recell.formats.content import NO_CONTENT, Content
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.records import encode_record
+from recell.formats.task_tree import TaskTable
+from recell.formats.trace import FileEffect, Observation, ObservationKind
+
+if TYPE_CHECKING:
+    from recell.client.batch import Batch
+    from recell.client.session import Session
+
+
+class TaskCounts(msgspec.Struct):
+    submitted: int = 0
+    executed: int = 0
+    reused: int = 0
+    running: int = 0
+    failed: int = 0
+
+
+class GroupSummary(msgspec.Struct):
+    """The tasks of one function. `components` and `changed_observations` explain why they executed."""
+
+    name: str
+    components: dict[str, Digest]
+    counts: TaskCounts
+    changed_observations: list[Observation]
+
+
+class TaskSummary(msgspec.Struct):
+    """`tree` is the stored task tree. `observations` include the versions of the tasks' distributions."""
+
+    tree: Content
+    observations: list[Observation]
+    effects: list[FileEffect]
+    volatile_reasons: list[str]
+    groups: list[GroupSummary]
+
+
+class TaskLog:
+    def __init__(self, session: "Session") -> None:
+        self.batches: list[Batch] = []
+        self._session = session
+
+    def get_counts(self) -> TaskCounts:
+        return self._count_tasks(self.batches)
+
+    def wait(self, timeout: float | None = None) -> bool:
+        """Block until every task is saved or has failed. Return False on timeout."""
+        return wait_for_segments(self._get_segments(), timeout)
+
+    def cancel(self) -> None:
+        if self.batches:
+            self._session.evaluator.cancel_segments(self._get_segments())
+
+    def summarize(self) -> TaskSummary:
+        """Wait for the tasks, store their tree and merge what they read and wrote."""
+        self.wait()
+        observations: set[Observation] = set()
+        versions: set[tuple[str, str]] = set()
+        effects: list[FileEffect] = []
+        reasons: list[str] = []
+        batches_by_name: dict[str, list[Batch]] = {}
+        for batch in self.batches:
+            batches_by_name.setdefault(batch.name, []).append(batch)
+            observations |= batch.observations
+            versions.update(batch.definition.group.environment.items())
+            effects += [file for index in sorted(batch.effects) for file in batch.effects[index].files]
+            task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
+            task_reasons.update(["failed"] if batch.errors else [])
+            reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
+        observations.update(
+            Observation(ObservationKind.DISTRIBUTION, name, version.encode()) for name, version in versions
+        )
+        tables = [_build_table(name, batches) for name, batches in batches_by_name.items()]
+        return TaskSummary(
+            self._session.store.put([encode_record(tables)])[0] if tables else NO_CONTENT,
+            list(observations),
+            effects,
+            list(dict.fromkeys(reasons)),
+            [self._summarize_group(name, batches) for name, batches in batches_by_name.items()],
+        )
+
+    def _get_segments(self) -> list[Segment]:
+        return [(batch, range(len(batch.results))) for batch in self.batches if batch.pending_count]
+
+    def _count_tasks(self, batches: "list[Batch]") -> TaskCounts:
+        counts = TaskCounts()
+        for batch in batches:
+            saved_count = len(batch.results) - batch.pending_count - len(batch.errors)
+            counts.submitted += len(batch.results)
+            counts.executed += batch.executed_count
+            counts.reused += max(saved_count - batch.executed_count, 0)
+            counts.failed += len(batch.errors)
+            if batch.pending_count:
+                counts.running += self._session.evaluator.resolver.count_running_tasks(batch)
+        return counts
+
+    def _summarize_group(self, name: str, batches: "list[Batch]") -> GroupSummary:
+        first = batches[0]
+        components = dict(first.definition.components)
+        if any(first.results):
+            for keyword, argument in first.get_group().shared_keywords.items():
+                components[f"argument {keyword}"] = hash_parts(msgspec.msgpack.encode(argument))
+        changes = next((batch.changed_observations for batch in batches if batch.changed_observations), [])
+        return GroupSummary(name, components, self._count_tasks(batches), list(dict.fromkeys(changes)))
+
+
+def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
+    table = TaskTable(name, [], [], [])
+    for batch in batches:
+        unsaved = batch.errors.keys() | batch.volatile_reasons.keys()
+        for target, column in (
+            (table.fingerprints, batch.fingerprints),
+            (table.variants, batch.variants),
+            (table.results, batch.results),
+        ):
+            target += [item or b"" for index, item in enumerate(column) if index not in unsaved]
+    return table

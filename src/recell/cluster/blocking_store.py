@@ -1,0 +1,98 @@
+"""The store client for synchronous code, on an I/O thread of its own."""
+
+import asyncio
+import threading
+from collections.abc import Coroutine, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import uvloop
+
+from recell.cluster.config import ClusterConfig
+from recell.cluster.content_client import ContentClient
+from recell.cluster.reachability import find_missing_contents
+from recell.cluster.store_client import StoreClient
+from recell.formats.content import Content, Payload, get_roots
+from recell.formats.digest import Buffer
+from recell.formats.entry import Entry, Key
+from recell.formats.errors import ClusterError
+from recell.formats.merkle import ContentTree, build_tree
+from recell.tracing.scope import is_recording, mark_volatile, suspend_thread, suspend_tracing
+
+T = TypeVar("T")
+
+THREAD_COUNT = 8
+
+
+class BlockingStore:
+    """A ContentStore with index access. Any thread except the I/O thread may call it."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        with suspend_tracing():
+            self.loop = uvloop.new_event_loop()
+        self.loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT, "recell-io", suspend_thread))
+        self._thread = threading.Thread(target=self._run_loop, name="recell-loop", daemon=True)
+        self._thread.start()
+        try:
+            self.client = self.run(StoreClient.connect(config))
+        except BaseException:
+            self._stop_loop()
+            raise
+        self.contents = ContentClient(self.client)
+
+    def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        """Run `coroutine` on the I/O thread and return its result."""
+        future = asyncio.run_coroutine_threadsafe(coroutine, self.loop)
+        try:
+            return future.result()
+        except ClusterError:
+            if is_recording():
+                mark_volatile("received a cluster error")
+            raise
+        finally:
+            future.cancel()
+
+    def put(self, payloads: Sequence[Payload]) -> list[Content]:
+        trees = [build_tree(payload) for payload in payloads]
+        self.put_trees(trees)
+        return [tree.content for tree in trees]
+
+    def put_trees(self, trees: Sequence[ContentTree]) -> None:
+        if any(tree.nodes for tree in trees):
+            self.run(self.contents.put_trees(trees))
+
+    def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
+        if not get_roots(contents):
+            return [[content[1:]] for content in contents]
+        return self.run(self.contents.get(contents))
+
+    def put_file(self, path: str) -> Content:
+        return self.run(self.contents.put_file(path))
+
+    def get_file(self, content: Content, path: str) -> None:
+        self.run(self.contents.get_file(content, path))
+
+    def find_missing(self, contents: Sequence[Content]) -> list[Content]:
+        return self.run(find_missing_contents(self.client, contents))
+
+    def lookup(self, keys: Sequence[Key]) -> list[list[Entry]]:
+        return self.run(self.client.lookup(keys))
+
+    def publish(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
+        return self.run(self.client.publish(items))
+
+    def close(self) -> None:
+        self.loop.call_soon_threadsafe(self.client.close)
+        self._stop_loop()
+
+    def _stop_loop(self) -> None:
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        self._thread.join()
+
+    def _run_loop(self) -> None:
+        suspend_thread()
+        self.loop.run_forever()
+        while tasks := asyncio.all_tasks(self.loop):
+            for task in tasks:
+                task.cancel()
+            self.loop.run_until_complete(asyncio.gather(*tasks, return_exceptions=True))

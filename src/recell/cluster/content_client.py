@@ -1,0 +1,166 @@
+"""Stores and fetches whole contents as pipelined batches of blobs."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
+from typing import Protocol
+
+from recell.cluster.pipeline import map_concurrently, split_by_size
+from recell.formats.blob import Blob, Node, decode_blob, encode_blob
+from recell.formats.content import Content, Payload, get_digest, get_size, is_stored
+from recell.formats.digest import Buffer, Digest, split_digests
+from recell.formats.errors import ContentMissingError
+from recell.formats.merkle import (
+    CHUNK_SIZE,
+    ChunkedLayout,
+    ContentTree,
+    FrameAssembler,
+    StreamTree,
+    build_tree,
+    read_root,
+)
+
+BATCH_SIZE = 4 * CHUNK_SIZE
+BATCH_CHUNK_COUNT = BATCH_SIZE // CHUNK_SIZE
+# A smaller batch is cheaper to send than to ask about, and cheaper to hash here than in a thread.
+MIN_LARGE_BATCH_SIZE = 256 * 1024
+# Threads slow down the hashing of smaller blobs, because each one releases and reacquires the GIL.
+MIN_THREADED_BLOB_SIZE = 32 * 1024
+
+BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
+
+
+class BlobStore(Protocol):
+    async def put_blobs(self, blobs: list[Blob], /) -> object: ...
+
+    async def get_blobs(self, digests: list[Digest], /) -> list[Blob | None]: ...
+
+    async def confirm_blobs(self, digests: list[Digest], /) -> list[Digest]:
+        """Protect the blobs from GC and return the digests of those that are absent."""
+
+
+class ContentClient:
+    """Every blob that it reads is verified here. `fallbacks` serve the blobs that `store` lacks."""
+
+    def __init__(self, store: BlobStore) -> None:
+        self.fallbacks: list[BlobSource] = []
+        self._store = store
+
+    async def put(self, payloads: Sequence[Payload]) -> list[Content]:
+        trees = await asyncio.to_thread(lambda: [build_tree(payload) for payload in payloads])
+        await self.put_trees(trees)
+        return [tree.content for tree in trees]
+
+    async def put_trees(self, trees: Iterable[ContentTree]) -> None:
+        """Return once every node is durable. Linked contents are not confirmed."""
+        nodes = {node.digest: node for tree in trees for node in tree.nodes}
+        batches = split_by_size(nodes.values(), lambda node: len(node.body) + len(node.children), BATCH_SIZE)
+        async for _ in map_concurrently(self._put_nodes, batches):
+            pass
+
+    async def put_file(self, path: str) -> Content:
+        with open(path, "rb") as file:
+            tree = StreamTree(file)
+            nodes = iter(tree)
+            while batch := await asyncio.to_thread(list, itertools.islice(nodes, 8 * BATCH_CHUNK_COUNT)):
+                await self.put_trees([ContentTree(b"", batch)])
+        return tree.content
+
+    async def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
+        """Return each content's frames. Raises one ContentMissingError that names all missing contents."""
+        results: list[list[Buffer]] = [[content[1:]] for content in contents]
+        missing: list[Digest] = []
+
+        async def fetch_batch(indices: list[int]) -> None:
+            digests = [get_digest(contents[index]) for index in indices]
+            for index, digest, root in zip(indices, digests, await self.get_nodes(digests), strict=True):
+                try:
+                    layout = read_root(_require_node(root, digest))
+                    is_chunked = isinstance(layout, ChunkedLayout)
+                    results[index] = await self._assemble_frames(root, layout) if is_chunked else layout  # type: ignore[arg-type, assignment]
+                except ContentMissingError:
+                    missing.append(digest)
+
+        stored = [index for index, content in enumerate(contents) if is_stored(content)]
+        batches = split_by_size(stored, lambda index: get_size(contents[index]), BATCH_SIZE)
+        async for _ in map_concurrently(fetch_batch, batches):
+            pass
+        if missing:
+            raise _create_missing_error(list(dict.fromkeys(missing)))
+        return results
+
+    async def get_file(self, content: Content, path: str) -> None:
+        with open(path, "wb") as file:
+            if get_size(content) <= CHUNK_SIZE:
+                file.write((await self.get([content]))[0][0])
+                return
+            digest = get_digest(content)
+            root = _require_node((await self.get_nodes([digest]))[0], digest)
+            layout = read_root(root)
+            assert isinstance(layout, ChunkedLayout)
+            # The first chunk is the frame size table.
+            async with contextlib.aclosing(self._iterate_chunks(root, layout, start=1)) as batches:
+                async for bodies in batches:
+                    await asyncio.to_thread(file.writelines, bodies)
+
+    async def get_nodes(self, digests: list[Digest]) -> list[Node | None]:
+        """Fetch and verify one batch of blobs."""
+        blobs = await self._store.get_blobs(digests)
+        for fallback in self.fallbacks:
+            if absent := [index for index, blob in enumerate(blobs) if blob is None]:
+                for index, blob in zip(absent, await fallback([digests[i] for i in absent]), strict=True):
+                    blobs[index] = blob
+
+        def decode_blobs() -> list[Node | None]:
+            pairs = zip(digests, blobs, strict=True)
+            return [decode_blob(blob) if blob and blob.digest == digest else None for digest, blob in pairs]
+
+        size = sum(blob.size for blob in blobs if blob)
+        return await asyncio.to_thread(decode_blobs) if _needs_thread(size, len(blobs)) else decode_blobs()
+
+    async def _put_nodes(self, nodes: list[Node]) -> None:
+        if not _needs_thread(sum(len(node.body) for node in nodes), len(nodes)):
+            await self._store.put_blobs([encode_blob(node) for node in nodes])
+            return
+        missing = set(await self._store.confirm_blobs([node.digest for node in nodes]))
+        if new_nodes := [node for node in nodes if node.digest in missing]:
+            await self._store.put_blobs(await asyncio.to_thread(list, map(encode_blob, new_nodes)))
+
+    async def _assemble_frames(self, root: Node, layout: ChunkedLayout) -> list[Buffer]:
+        assembler = FrameAssembler(layout)
+        async for bodies in self._iterate_chunks(root, layout):
+            for body in bodies:
+                assembler.add_chunk(body)
+        return assembler.frames
+
+    async def _iterate_chunks(
+        self, root: Node, layout: ChunkedLayout, start: int = 0
+    ) -> AsyncGenerator[list[Buffer]]:
+        digests = split_digests(root.children)
+        for _ in range(layout.depth):
+            children = [node.children async for nodes in self._iterate_nodes(root, digests) for node in nodes]
+            digests = split_digests(b"".join(children))
+        async for nodes in self._iterate_nodes(root, digests[start : layout.chunk_count]):
+            yield [node.body for node in nodes]
+
+    def _iterate_nodes(self, root: Node, digests: list[Digest]) -> AsyncGenerator[list[Node]]:
+        async def fetch_batch(batch: list[Digest]) -> list[Node]:
+            return [_require_node(node, root.digest) for node in await self.get_nodes(batch)]
+
+        return map_concurrently(fetch_batch, split_by_size(digests, lambda _: CHUNK_SIZE, BATCH_SIZE))
+
+
+def _needs_thread(size: int, blob_count: int) -> bool:
+    return size >= max(MIN_LARGE_BATCH_SIZE, blob_count * MIN_THREADED_BLOB_SIZE)
+
+
+def _require_node(node: Node | None, root_digest: Digest) -> Node:
+    if node is None:
+        raise _create_missing_error([root_digest])
+    return node
+
+
+def _create_missing_error(digests: list[Digest]) -> ContentMissingError:
+    others = f" and {len(digests) - 1} more" if len(digests) > 1 else ""
+    return ContentMissingError(f"The store lacks content {digests[0].hex()[:16]}{others}", tuple(digests))

@@ -1,7 +1,5 @@
 """Calls to store nodes that fail as soon as the node is declared down."""
 
-from collections.abc import Collection
-
 from recell.rpc.connection import DEFAULT_TIMEOUT, Connection
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
@@ -31,10 +29,10 @@ class NodeConnections:
         connection = await self.get_connection(address)
         return await connection.call(method, request, timeout)
 
-    def retain_addresses(self, live_addresses: Collection[str]) -> None:
-        """Close the connections to all other addresses, which fails their pending calls."""
-        for address in [address for address in self._connections if address not in live_addresses]:
-            self._connections.pop(address).close()
+    def disconnect(self, address: str) -> None:
+        """Close the connection to `address`, which fails its pending calls."""
+        if connection := self._connections.pop(address, None):
+            connection.close()
 
     def close(self) -> None:
         self._pool.close()

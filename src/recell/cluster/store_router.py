@@ -23,6 +23,8 @@ DISCOVERY_TIMEOUT = 20.0
 REFUSAL_TIMEOUT = 3.0
 
 _DISCOVERY_STAGGER = 0.25
+# Nodes listed as down are tried occasionally, because the routing table may be outdated.
+_SEED_PROBABILITY = 0.25
 _MIN_RETRY_DELAY = 0.01
 _MAX_RETRY_DELAY = 0.5
 
@@ -120,7 +122,9 @@ class StoreRouter:
         """Call the idempotent `method` on any store node. `timeout` applies to each attempt."""
         failure_time = None
         while True:
-            address = self._preferred_address or self._replace_preferred_address("")
+            address, live_addresses = self._preferred_address, list(self.routes.addresses.values())
+            if address not in live_addresses:
+                address = self._random.choice(live_addresses or self.config.store_addresses)
             try:
                 return await self.connections.call(address, method, request, timeout)
             except ClusterUnavailableError as error:
@@ -197,7 +201,9 @@ class StoreRouter:
     def _replace_preferred_address(self, failed_address: str) -> str:
         """Choose another node for requests that any node can serve, unless that has already happened."""
         if self._preferred_address == failed_address:
-            addresses = dict.fromkeys([*self.routes.addresses.values(), *self.config.store_addresses])
+            addresses = list(self.routes.addresses.values())
+            if len(addresses) <= 1 or self._random.random() < _SEED_PROBABILITY:
+                addresses += self.config.store_addresses
             others = [address for address in addresses if address != failed_address]
             self._preferred_address = self._random.choice(others) if others else failed_address
         return self._preferred_address
@@ -215,8 +221,9 @@ class StoreRouter:
         routes = await self.connections.call(address, WATCH_ROUTES, self.routes.version, 2 * WATCH_INTERVAL)
         if routes is None or routes.version <= self.routes.version:
             return
+        for failed_address in sorted({*self.routes.addresses.values()} - {*routes.addresses.values()}):
+            self.connections.disconnect(failed_address)
         self.routes = routes
-        self.connections.retain_addresses(set(routes.addresses.values()))
         self._routes_changed.notify_all()
         for callback in self._callbacks:
             try:

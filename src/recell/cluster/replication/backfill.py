@@ -1,0 +1,101 @@
+"""Brings every replica of a recovering partition up to date, behind the client requests."""
+
+import logging
+from collections.abc import Iterator
+
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.placement import ObjectName
+from recell.cluster.replication.backup import scan_versions
+from recell.cluster.replication.messages import SCAN, ScanRequest, StreamKind
+from recell.cluster.replication.peers import Peers
+from recell.cluster.replication.reconciler import Reconciler
+from recell.cluster.replication.replicator import Replicator
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.formats.errors import RecellError
+from recell.storage.engine import StorageEngine
+
+PAGE_SIZE = 1024
+# Each partition has one page or one blob batch in flight, so this bounds the backfill's share of the node.
+CONCURRENT_PARTITIONS = 2
+
+_RETRY_DELAY = 0.5
+
+_logger = logging.getLogger(__name__)
+
+
+class Backfill:
+    def __init__(
+        self,
+        tracker: PlacementTracker,
+        engine: StorageEngine,
+        peers: Peers,
+        replicator: Replicator,
+        reconciler: Reconciler,
+    ) -> None:
+        self.recovered_epochs: dict[int, int] = {}
+        """By partition index, the finished backfills that the placement map does not show yet."""
+        self._tracker = tracker
+        self._engine = engine
+        self._peers = peers
+        self._replicator = replicator
+        self._reconciler = reconciler
+
+    async def run(self) -> None:
+        while True:
+            partitions = self._tracker.placement.partitions
+            epochs = {
+                i: partitions[i].epoch for i in self._tracker.primary_indexes if not partitions[i].is_clean
+            }
+            self.recovered_epochs = dict(self.recovered_epochs.items() & epochs.items())
+            if len(self.recovered_epochs) == len(epochs):
+                await self._tracker.changed.wait()
+                continue
+            indexes = iter(sorted(epochs.keys() - self.recovered_epochs.keys()))
+            results = await run_concurrently(
+                self._recover_partitions(indexes) for _ in range(CONCURRENT_PARTITIONS)
+            )
+            if error := next(filter(None, results), None):
+                _logger.info("the backfill will be retried: %s", error)
+                await self._tracker.changed.wait(_RETRY_DELAY)
+
+    async def _recover_partitions(self, indexes: Iterator[int]) -> RecellError | None:
+        """Attempt each partition, and return the last error."""
+        last_error = None
+        for index in indexes:
+            try:
+                await self._recover_partition(index)
+            except RecellError as error:
+                last_error = error
+        return last_error
+
+    async def _recover_partition(self, index: int) -> None:
+        placement = self._tracker.placement
+        for kind in (StreamKind.RECORDS, StreamKind.BLOBS):
+            after: ObjectName | None = b""
+            while after is not None:
+                after = await self._reconcile_page(
+                    ScanRequest(placement.version, index, kind, after, PAGE_SIZE)
+                )
+        self._tracker.check_primary([index], placement.version)
+        self.recovered_epochs[index] = placement.partitions[index].epoch
+
+    async def _reconcile_page(self, request: ScanRequest) -> ObjectName | None:
+        """Reconcile and commit the next names. Return the last one, or None at the end of the partition."""
+        index, placement = request.partition_index, self._tracker.placement
+        self._tracker.check_primary([index], request.version)
+        partition = placement.partitions[index]
+        pages = await run_concurrently(
+            self._peers.call(node_id, SCAN, request) for node_id in partition.peers
+        )
+        local_page = scan_versions(self._engine, placement.get_prefixes(index), request)
+        last_name = min(
+            (max(page) for page in [local_page, *pages] if len(page) == request.limit), default=None
+        )
+        differing = {name for page in pages for name, _ in page.items() ^ local_page.items()}
+        names = sorted(name for name in differing if last_name is None or name <= last_name)
+        if request.kind == StreamKind.RECORDS:
+            await self._reconciler.reconcile_records(names, will_reveal=False)
+        else:
+            await self._reconciler.reconcile_blobs(names)
+        await self._replicator.commit(request.kind, [index], names)
+        return last_name

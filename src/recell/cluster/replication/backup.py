@@ -1,0 +1,129 @@
+"""What a store node does for the primaries of other nodes: apply their writes and answer their reads."""
+
+import asyncio
+import collections
+import dataclasses
+from collections.abc import Mapping
+from typing import TypeVar
+
+from recell.cluster.placement import NodeId, ObjectName
+from recell.cluster.replication import messages
+from recell.cluster.replication.messages import ReadRequest, ScanRequest, StreamKind, WriteBatch, WriteReceipt
+from recell.cluster.replication.records import Record, get_version
+from recell.cluster.replication.replica_io import apply_blobs, apply_records, read_blob_batch, verify_blobs
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.formats.blob import Blob
+from recell.formats.digest import Digest
+from recell.formats.errors import ClusterUnavailableError, StorageFullError
+from recell.rpc.connection import Connection
+from recell.rpc.handlers import HandlerTable
+from recell.storage.engine import StorageEngine
+from recell.storage.node_storage import AsyncStorage
+
+T = TypeVar("T")
+
+
+@dataclasses.dataclass
+class _StreamState:
+    stream_id: int = 0
+    applied_sequence: int = 0
+    lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
+
+
+def scan_versions(engine: StorageEngine, prefixes: range, request: ScanRequest) -> dict[ObjectName, bytes]:
+    if request.kind == StreamKind.BLOBS:
+        return dict.fromkeys(engine.scan_digests(prefixes, request.after, request.limit), b"")
+    return {
+        key: get_version(record)
+        for key, record in engine.scan_records(prefixes, request.after, request.limit)
+    }
+
+
+class Backup:
+    def __init__(self, tracker: PlacementTracker, storage: AsyncStorage) -> None:
+        self._tracker = tracker
+        self._storage = storage
+        self._engine = storage.engine
+        self._streams: dict[tuple[NodeId, StreamKind], _StreamState] = collections.defaultdict(_StreamState)
+
+    def register(self, server: HandlerTable) -> None:
+        server.register(messages.WRITE, self._receive_batch, messages.PEER_ROLES)
+        server.register(messages.READ_RECORDS, self._read_records, messages.PEER_ROLES)
+        server.register(messages.FIND_MISSING, self._find_missing, messages.PEER_ROLES)
+        server.register(messages.READ_BLOBS, self._read_blobs, messages.PEER_ROLES)
+        server.register(messages.SCAN, self._scan_partition, messages.PEER_ROLES)
+
+    async def _receive_batch(self, batch: WriteBatch, peer: Connection) -> WriteReceipt:
+        if batch.kind != StreamKind.EPOCH_CHECKS:
+            await self._apply_batch(batch)
+            await self._storage.sync()
+        await self._require_membership(batch.version)
+        try:
+            self._engine.check_free_space()
+        except StorageFullError as error:
+            return WriteReceipt(self._tracker.placement.version, str(error))
+        return WriteReceipt(self._tracker.placement.version, "")
+
+    async def _apply_batch(self, batch: WriteBatch) -> None:
+        """Apply `batch` exactly once, after its predecessors, so that a delayed copy undoes nothing."""
+        stream = self._streams[batch.sender, batch.kind]
+        if batch.blobs:
+            verification = asyncio.create_task(
+                verify_blobs(self._storage, [*filter(None, batch.blobs.values())])
+            )
+        async with stream.lock:
+            if batch.blobs:
+                await verification
+            await self._require_membership(batch.version)
+            if batch.stream_id > stream.stream_id:
+                stream.stream_id, stream.applied_sequence = batch.stream_id, 0
+            if batch.stream_id < stream.stream_id or batch.sequence > stream.applied_sequence + 1:
+                raise ClusterUnavailableError(
+                    f"batch {batch.stream_id}.{batch.sequence} from {batch.sender} does not follow "
+                    f"batch {stream.stream_id}.{stream.applied_sequence}"
+                )
+            if batch.sequence > stream.applied_sequence:
+                stream.applied_sequence = batch.sequence
+                if batch.records:
+                    apply_records(self._engine, self._select_unfenced(batch.records, batch.version))
+                if batch.blobs:
+                    apply_blobs(self._engine, self._select_unfenced(batch.blobs, batch.version))
+
+    def _select_unfenced(self, changes: Mapping[ObjectName, T], version: int) -> Mapping[ObjectName, T]:
+        """Return the `changes` whose partitions are still in the epoch that they had at `version`."""
+        placement = self._tracker.placement
+        if version == placement.version:
+            return changes
+        return {
+            name: changes[name]
+            for name, index in zip(changes, placement.get_indexes(changes), strict=True)
+            if placement.partitions[index].epoch <= version
+        }
+
+    async def _require_membership(self, version: int) -> None:
+        await self._tracker.require_version(version)
+        self._tracker.check_holder((), version)
+
+    async def _fence_partitions(self, request: ReadRequest) -> None:
+        await self._tracker.require_version(request.version)
+        self._tracker.check_holder(set(self._tracker.placement.get_indexes(request.names)), request.version)
+
+    async def _read_records(self, request: ReadRequest, peer: Connection) -> list[Record | None]:
+        await self._fence_partitions(request)
+        return self._engine.get_records(request.names)
+
+    async def _find_missing(self, request: ReadRequest, peer: Connection) -> list[Digest]:
+        await self._fence_partitions(request)
+        return self._engine.find_missing(request.names)
+
+    async def _read_blobs(self, request: ReadRequest, peer: Connection) -> list[Blob | None]:
+        await self._fence_partitions(request)
+        blobs = await read_blob_batch(self._storage, request.names)
+        await self._fence_partitions(request)  # The partition may have been released during the read.
+        return blobs
+
+    async def _scan_partition(self, request: ScanRequest, peer: Connection) -> dict[ObjectName, bytes]:
+        await self._tracker.require_version(request.version)
+        self._tracker.check_holder([request.partition_index], request.version)
+        prefixes = self._tracker.placement.get_prefixes(request.partition_index)
+        return scan_versions(self._engine, prefixes, request)

@@ -1,0 +1,139 @@
+"""The elected store node that turns heartbeats into placement maps.
+
+Every new map is a conditional write, so two controllers at once cost time but never safety.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection
+
+import msgspec
+
+from recell.cluster.concurrency import Notifier, run_concurrently
+from recell.cluster.coordinator import Coordinator
+from recell.cluster.placement import NodeId, Placement
+from recell.cluster.replication.failure_detector import FailureDetector
+from recell.cluster.replication.messages import Heartbeat
+from recell.cluster.replication.planner import plan_placement
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.formats.errors import ClusterUnavailableError
+from recell.rpc.connection import Connection
+
+LEASE_KEY = "replication/controller"
+RENEWAL_INTERVAL = 0.35
+HEARTBEAT_INTERVAL = 0.25
+# How long the first placement waits for all configured nodes, and a restored one for all of its members.
+BOOTSTRAP_TIMEOUT = 5.0
+RESTORE_TIMEOUT = 60.0
+
+_TICK_INTERVAL = 0.1
+# Every member reads each new map from the coordinator, so finished recoveries are published in batches.
+_RECOVERY_DELAY_PER_MEMBER = 0.02
+
+_logger = logging.getLogger(__name__)
+
+
+class Lease(msgspec.Struct):
+    """The controller rewrites this record to show that it is alive."""
+
+    node_id: NodeId = ""
+    address: str = ""
+    generations: dict[NodeId, int] = {}
+
+
+class Controller:
+    """One node's term as the controller."""
+
+    def __init__(
+        self,
+        tracker: PlacementTracker,
+        coordinator: Coordinator,
+        previous: Lease,
+        seed_ids: Collection[NodeId],
+    ) -> None:
+        self._tracker = tracker
+        self._coordinator = coordinator
+        self._seed_ids = seed_ids
+        self._detector = FailureDetector(tracker.node_id, previous.generations)
+        self._detector.suspect_node(previous.node_id)
+        self._lease_revision = 0
+        self._connections: dict[NodeId, Connection] = {}
+        self._node_joined = Notifier()
+        self._publication_time = 0.0
+
+    async def write_lease(self, expected_revision: int) -> None:
+        """Raises ClusterUnavailableError unless this node holds the lease afterwards."""
+        lease = Lease(self._tracker.node_id, self._tracker.member.address, self._detector.generations)
+        snapshot = await self._coordinator.transact(
+            {LEASE_KEY: expected_revision}, {LEASE_KEY: msgspec.msgpack.encode(lease)}
+        )
+        if snapshot is None:
+            raise ClusterUnavailableError("another node holds the controller lease")
+        self._lease_revision = snapshot.revision
+
+    async def run(self) -> None:
+        """Raises ClusterUnavailableError when the term ends."""
+        await run_concurrently([self._renew_lease(), self._advance_time(), self._reconfigure()])
+
+    async def receive_heartbeat(self, heartbeat: Heartbeat, peer: Connection | None) -> int:
+        tracker, node_id = self._tracker, heartbeat.node_id
+        if peer is not None and self._connections.get(node_id) is not peer:
+            self._connections[node_id] = peer
+            peer.add_close_callback(lambda: self._detector.suspect_node(node_id))
+        await tracker.require_version(heartbeat.version)
+        self._detector.record_heartbeat(heartbeat, tracker.placement.members)
+        if heartbeat.member.boot_id != heartbeat.previous_boot_id:
+            self._node_joined.notify_all()
+        if heartbeat.version == tracker.placement.version:
+            await tracker.changed.wait(HEARTBEAT_INTERVAL)
+        return tracker.placement.version
+
+    async def _renew_lease(self) -> None:
+        while True:
+            await asyncio.sleep(RENEWAL_INTERVAL)
+            if len({*self._seed_ids, *self._tracker.placement.members}) > 1:
+                await self.write_lease(self._lease_revision)
+
+    async def _advance_time(self) -> None:
+        # Counting ticks keeps a controller that was itself paused from declaring the other nodes down.
+        while True:
+            await asyncio.sleep(_TICK_INTERVAL)
+            self._detector.time += _TICK_INTERVAL
+
+    async def _reconfigure(self) -> None:
+        while True:
+            placement = self._tracker.placement
+            successor = placement if self._is_awaiting_nodes(placement) else self._plan_successor(placement)
+            if successor is placement:
+                await self._node_joined.wait(_TICK_INTERVAL)
+            elif await self._tracker.publish_placement(successor):
+                self._publication_time = self._detector.time
+                _log_member_changes(placement, successor)
+
+    def _is_awaiting_nodes(self, placement: Placement) -> bool:
+        if placement.is_restored:
+            expected = [node_id for node_id, member in placement.members.items() if member.is_up]
+            timeout = RESTORE_TIMEOUT
+        else:
+            expected, timeout = [] if placement.version else list(self._seed_ids), BOOTSTRAP_TIMEOUT
+        return self._detector.time < timeout and any(
+            node not in self._detector.heartbeats for node in expected
+        )
+
+    def _plan_successor(self, placement: Placement) -> Placement:
+        members, lost_disks = self._detector.assess_members(placement.members)
+        for node_id in lost_disks:
+            _logger.warning("store node %s returned with an empty or outdated disk", node_id)
+        recovered_epochs: dict[int, int] = {}
+        if self._detector.time - self._publication_time >= _RECOVERY_DELAY_PER_MEMBER * len(members):
+            for heartbeat in self._detector.heartbeats.values():
+                for index, epoch in heartbeat.recovered_epochs.items():
+                    recovered_epochs[index] = max(epoch, recovered_epochs.get(index, 0))
+        return plan_placement(placement, members, lost_disks, recovered_epochs)
+
+
+def _log_member_changes(previous: Placement, placement: Placement) -> None:
+    for node_id, member in placement.members.items():
+        if member != previous.members.get(node_id):
+            state = "up" if member.is_up else "down"
+            _logger.info("placement %d: store node %s is %s", placement.version, node_id, state)

@@ -1,0 +1,87 @@
+"""The controller's judgement of which members are up, from their heartbeats. It performs no I/O."""
+
+import collections
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from recell.cluster.placement import Member, NodeId
+from recell.cluster.replication.messages import Heartbeat
+
+FAILURE_TIMEOUT = 2.0
+# The timeout for a node whose connection closed, or that stopped renewing the controller lease.
+SUSPECT_TIMEOUT = 0.6
+
+
+class FailureDetector:
+    """`time` is the number of seconds for which this controller has been running. The caller advances it."""
+
+    def __init__(self, controller_id: NodeId, generations: Mapping[NodeId, int]) -> None:
+        self.time = 0.0
+        self.generations = dict(generations)
+        """The highest disk generation that each node has reported."""
+        self.heartbeats: dict[NodeId, Heartbeat] = {}
+        self._controller_id = controller_id
+        self._deadlines: dict[NodeId, float] = {}
+
+    def record_heartbeat(self, heartbeat: Heartbeat, members: Mapping[NodeId, Member]) -> None:
+        node_id = heartbeat.node_id
+        if _is_from_current_boot(heartbeat, members):
+            self.heartbeats[node_id] = heartbeat
+            self._deadlines[node_id] = self.time + FAILURE_TIMEOUT
+            self.generations[node_id] = max(self.generations.get(node_id, 0), heartbeat.generation)
+
+    def suspect_node(self, node_id: NodeId) -> None:
+        self._deadlines[node_id] = min(self._get_deadline(node_id), self.time + SUSPECT_TIMEOUT)
+
+    def assess_members(self, members: Mapping[NodeId, Member]) -> tuple[dict[NodeId, Member], list[NodeId]]:
+        """Return the present state of the members, and those that rebooted with an empty or outdated disk."""
+        assessed = dict(members)
+        lost_disks = []
+        for node_id, heartbeat in self.heartbeats.items():
+            if not _is_from_current_boot(heartbeat, members):
+                continue
+            previous = members.get(node_id, heartbeat.member)
+            assessed[node_id] = replace(heartbeat.member, is_draining=previous.is_draining)
+            if heartbeat.member.boot_id != previous.boot_id and (
+                heartbeat.member.disk_id != previous.disk_id
+                or heartbeat.generation < self.generations[node_id]
+            ):
+                lost_disks.append(node_id)
+        live = {
+            member.boot_id: node_id
+            for node_id, member in assessed.items()
+            if member.is_up and self.time < self._get_deadline(node_id)
+        }
+        usable = set(live.values()) - self._select_disconnected(live, members)
+        return {node: replace(member, is_up=node in usable) for node, member in assessed.items()}, lost_disks
+
+    def _get_deadline(self, node_id: NodeId) -> float:
+        return self._deadlines.get(node_id, FAILURE_TIMEOUT)
+
+    def _select_disconnected(
+        self, live: Mapping[str, NodeId], members: Mapping[NodeId, Member]
+    ) -> set[NodeId]:
+        """Return a small set of nodes without which all others in `live` (by boot id) reach each other."""
+        broken_links = {
+            frozenset((node_id, live[boot_id]))
+            for node_id, heartbeat in self.heartbeats.items()
+            for boot_id in heartbeat.unreachable_boot_ids
+            if boot_id in live and heartbeat.member.boot_id in live
+        }
+        disconnected = set()
+        while broken_links:
+            link_counts = collections.Counter(node for link in broken_links for node in link)
+            *_, node_id = max(
+                (node not in members or not members[node].is_up, count, node != self._controller_id, node)
+                for node, count in link_counts.items()
+            )
+            disconnected.add(node_id)
+            broken_links = {link for link in broken_links if node_id not in link}
+        return disconnected
+
+
+def _is_from_current_boot(heartbeat: Heartbeat, members: Mapping[NodeId, Member]) -> bool:
+    """Return False for a delayed heartbeat from a process that has been replaced or removed."""
+    member = members.get(heartbeat.node_id)
+    return (member.boot_id if member else "") in (heartbeat.member.boot_id, heartbeat.previous_boot_id)

@@ -1,0 +1,85 @@
+"""The RPC methods that store nodes call on each other."""
+
+import enum
+
+import msgspec
+
+from recell.cluster.placement import Member, NodeId, ObjectName
+from recell.cluster.replication.records import Record
+from recell.formats.blob import Blob
+from recell.formats.digest import Digest
+from recell.formats.entry import Key
+from recell.rpc.method import Method
+
+PEER_ROLES = ("store",)
+
+
+class StreamKind(enum.IntEnum):
+    """A primary has one stream of each kind to each backup, so that bulk data delays nothing else."""
+
+    RECORDS = 0
+    BLOBS = 1
+    # Carries no writes and causes no fsync. The answer shows whether a later epoch has begun.
+    EPOCH_CHECKS = 2
+
+
+class WriteBatch(msgspec.Struct, array_like=True):
+    """Writes that a primary made under placement `version`. None deletes."""
+
+    sender: NodeId
+    kind: StreamKind
+    stream_id: int
+    sequence: int
+    version: int
+    records: dict[Key, Record | None] = {}
+    blobs: dict[Digest, Blob | None] = {}
+
+
+class WriteReceipt(msgspec.Struct, array_like=True):
+    """`version` is the backup's placement version. `space_error` is empty unless its disk is nearly full."""
+
+    version: int
+    space_error: str
+
+
+class ReadRequest(msgspec.Struct, array_like=True):
+    """The receiver adopts placement `version` before it reads, which fences all earlier epochs."""
+
+    version: int
+    names: list[ObjectName]
+
+
+class ScanRequest(msgspec.Struct, array_like=True):
+    version: int
+    partition_index: int
+    kind: StreamKind
+    after: ObjectName
+    limit: int
+
+
+class Heartbeat(msgspec.Struct):
+    node_id: NodeId
+    member: Member
+    previous_boot_id: str
+    """The boot id that the sender last saw in the placement map. A new boot replaces only that one."""
+    generation: int
+    """The sender's durable DiskGeneration."""
+    version: int
+    recovered_epochs: dict[int, int]
+    """By partition index, the epoch in which the sender finished the backfill."""
+    unreachable_boot_ids: list[str]
+
+
+WRITE = Method("replica.write", WriteBatch, WriteReceipt)
+READ_RECORDS = Method("replica.read_records", ReadRequest, list[Record | None])
+FIND_MISSING = Method("replica.find_missing", ReadRequest, list[Digest])
+# Answers a non-empty prefix of the digests.
+READ_BLOBS = Method("replica.read_blobs", ReadRequest, list[Blob | None])
+# Returns sorted names, each with its record version. Blobs have an empty version.
+SCAN = Method("replica.scan", ScanRequest, dict[ObjectName, bytes])
+# Asks a primary to copy blobs to the replicas that lack them.
+REPAIR_BLOBS = Method("replica.repair_blobs", list[Digest], None)
+# Returns whether the receiver is in contact with a controller.
+PROBE = Method("replica.probe", None, bool)
+# Returns the controller's placement version, early if it exceeds the sender's.
+HEARTBEAT = Method("controller.heartbeat", Heartbeat, int)

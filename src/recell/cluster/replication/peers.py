@@ -1,0 +1,113 @@
+"""Calls to other store nodes, and monitoring of the links to them."""
+
+import asyncio
+
+from recell.cluster.node_connections import NodeConnections
+from recell.cluster.placement import Member, NodeId
+from recell.cluster.replication.messages import PROBE
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.rpc.method import Method, Request, Response
+from recell.rpc.pool import ConnectionPool
+
+PROBE_INTERVAL = 0.25
+PROBE_TIMEOUT = 1.5
+# A link is broken after two or more consecutive probes have failed over this long.
+LINK_TIMEOUT = 2.4
+
+
+class Peers:
+    def __init__(self, tracker: PlacementTracker, pool: ConnectionPool, bulk_pool: ConnectionPool) -> None:
+        self.connections = NodeConnections(pool)
+        self._bulk_connections = NodeConnections(bulk_pool)
+        self._tracker = tracker
+        self._live_addresses: set[str] = set()
+        self._needed_members: dict[str, Member] = {}
+        self._unreachable_boot_ids: set[str] = set()
+        tracker.callbacks.append(self._apply_placement)
+
+    async def call(
+        self, node_id: NodeId, method: Method[Request, Response], request: Request, *, is_bulk: bool = False
+    ) -> Response:
+        """Raises ClusterUnavailableError as soon as the placement map lists `node_id` as down."""
+        member = self._tracker.placement.members.get(node_id)
+        if member is None or not member.is_up:
+            raise ClusterUnavailableError(f"store node {node_id} is down")
+        connections = self._bulk_connections if is_bulk else self.connections
+        return await connections.call(member.address, method, request)
+
+    def close(self) -> None:
+        self.connections.close()
+        self._bulk_connections.close()
+
+    def list_unreachable_boot_ids(self) -> list[str]:
+        return sorted(self._unreachable_boot_ids)
+
+    async def poll_lost_contact(self, controller_id: NodeId) -> bool:
+        """Return whether most nodes other than `controller_id`, this one included, have no controller."""
+        members = self._tracker.placement.members
+        voters = [
+            member for node, member in members.items() if node not in (controller_id, self._tracker.node_id)
+        ]
+        missing_votes = (len(voters) + 1) // 2
+        probes = [asyncio.create_task(self._probe_member(member)) for member in voters]
+        try:
+            for probe in asyncio.as_completed(probes):
+                missing_votes -= await probe is False
+                if not missing_votes:
+                    return True
+            return False
+        finally:
+            for task in probes:
+                task.cancel()
+
+    async def run(self) -> None:
+        """Probe the nodes that this one needs as a primary, and unreachable ones until they answer."""
+        monitors: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                monitors = {boot_id: task for boot_id, task in monitors.items() if not task.done()}
+                for boot_id, member in self._needed_members.items():
+                    if boot_id not in monitors:
+                        monitors[boot_id] = tasks.create_task(self._monitor_link(member))
+                await asyncio.sleep(PROBE_INTERVAL)
+
+    def _apply_placement(self) -> None:
+        placement = self._tracker.placement
+        live_addresses = {member.address for member in placement.members.values() if member.is_up}
+        for address in sorted(self._live_addresses - live_addresses):
+            self.connections.disconnect(address)
+            self._bulk_connections.disconnect(address)
+        self._live_addresses = live_addresses
+        self._needed_members = {
+            placement.members[node_id].boot_id: placement.members[node_id]
+            for index in self._tracker.primary_indexes
+            for node_id in placement.partitions[index].peers
+        }
+
+    async def _monitor_link(self, member: Member) -> None:
+        get_time = asyncio.get_running_loop().time
+        success_time, failure_count = get_time(), 0
+        while self._is_monitored(member.boot_id):
+            if await self._probe_member(member) is None:
+                failure_count += 1
+                if failure_count >= 2 and get_time() - success_time >= LINK_TIMEOUT:
+                    self._unreachable_boot_ids.add(member.boot_id)
+            else:
+                success_time, failure_count = get_time(), 0
+                self._unreachable_boot_ids.discard(member.boot_id)
+            await asyncio.sleep(PROBE_INTERVAL)
+        self._unreachable_boot_ids.discard(member.boot_id)
+
+    def _is_monitored(self, boot_id: str) -> bool:
+        return boot_id in self._needed_members or (
+            boot_id in self._unreachable_boot_ids
+            and any(member.boot_id == boot_id for member in self._tracker.placement.members.values())
+        )
+
+    async def _probe_member(self, member: Member) -> bool | None:
+        """Return whether `member` is in contact with a controller, or None if it does not answer."""
+        try:
+            return await self.connections.call(member.address, PROBE, None, PROBE_TIMEOUT)
+        except RecellError:
+            return None

@@ -1,0 +1,215 @@
+"""The store operations, as the primary of their partitions executes them.
+
+Each one prepares its names, acts on local state in one synchronous step, and then confirms that this
+state is durable on every replica and that no later epoch has begun. No operation holds a lock.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.placement import ObjectName
+from recell.cluster.replication.messages import StreamKind
+from recell.cluster.replication.reconciler import Reconciler
+from recell.cluster.replication.records import decode_records, encode_entries, join_records
+from recell.cluster.replication.replica_io import read_blob_batch, verify_blobs
+from recell.cluster.replication.replicator import Replicator
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.cluster.store_messages import Swap
+from recell.formats.blob import Blob
+from recell.formats.digest import DIGEST_SIZE, Digest
+from recell.formats.entry import KEY_SIZE, Entry, EntryKind, Key
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError, SessionExpiredError
+from recell.storage.node_storage import AsyncStorage
+
+_NAME_SIZES = {StreamKind.RECORDS: KEY_SIZE, StreamKind.BLOBS: DIGEST_SIZE}
+_ENTRY_KINDS = frozenset(EntryKind)
+
+
+class _Operation(NamedTuple):
+    kind: StreamKind
+    names: Sequence[ObjectName]
+    indexes: set[int]
+    is_recovering: bool
+
+
+class Primary:
+    """StoreClient documents the operations. Each raises NotPrimaryError unless this node leads all names."""
+
+    def __init__(
+        self, tracker: PlacementTracker, storage: AsyncStorage, replicator: Replicator, reconciler: Reconciler
+    ) -> None:
+        self._tracker = tracker
+        self._storage = storage
+        self._engine = storage.engine
+        self._replicator = replicator
+        self._reconciler = reconciler
+
+    async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> bytes:
+        """Return the entry lists in the encoding of `join_records`."""
+        operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
+        joined_records = join_records(self._engine.get_records(keys))
+        await self._confirm_operation(operation)
+        return joined_records
+
+    async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]:
+        keys = [key for key, _ in items]
+        operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
+        entries_by_key = self._read_entries(keys)
+        changed = {}
+        for key, entry in items:
+            entries = entries_by_key[key]
+            if not entries or all(stored.variant != entry.variant for stored in entries):
+                entries.append(entry)
+                changed[key] = entries
+        if changed:
+            if unknown_kinds := {key[0] for key in changed} - _ENTRY_KINDS:
+                raise InvalidInputError(f"An index key has the unknown kind {min(unknown_kinds)}")
+            self._replicator.check_free_space(operation.indexes)
+            self._write_entries(changed)
+        await self._confirm_operation(operation)
+        return [entries_by_key[key] for key in keys]
+
+    async def swap_entries(self, swaps: Sequence[Swap], gc_epoch: int) -> list[list[Entry]]:
+        if any(new is not None and new.variant != expected.variant for _, expected, new in swaps):
+            raise InvalidInputError("A replacement entry must have the variant of the entry that it replaces")
+        keys = [key for key, _, _ in swaps]
+        operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
+        entries_by_key = self._read_entries(keys)
+        changed = {}
+        for key, expected, new in swaps:
+            entries = entries_by_key[key]
+            if expected in entries:
+                index = entries.index(expected)
+                entries[index : index + 1] = [] if new is None else [new]
+                changed[key] = entries
+        self._write_entries(changed)
+        await self._confirm_operation(operation)
+        return [entries_by_key[key] for key in keys]
+
+    async def confirm_blobs(self, digests: Sequence[Digest], gc_epoch: int) -> list[bool]:
+        operation = await self._prepare_operation(StreamKind.BLOBS, digests, gc_epoch)
+        missing = set(self._engine.find_missing(digests))
+        if corrupt_digests := missing & self._engine.corrupt_digests:
+            await self.repair_blobs(sorted(corrupt_digests))
+            return await self.confirm_blobs(digests, gc_epoch)
+        await self._confirm_operation(operation)
+        return [digest not in missing for digest in digests]
+
+    async def put_blobs(self, blobs: Sequence[Blob], gc_epoch: int) -> None:
+        await verify_blobs(self._storage, blobs)
+        blobs_by_digest = {blob.digest: blob for blob in blobs}
+        operation = await self._prepare_operation(
+            StreamKind.BLOBS, list(blobs_by_digest), gc_epoch, is_blind=True
+        )
+        needed = operation.names if operation.is_recovering else self._engine.find_missing(operation.names)
+        if needed:
+            self._replicator.check_free_space(operation.indexes)
+            self._replicator.write_blobs({digest: blobs_by_digest[digest] for digest in needed})
+        await self._confirm_operation(operation)
+
+    async def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
+        """Answer a prefix of `digests`. Any node may return a blob, but only its primary may report absence."""
+        _check_name_sizes(StreamKind.BLOBS, digests)
+        version = self._tracker.placement.version
+        blobs = await read_blob_batch(self._storage, digests)
+        if all(blobs):
+            return blobs
+        if version != self._tracker.placement.version:
+            return await self.get_blobs(digests)
+        missing = [digest for digest, blob in zip(digests, blobs, strict=False) if blob is None]
+        fetched = await self._reconciler.fetch_blobs(missing)
+        for index, digest in enumerate(digests[: len(blobs)]):
+            if blobs[index] is None:
+                if digest not in fetched:
+                    return blobs[:index]
+                blobs[index] = fetched.pop(digest) if fetched[digest] else None
+        return blobs
+
+    async def repair_blobs(self, digests: Sequence[Digest]) -> None:
+        """Replace the copies that a replica has dropped as corrupt."""
+        await self._reconciler.reconcile_blobs(digests)
+        self._engine.corrupt_digests.difference_update(digests)
+
+    async def delete(self, keys: Sequence[Key], digests: Sequence[Digest]) -> None:
+        """Delete without tombstones, before the first suspension, then commit all writes so far."""
+        self._check_clean([*keys, *digests])
+        self._replicator.write_records(dict.fromkeys(keys))
+        self._replicator.write_blobs(dict.fromkeys(digests))
+        indexes, version = self._tracker.primary_indexes, self._tracker.placement.version
+        await run_concurrently(
+            [
+                self._replicator.commit(StreamKind.RECORDS, indexes, keys),
+                self._replicator.commit(StreamKind.BLOBS, indexes, digests),
+            ]
+        )
+        self._tracker.check_primary(indexes, version)
+
+    async def touch_records(self, keys: Sequence[Key]) -> None:
+        """Rewrite the records of `keys` unchanged, which sets their last-use time on every replica."""
+        primary_indexes = self._tracker.primary_indexes
+        indexes = self._tracker.placement.get_indexes(keys)
+        records = {
+            key: record
+            for key, index, record in zip(keys, indexes, self._engine.get_records(keys), strict=True)
+            if record and index in primary_indexes and self._tracker.placement.partitions[index].is_clean
+        }
+        self._replicator.write_records(records)
+        await self._replicator.commit(StreamKind.RECORDS, primary_indexes.intersection(indexes), records)
+
+    async def _prepare_operation(
+        self, kind: StreamKind, names: Sequence[ObjectName], gc_epoch: int, *, is_blind: bool = False
+    ) -> _Operation:
+        """Make the local state of `names` current, unless the operation `is_blind` to it, and stamp them."""
+        tracker, guard = self._tracker, self._tracker.guard
+        _check_name_sizes(kind, names)
+        if gc_epoch > guard.state.epoch:
+            await tracker.refresh(lambda: gc_epoch <= guard.state.epoch)
+            if gc_epoch > guard.state.epoch:
+                raise SessionExpiredError(f"Session epoch {gc_epoch} is unknown to the coordinator")
+        name_indexes = tracker.placement.get_indexes(names)
+        indexes = set(name_indexes)
+        await self._replicator.recheck_full_backups(indexes)
+        placement = tracker.placement
+        tracker.check_primary(indexes, placement.version)
+        recovering = {index for index in indexes if not placement.partitions[index].is_clean}
+        if recovering and not is_blind:
+            outdated = [name for name, index in zip(names, name_indexes, strict=True) if index in recovering]
+            if kind == StreamKind.RECORDS:
+                await self._reconciler.reconcile_records(outdated, will_reveal=True)
+            else:
+                await self._reconciler.reconcile_blobs(outdated)
+            tracker.check_primary(indexes, placement.version)
+        guard.stamp(names, gc_epoch)
+        return _Operation(kind, names, indexes, bool(recovering))
+
+    async def _confirm_operation(self, operation: _Operation) -> None:
+        if operation.is_recovering or not self._replicator.is_committed(operation.names):
+            await self._replicator.commit(operation.kind, operation.indexes, operation.names)
+        else:
+            await self._replicator.verify_epochs(operation.indexes)
+
+    def _read_entries(self, keys: list[Key]) -> dict[Key, list[Entry]]:
+        return dict(zip(keys, decode_records(self._engine.get_records(keys)), strict=True))
+
+    def _write_entries(self, changed: dict[Key, list[Entry]]) -> None:
+        version = self._replicator.create_version()
+        self._replicator.write_records(
+            {key: encode_entries(version, entries) for key, entries in changed.items()}
+        )
+
+    def _check_clean(self, names: Sequence[ObjectName]) -> None:
+        """During a recovery, a deleted object would be copied back from a former holder."""
+        placement = self._tracker.placement
+        indexes = set(placement.get_indexes(names))
+        self._tracker.check_primary(indexes, placement.version)
+        for index in indexes:
+            if not placement.partitions[index].is_clean:
+                raise ClusterUnavailableError(f"Cannot delete from partition {index} while it is recovering")
+
+
+def _check_name_sizes(kind: StreamKind, names: Sequence[ObjectName]) -> None:
+    if invalid_sizes := set(map(len, names)) - {_NAME_SIZES[kind]}:
+        raise InvalidInputError(
+            f"A key or digest has {min(invalid_sizes)} bytes; expected {_NAME_SIZES[kind]}"
+        )

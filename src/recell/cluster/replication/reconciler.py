@@ -1,0 +1,158 @@
+"""Copies the newest state of individual records and blobs from a partition's holders to its replicas.
+
+For a record this is one round of Paxos in which the partition's epoch is the ballot: read a node of every
+earlier replica set, then write the highest version to all current replicas.
+"""
+
+import dataclasses
+from collections.abc import Sequence
+
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.placement import NodeId, ObjectName, Partition
+from recell.cluster.replication import messages
+from recell.cluster.replication.messages import ReadRequest, StreamKind
+from recell.cluster.replication.peers import Peers
+from recell.cluster.replication.records import Record, is_written_since, replace_version
+from recell.cluster.replication.replica_io import read_blob_batch, verify_blobs
+from recell.cluster.replication.replicator import Replicator
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.formats.blob import Blob
+from recell.formats.digest import Digest
+from recell.formats.entry import Key
+from recell.storage.node_storage import AsyncStorage
+
+
+@dataclasses.dataclass
+class _Group:
+    """Names whose partitions have the same epoch, peers and holders under placement `version`."""
+
+    version: int
+    partition: Partition
+    indexes: set[int] = dataclasses.field(default_factory=set)
+    names: list[ObjectName] = dataclasses.field(default_factory=list)
+
+
+class Reconciler:
+    """Reconciling leaves the primary with the newest state. The caller commits before it reveals that."""
+
+    def __init__(
+        self, tracker: PlacementTracker, storage: AsyncStorage, peers: Peers, replicator: Replicator
+    ) -> None:
+        self.copied_record_count = 0
+        self.copied_blob_count = 0
+        self._tracker = tracker
+        self._storage = storage
+        self._engine = storage.engine
+        self._peers = peers
+        self._replicator = replicator
+
+    async def reconcile_records(self, keys: Sequence[Key], *, will_reveal: bool) -> None:
+        """`will_reveal` says that a client will see the records before the recovery has finished."""
+        await run_concurrently(
+            self._reconcile_record_group(group, will_reveal) for group in self._group_names(keys)
+        )
+
+    async def reconcile_blobs(self, digests: Sequence[Digest]) -> None:
+        """Copy each blob that any holder has intact to the replicas that lack it."""
+        await run_concurrently(map(self._reconcile_blob_group, self._group_names(digests)))
+
+    async def fetch_blobs(self, digests: Sequence[Digest]) -> dict[Digest, Blob | None]:
+        """Read blobs from the peers without storing them. None means that no peer has an intact copy.
+
+        The result includes the first digest, and omits others to bound its size.
+        """
+        results = await run_concurrently(map(self._fetch_blob_group, self._group_names(digests)))
+        return {digest: blob for blobs in results for digest, blob in blobs.items()}
+
+    async def _fetch_blob_group(self, group: _Group) -> dict[Digest, Blob | None]:
+        found: dict[Digest, Blob | None] = {}
+        missing = group.names
+        for node_id in group.partition.peers:
+            if missing:
+                blobs = await self._read_blobs(node_id, group.version, missing)
+                found.update((blob.digest, blob) for blob in blobs if blob)
+                missing = [digest for digest in missing[: len(blobs)] if digest not in found]
+        return found | dict.fromkeys(missing)
+
+    def _group_names(self, names: Sequence[ObjectName]) -> list[_Group]:
+        placement = self._tracker.placement
+        names = list(dict.fromkeys(names))
+        indexes = placement.get_indexes(names)
+        self._tracker.check_primary(indexes, placement.version)
+        groups: dict[object, _Group] = {}
+        groups_by_index = {}
+        for index in set(indexes):
+            partition = placement.partitions[index]
+            signature = (partition.epoch, partition.replicas, partition.sources, len(partition.holders))
+            groups_by_index[index] = groups.setdefault(signature, _Group(placement.version, partition))
+            groups_by_index[index].indexes.add(index)
+        for index, name in zip(indexes, names, strict=True):
+            groups_by_index[index].names.append(name)
+        return list(groups.values())
+
+    async def _reconcile_record_group(self, group: _Group, will_reveal: bool) -> None:
+        partition = group.partition
+        keys = [
+            key
+            for key, record in zip(group.names, self._engine.get_records(group.names), strict=True)
+            if not is_written_since(record, partition.epoch)
+        ]
+        if not keys:
+            return
+        request = ReadRequest(group.version, keys)
+        peer_records = await run_concurrently(
+            self._peers.call(node_id, messages.READ_RECORDS, request) for node_id in partition.peers
+        )
+        self._tracker.check_primary(group.indexes, group.version)
+        # A holder that is down may have an uncommitted higher version, which must never displace a revealed one.
+        needs_new_version = will_reveal and len(partition.holders) > 1 + len(partition.peers)
+        placement, new_version = self._tracker.placement, self._replicator.create_version()
+        replica_count = len(partition.replicas)
+        writes: dict[Key, Record] = {}
+        copies_by_key = zip(self._engine.get_records(keys), *peer_records, strict=True)
+        for key, index, copies in zip(keys, placement.get_indexes(keys), copies_by_key, strict=True):
+            newest = max(filter(None, copies), default=None)
+            # In a partition that has become clean, GC may have deleted the record since it was read.
+            if (
+                not newest
+                or placement.partitions[index].is_clean
+                or is_written_since(newest, partition.epoch)
+            ):
+                continue
+            if needs_new_version:
+                writes[key] = replace_version(newest, new_version)
+            elif copies[:replica_count].count(newest) < replica_count:
+                writes[key] = newest
+        self._replicator.write_records(writes)
+        self.copied_record_count += len(writes)
+
+    async def _reconcile_blob_group(self, group: _Group) -> None:
+        partition, request = group.partition, ReadRequest(group.version, group.names)
+        responses = await run_concurrently(
+            self._peers.call(node_id, messages.FIND_MISSING, request) for node_id in partition.peers
+        )
+        missing = {self._tracker.node_id: set(self._engine.find_missing(group.names))}
+        missing.update(zip(partition.peers, map(set, responses), strict=True))
+        incomplete = set().union(*(missing[node_id] for node_id in partition.replicas))
+        for node_id, missing_digests in missing.items():
+            available = sorted(incomplete - missing_digests)
+            while available:
+                await self._replicator.recheck_full_backups(group.indexes)
+                blobs = await self._read_blobs(node_id, group.version, available)
+                del available[: len(blobs)]
+                copies = {blob.digest: blob for blob in blobs if blob}
+                self._tracker.check_primary(group.indexes, group.version)
+                self._replicator.check_free_space(group.indexes)
+                self._replicator.write_blobs(copies)
+                await self._replicator.commit(StreamKind.BLOBS, group.indexes, copies)
+                self.copied_blob_count += len(copies)
+                incomplete -= copies.keys()
+
+    async def _read_blobs(self, node_id: NodeId, version: int, digests: list[Digest]) -> list[Blob | None]:
+        if node_id == self._tracker.node_id:
+            return await read_blob_batch(self._storage, digests)
+        blobs = await self._peers.call(
+            node_id, messages.READ_BLOBS, ReadRequest(version, digests), is_bulk=True
+        )
+        await verify_blobs(self._storage, [*filter(None, blobs)])
+        return blobs

@@ -1,0 +1,165 @@
+"""Applies a primary's writes locally, streams them to the backups, and tells when they are committed."""
+
+import collections
+import functools
+from collections.abc import Collection, Iterable, Mapping
+from typing import TypeVar
+
+from recell.cluster.placement import NodeId, ObjectName
+from recell.cluster.replication.messages import WRITE, StreamKind, WriteBatch, WriteReceipt
+from recell.cluster.replication.peers import Peers
+from recell.cluster.replication.records import VERSION, Record
+from recell.cluster.replication.replica_io import apply_blobs, apply_records
+from recell.cluster.replication.stream import PendingBatch, WriteStream
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.cluster.store_messages import measure_blob
+from recell.formats.blob import Blob
+from recell.formats.digest import DIGEST_SIZE, Digest
+from recell.formats.entry import KEY_SIZE, Key
+from recell.formats.errors import StorageFullError
+from recell.storage.node_storage import AsyncStorage
+
+T = TypeVar("T")
+
+
+class Replicator:
+    """Callers check that this node is the primary, in the same synchronous step as each write."""
+
+    def __init__(self, tracker: PlacementTracker, storage: AsyncStorage, peers: Peers) -> None:
+        self._tracker = tracker
+        self._storage = storage
+        self._peers = peers
+        self._streams: dict[tuple[NodeId, StreamKind], WriteStream] = {}
+        self._space_errors: dict[NodeId, str] = {}
+        self._placement_version = 0
+        self._write_number = 0
+        # The number of the last write of each name that may not be committed yet.
+        self._uncommitted: dict[ObjectName, int] = {}
+        tracker.callbacks.append(self._apply_placement)
+
+    def close(self) -> None:
+        for stream in self._streams.values():
+            stream.close()
+
+    def create_version(self) -> bytes:
+        """Return a record version above all that this node's partitions have ever had."""
+        return VERSION.pack(self._tracker.placement.version, self._write_number + 1)
+
+    def write_records(self, records: Mapping[Key, Record | None]) -> None:
+        apply_records(self._storage.engine, records)
+        for backups, changes in self._register_writes(records).items():
+            byte_count = KEY_SIZE * len(changes) + sum(map(len, filter(None, changes.values())))
+            for node_id in backups:
+                pending = self._open_batch(node_id, StreamKind.RECORDS)
+                pending.batch.records.update(changes)
+                pending.byte_count += byte_count
+
+    def write_blobs(self, blobs: Mapping[Digest, Blob | None]) -> None:
+        apply_blobs(self._storage.engine, blobs)
+        for backups, changes in self._register_writes(blobs).items():
+            byte_count = DIGEST_SIZE * len(changes) + sum(map(measure_blob, filter(None, changes.values())))
+            for node_id in backups:
+                pending = self._open_batch(node_id, StreamKind.BLOBS)
+                pending.batch.blobs.update(changes)
+                pending.byte_count += byte_count
+
+    def is_committed(self, names: Iterable[ObjectName]) -> bool:
+        """Return whether every replica has fsynced all writes of `names` by this primary."""
+        return not self._uncommitted or self._uncommitted.keys().isdisjoint(names)
+
+    async def commit(
+        self, kind: StreamKind, indexes: Collection[int], names: Iterable[ObjectName] = ()
+    ) -> None:
+        """Return once every replica of the partitions at `indexes` has fsynced all earlier writes of `kind`.
+
+        Raises NotPrimaryError if the epoch of a partition has ended. Otherwise `names` count as committed.
+        """
+        version, write_number = self._tracker.placement.version, self._write_number
+        batches = self._open_batches(kind, indexes)
+        await self._storage.sync()
+        await self._verify_receipts(batches, indexes, version)
+        uncommitted = self._uncommitted
+        for name in names:
+            if uncommitted.get(name, write_number + 1) <= write_number:
+                del uncommitted[name]
+
+    async def verify_epochs(self, indexes: Collection[int]) -> None:
+        """Raise NotPrimaryError if another primary may have served one of the partitions before this call."""
+        batches = self._open_batches(StreamKind.EPOCH_CHECKS, indexes)
+        await self._verify_receipts(batches, indexes, self._tracker.placement.version)
+
+    def check_free_space(self, indexes: Collection[int]) -> None:
+        """Raise StorageFullError if a replica of these partitions was nearly full when it last answered."""
+        self._storage.engine.check_free_space()
+        if self._space_errors:
+            for node_id in self._list_backups(indexes):
+                if node_id in self._space_errors:
+                    raise StorageFullError(f"{node_id}: {self._space_errors[node_id]}")
+
+    async def recheck_full_backups(self, indexes: Collection[int]) -> None:
+        if self._space_errors and not self._space_errors.keys().isdisjoint(self._list_backups(indexes)):
+            await self.verify_epochs(indexes)
+
+    def _register_writes(
+        self, changes: Mapping[ObjectName, T]
+    ) -> Mapping[tuple[NodeId, ...], Mapping[ObjectName, T]]:
+        """Mark `changes` as uncommitted, and return them grouped by their backups."""
+        self._write_number += 1
+        self._uncommitted.update(dict.fromkeys(changes, self._write_number))
+        placement = self._tracker.placement
+        indexes = placement.get_indexes(changes)
+        groups: dict[tuple[NodeId, ...], dict[ObjectName, T]] = collections.defaultdict(dict)
+        groups_by_index = {index: groups[placement.partitions[index].backups] for index in set(indexes)}
+        for index, (name, value) in zip(indexes, changes.items(), strict=True):
+            groups_by_index[index][name] = value
+        return groups
+
+    def _list_backups(self, indexes: Iterable[int]) -> list[NodeId]:
+        partitions = self._tracker.placement.partitions
+        return sorted({node_id for index in indexes for node_id in partitions[index].backups})
+
+    def _open_batches(self, kind: StreamKind, indexes: Collection[int]) -> list[PendingBatch]:
+        self._tracker.check_primary(indexes, self._tracker.placement.version)
+        return [self._open_batch(node_id, kind) for node_id in self._list_backups(indexes)]
+
+    def _open_batch(self, node_id: NodeId, kind: StreamKind) -> PendingBatch:
+        version = self._tracker.placement.version
+        stream = self._streams.get((node_id, kind))
+        if stream is None:
+            send_batch = functools.partial(self._send_batch, node_id)
+            stream = self._streams[node_id, kind] = WriteStream(
+                self._tracker.node_id, kind, version, send_batch
+            )
+        return stream.open_batch(version)
+
+    async def _send_batch(self, node_id: NodeId, batch: WriteBatch) -> WriteReceipt:
+        receipt = await self._peers.call(node_id, WRITE, batch, is_bulk=batch.kind == StreamKind.BLOBS)
+        if receipt.space_error:
+            self._space_errors[node_id] = receipt.space_error
+        else:
+            self._space_errors.pop(node_id, None)
+        return receipt
+
+    async def _verify_receipts(
+        self, batches: list[PendingBatch], indexes: Collection[int], version: int
+    ) -> None:
+        # A backup skips the writes of ended epochs. Adopting its placement shows which epochs those are.
+        for pending in batches:
+            await self._tracker.require_version((await pending.wait_for_receipt()).version)
+        self._tracker.check_primary(indexes, version)
+
+    def _apply_placement(self) -> None:
+        """Close the streams that carry only writes of ended epochs."""
+        placement, primary_indexes = self._tracker.placement, self._tracker.primary_indexes
+        continuing = {i for i in primary_indexes if placement.partitions[i].epoch <= self._placement_version}
+        backups = self._list_backups(continuing)
+        for stream_key in [stream_key for stream_key in self._streams if stream_key[0] not in backups]:
+            self._streams.pop(stream_key).close()
+        # A new epoch starts in recovery, which commits every name before it is revealed.
+        indexes = placement.get_indexes(self._uncommitted)
+        self._uncommitted = dict(
+            item
+            for index, item in zip(indexes, self._uncommitted.items(), strict=True)
+            if index in continuing
+        )
+        self._placement_version = placement.version

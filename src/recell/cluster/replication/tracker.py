@@ -1,0 +1,159 @@
+"""A store node's copy of the placement map and GC state."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Collection
+
+import msgspec
+from msgspec.structs import replace
+
+from recell.cluster.concurrency import Notifier, run_concurrently
+from recell.cluster.coordinator import Coordinator
+from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, decode_gc_state
+from recell.cluster.placement import Member, NodeId, Placement
+from recell.cluster.replication.holdings import erase_stale_records, release_page
+from recell.cluster.store_messages import NotPrimaryError
+from recell.formats.errors import ClusterUnavailableError
+from recell.storage.engine import StorageEngine
+
+PLACEMENT_KEY = "replication/placement"
+
+_METADATA_NAME = "placement"
+_RELEASE_DELAY = 0.01
+
+_logger = logging.getLogger(__name__)
+_decoder = msgspec.msgpack.Decoder(Placement)
+
+
+class PlacementTracker:
+    """Adopting a placement fences every earlier epoch on this node.
+
+    The fence needs no fsync: a restarted process has a new boot id, which no earlier placement lists.
+    """
+
+    def __init__(
+        self,
+        node_id: NodeId,
+        member: Member,
+        initial: Placement,
+        coordinator: Coordinator,
+        engine: StorageEngine,
+    ) -> None:
+        self.node_id = node_id
+        self.member = member
+        saved = engine.get_metadata(_METADATA_NAME)
+        self.placement = _decoder.decode(saved) if saved else initial
+        self.guard = GcGuard()
+        self.is_member = False
+        """Whether `placement` lists this boot of the node."""
+        self.has_joined = False
+        """Whether any placement has listed it."""
+        self.primary_indexes: frozenset[int] = frozenset()
+        self.changed = Notifier()
+        self.callbacks: list[Callable[[], object]] = []
+        """Called in the synchronous step that adopts a placement."""
+        self._initial = initial
+        self._coordinator = coordinator
+        self._engine = engine
+        self._revision = -1
+        self._refresh_lock = asyncio.Lock()
+        self._refresh_requested = asyncio.Event()
+        self._started_refresh = self._finished_refresh = 0
+        self._refresh_error = ""
+
+    async def run(self) -> None:
+        await run_concurrently([self._refresh_on_request(), self._release_partitions()])
+
+    async def refresh(self, is_current: Callable[[], bool] = lambda: False) -> None:
+        """Adopt a coordinator snapshot taken after this call, unless `is_current()` becomes true first."""
+        earlier_refresh = self._started_refresh
+        async with self._refresh_lock:
+            if is_current():
+                return
+            if self._finished_refresh <= earlier_refresh:
+                self._started_refresh += 1
+                try:
+                    await self._adopt_snapshot()
+                    self._refresh_error = ""
+                except ClusterUnavailableError as error:
+                    self._refresh_error = f"{self.node_id} cannot read the placement map: {error}"
+                self._finished_refresh = self._started_refresh
+            if self._refresh_error:
+                raise ClusterUnavailableError(self._refresh_error)
+
+    def request_refresh(self) -> None:
+        self._refresh_requested.set()
+
+    async def require_version(self, version: int) -> None:
+        """Return once `placement.version` is at least `version`, without yielding if it already is."""
+        if version > self.placement.version:
+            await self.refresh(lambda: version <= self.placement.version)
+            if version > self.placement.version:
+                raise ClusterUnavailableError(f"The coordinator has no placement version {version}")
+
+    async def publish_placement(self, successor: Placement) -> bool:
+        """Replace `placement` in the coordinator and refresh. Return False if it had already been replaced."""
+        snapshot = await self._coordinator.transact(
+            {PLACEMENT_KEY: self._revision}, {PLACEMENT_KEY: msgspec.msgpack.encode(successor)}
+        )
+        await self.refresh()
+        return snapshot is not None
+
+    def check_primary(self, indexes: Collection[int], version: int) -> None:
+        """Raise NotPrimaryError unless this node has led these partitions in one epoch since `version`."""
+        placement = self.placement
+        if not self.primary_indexes.issuperset(indexes) or (
+            version != placement.version and any(placement.partitions[i].epoch > version for i in indexes)
+        ):
+            raise NotPrimaryError(f"{self.node_id} is not the primary under placement {placement.version}")
+
+    def check_holder(self, indexes: Collection[int], version: int) -> None:
+        """Raise NotPrimaryError unless this node has held these partitions in one epoch since `version`."""
+        partitions = [self.placement.partitions[index] for index in indexes]
+        if not self.is_member or any(p.epoch > version or self.node_id not in p.holders for p in partitions):
+            raise NotPrimaryError(f"placement {version} is outdated at {self.node_id}")
+
+    async def _adopt_snapshot(self) -> None:
+        while True:
+            snapshot = await self._coordinator.read(PLACEMENT_KEY, GC_STATE_KEY)
+            encoded, revision = snapshot.get_value(PLACEMENT_KEY), snapshot.get_revision(PLACEMENT_KEY)
+            placement = _decoder.decode(encoded) if encoded else self._initial
+            if placement.version >= self.placement.version:
+                break
+            _logger.warning("restoring placement %d, which the coordinator has lost", self.placement.version)
+            restored = msgspec.msgpack.encode(replace(self.placement, is_restored=True))
+            await self._coordinator.transact({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: restored})
+        previous = self.placement
+        listed_member = placement.members.get(self.node_id)
+        is_member = listed_member is not None and listed_member.boot_id == self.member.boot_id
+        if is_member and placement.version > previous.version:
+            await erase_stale_records(self._engine, self.node_id, placement)
+        self.placement, self._revision, self.is_member = placement, revision, is_member
+        self.has_joined |= is_member
+        self.primary_indexes = frozenset(placement.select_primary_indexes(self.node_id) if is_member else ())
+        is_promoted = any(
+            placement.partitions[index].epoch > previous.version for index in self.primary_indexes
+        )
+        self.guard.observe(decode_gc_state(snapshot.get_value(GC_STATE_KEY)), promoted=is_promoted)
+        if placement.version > previous.version:
+            self._engine.set_metadata(_METADATA_NAME, encoded)
+            self.changed.notify_all()
+            for callback in self.callbacks:
+                callback()
+
+    async def _refresh_on_request(self) -> None:
+        while True:
+            with contextlib.suppress(ClusterUnavailableError):
+                await self.refresh()
+            await self._refresh_requested.wait()
+            self._refresh_requested.clear()
+
+    async def _release_partitions(self) -> None:
+        while True:
+            version = self.placement.version
+            for index in range(len(self.placement.partitions)):
+                while self.is_member and release_page(self._engine, self.node_id, self.placement, index):
+                    await asyncio.sleep(_RELEASE_DELAY)
+            if version == self.placement.version:
+                await self.changed.wait()

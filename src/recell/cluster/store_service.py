@@ -1,0 +1,230 @@
+"""One store node's share of the replicated index and blob store."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Callable, Iterable, Sequence
+from typing import cast
+
+import msgspec
+
+from recell.cluster import store_messages as messages
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.cluster.coordinator import Coordinator
+from recell.cluster.placement import Member, ObjectName, Placement, RoutingTable, create_placement
+from recell.cluster.replication.backfill import Backfill
+from recell.cluster.replication.backup import Backup
+from recell.cluster.replication.disk_generation import DiskGeneration
+from recell.cluster.replication.election import Election
+from recell.cluster.replication.heartbeats import send_heartbeats
+from recell.cluster.replication.holdings import claim_disk
+from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS
+from recell.cluster.replication.peers import Peers
+from recell.cluster.replication.planner import plan_member_change
+from recell.cluster.replication.primary import Primary
+from recell.cluster.replication.reconciler import Reconciler
+from recell.cluster.replication.records import decode_joined_records, decode_records
+from recell.cluster.replication.replicator import Replicator
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.cluster.store_client import MAX_BATCH_SIZE, StoreClient
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry, EntryKind, Key
+from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.rpc.connection import Connection
+from recell.rpc.handlers import HandlerTable
+from recell.rpc.pool import ConnectionPool
+from recell.storage.node_storage import AsyncStorage
+
+REPAIR_INTERVAL = 0.5
+
+
+class StoreService:
+    """Assembles the parts in `replication/`, and offers local operations to the node's other services.
+
+    The local operations raise NotPrimaryError unless this node is the primary of every name. The caller runs
+    and closes `storage`. A simulation injects `create_pool` and `rng`.
+    """
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node: NodeConfig,
+        coordinator: Coordinator,
+        storage: AsyncStorage,
+        create_pool: Callable[[], ConnectionPool] | None = None,
+        rng: random.Random | None = None,
+    ) -> None:
+        create_pool = create_pool or (lambda: ConnectionPool(config.credential))
+        rng = rng or random.Random()
+        engine = storage.engine
+        claim_disk(engine, config.cluster_id, node.id)
+        member = Member(node.address, node.machine, engine.disk_id, boot_id=rng.randbytes(8).hex())
+        initial = create_placement(config.partition_count, config.replicas)
+        self._tracker = tracker = PlacementTracker(node.id, member, initial, coordinator, engine)
+        self._peers = peers = Peers(tracker, create_pool(), create_pool())
+        self._replicator = replicator = Replicator(tracker, storage, peers)
+        self._reconciler = Reconciler(tracker, storage, peers, replicator)
+        self._primary = Primary(tracker, storage, replicator, self._reconciler)
+        self._backfill = Backfill(tracker, engine, peers, replicator, self._reconciler)
+        self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
+        self._routes = RoutingTable()
+        self._lookup_count = self._publish_count = self._received_blob_bytes = 0
+        self.node_id = node.id
+        self.storage = storage
+        self.guard = tracker.guard
+        self.client = StoreClient(config, create_pool(), rng)
+        """Reaches the whole store while `run` is running."""
+        tracker.callbacks.append(self._update_routes)
+
+    @property
+    def placement(self) -> Placement:
+        return self._tracker.placement
+
+    def register(self, server: HandlerTable) -> None:
+        primary = self._primary
+        server.register(messages.LOOKUP, self._serve_lookup)
+        server.register(messages.PUBLISH, lambda request, _: self.publish(request.items, request.gc_epoch))
+        server.register(
+            messages.SWAP, lambda request, _: primary.swap_entries(request.swaps, request.gc_epoch)
+        )
+        server.register(
+            messages.CONFIRM_BLOBS, lambda request, _: primary.confirm_blobs(request.names, request.gc_epoch)
+        )
+        server.register(messages.PUT_BLOBS, self._put_blobs)
+        server.register(messages.GET_BLOBS, lambda digests, _: primary.get_blobs(digests))
+        server.register(messages.WATCH_ROUTES, self._watch_routes)
+        server.register(messages.GET_PLACEMENT, self._fetch_placement)
+        server.register(messages.CHANGE_MEMBER, self._change_member, ("admin", "store"))
+        server.register(REPAIR_BLOBS, lambda digests, _: primary.repair_blobs(digests), PEER_ROLES)
+        Backup(self._tracker, self.storage).register(server)
+        self._election.register(server)
+
+    async def run(self) -> None:
+        """Raises NodeReplacedError if another process takes over this node's id."""
+        generation = DiskGeneration(self._tracker, self.storage)
+        self.client.start_watching()
+        await run_concurrently(
+            [
+                *(
+                    part.run()
+                    for part in (self._tracker, self._peers, self._election, self._backfill, generation)
+                ),
+                send_heartbeats(self._tracker, self._election, self._peers, generation, self._backfill),
+                self._repair_corrupt_blobs(),
+            ]
+        )
+
+    def close(self) -> None:
+        self.client.close()
+        self._replicator.close()
+        self._peers.close()
+
+    def get_metrics(self) -> dict[str, float]:
+        partitions = self.placement.partitions
+        unavailable_count = sum(not partition.replicas for partition in partitions)
+        return {
+            "ready": self._tracker.is_member and self.placement.members[self.node_id].is_up,
+            "store_is_controller": self._election.controller is not None,
+            "store_placement_version": self.placement.version,
+            "store_primary_partitions": len(self._tracker.primary_indexes),
+            "store_unavailable_partitions": unavailable_count,
+            "store_recovering_partitions": sum(not p.is_clean for p in partitions) - unavailable_count,
+            "store_lookups_total": self._lookup_count,
+            "store_publishes_total": self._publish_count,
+            "store_received_blob_bytes_total": self._received_blob_bytes,
+            "store_recovered_records_total": self._reconciler.copied_record_count,
+            "store_recovered_blobs_total": self._reconciler.copied_blob_count,
+        }
+
+    def is_primary(self, name: ObjectName) -> bool:
+        return self.placement.get_indexes([name])[0] in self._tracker.primary_indexes
+
+    def add_placement_callback(self, callback: Callable[[], object]) -> None:
+        """Call `callback()` in the synchronous step that adopts each new placement."""
+        self._tracker.callbacks.append(callback)
+
+    async def refresh(self) -> None:
+        """Update `placement` and `guard` from one coordinator snapshot taken after this call."""
+        await self._tracker.refresh()
+
+    async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> list[list[Entry]]:
+        self._lookup_count += len(keys)
+        return decode_joined_records(await self._primary.lookup(keys, gc_epoch))
+
+    async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]:
+        self._publish_count += len(items)
+        return await self._primary.publish(items, gc_epoch)
+
+    def scan_entries(
+        self, index: int, after: Key = b"", kinds: Iterable[EntryKind] = EntryKind
+    ) -> list[tuple[Key, list[Entry]]]:
+        """Return the next page of a partition's local records, committed or not. [] marks the end.
+
+        An empty entry list is a tombstone.
+        """
+        rows = self.storage.engine.scan_records(self.placement.get_prefixes(index), after, kinds=kinds)
+        return list(
+            zip([key for key, _ in rows], decode_records([record for _, record in rows]), strict=True)
+        )
+
+    async def delete(self, keys: Sequence[Key], digests: Sequence[Digest]) -> None:
+        """Delete locally before the first suspension. Return once that and all earlier writes are committed.
+
+        Raises ClusterUnavailableError, with nothing deleted, if one of the partitions is recovering.
+        """
+        await self._primary.delete(keys, digests)
+
+    async def touch_records(self, keys: Sequence[Key]) -> None:
+        """Set the last-use time on every replica, for the `keys` in this node's clean primary partitions."""
+        await self._primary.touch_records(keys)
+
+    async def repair_blobs(self, digests: Sequence[Digest]) -> None:
+        """Have the primaries of `digests` copy them from an intact replica to those that lack them."""
+
+        async def send_batch(address: str, batch: list[Digest]) -> list[None]:
+            await self.client.connections.call(address, REPAIR_BLOBS, batch)
+            return [None] * len(batch)
+
+        await self.client.route_items(digests, digests, send_batch)
+        self.storage.engine.corrupt_digests.difference_update(digests)
+
+    async def _repair_corrupt_blobs(self) -> None:
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL)
+            if corrupt_digests := sorted(self.storage.engine.corrupt_digests):
+                with contextlib.suppress(RecellError):
+                    await self.repair_blobs(corrupt_digests[:MAX_BATCH_SIZE])
+
+    async def _serve_lookup(self, request: messages.NamesRequest, peer: Connection) -> list[list[Entry]]:
+        self._lookup_count += len(request.names)
+        encoded_response = msgspec.Raw(await self._primary.lookup(request.names, request.gc_epoch))
+        return cast(list[list[Entry]], encoded_response)
+
+    async def _put_blobs(self, request: messages.PutBlobsRequest, peer: Connection) -> None:
+        self._received_blob_bytes += sum(map(messages.measure_blob, request.blobs))
+        await self._primary.put_blobs(request.blobs, request.gc_epoch)
+
+    def _update_routes(self) -> None:
+        self._routes = self.placement.build_routing_table()
+
+    async def _watch_routes(self, version: int, peer: Connection) -> RoutingTable | None:
+        if self._routes.version <= version:
+            await self._tracker.changed.wait(messages.WATCH_INTERVAL)
+        if self._routes.version > version:
+            return self._routes
+        if not self._election.has_contact:
+            raise ClusterUnavailableError(f"{self.node_id} cannot reach the controller or the coordinator")
+        return None
+
+    async def _fetch_placement(self, request: None, peer: Connection) -> Placement:
+        await self.refresh()
+        return self.placement
+
+    async def _change_member(self, request: messages.MemberRequest, peer: Connection) -> None:
+        await self.refresh()
+        while not self.placement.is_restored:
+            successor = plan_member_change(self.placement, request.node_id, request.action)
+            if successor is self.placement or await self._tracker.publish_placement(successor):
+                return
+        raise ClusterUnavailableError("the placement map is being restored")

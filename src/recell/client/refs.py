@@ -67,7 +67,8 @@ class Ref:
         return (self.column, self.index) == (other.column, other.index) or self.digest == other.digest
 
     def __hash__(self) -> int:
-        return int(self.digest[:15], 16)
+        # Hashing by content would block, which silently serializes `{f.submit(x): x for x in xs}`.
+        raise TypeError("A Ref is not hashable; make it the dictionary value, or use ref.digest as the key")
 
     def __reduce__(self) -> tuple[Any, ...]:
         (content,) = _get_contents_to_serialize(RefList([self]))

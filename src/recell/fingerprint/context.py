@@ -3,7 +3,7 @@
 import contextvars
 import pickle
 import types
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -26,6 +26,8 @@ class EncodingContext(msgspec.Struct):
     is_digest_only: bool = False
     # Layout key of an array -> the memory that it shares with other arrays of the payload.
     array_layouts: dict[object, Any] = {}
+    # ids of attribute dicts that the payload also reaches other than through their owner.
+    shared_dict_ids: set[int] = set()
     # Caches by id. Each entry holds its object, so that the id is not reused.
     digests: dict[int, tuple[Digest, set[str], object]] = {}
     probes: dict[int, tuple[bool, object]] = {}
@@ -38,6 +40,10 @@ class Findings(msgspec.Struct):
     objects: dict[int, object] = {}
     borrowed: dict[int, object] = {}
     arrays: list[Any] = []
+    attribute_dict_ids: set[int] = set()
+    repeated_dict_ids: set[int] = set()
+    # ids of mutable library defaults, which unrelated values share.
+    default_ids: set[int] = set()
     links: dict[Digest, None] = {}
     modules: set[str] = set()
     module_objects: set[str] = set()
@@ -71,6 +77,8 @@ class DecodingContext(msgspec.Struct):
     # ids of live definitions that were reused and must keep their attributes.
     reused_ids: set[int] = set()
     resolved_tokens: set[Digest] = set()
+    # Called after the rest of the payload has loaded.
+    finalizers: list[Callable[[], None]] = []
 
 
 _decoding_context: contextvars.ContextVar[DecodingContext] = contextvars.ContextVar("decoding_context")
@@ -80,7 +88,10 @@ get_decoding_context = _decoding_context.get
 def decode_frames(frames: Sequence[Buffer], context: DecodingContext) -> Any:
     token = _decoding_context.set(context)
     try:
-        return pickle.loads(frames[0], buffers=frames[1:])
+        value = pickle.loads(frames[0], buffers=frames[1:])
+        for finalize in reversed(context.finalizers):
+            finalize()
+        return value
     except (RecellError, MemoryError):
         raise
     except Exception as error:

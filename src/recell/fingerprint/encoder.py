@@ -31,6 +31,7 @@ from recell.fingerprint.registry import (
 )
 from recell.formats.content import Links, Payload
 from recell.formats.digest import Digest, hash_parts, split_digests
+from recell.formats.errors import SerializationError
 
 # Buffers of at least this many bytes become frames of their own, without a copy.
 MIN_FRAME_SIZE = 4096
@@ -48,10 +49,16 @@ class Encoder:
         self._buffers: list[memoryview] = []
         # id of a mutable object, or encoding of an immutable one -> (GET opcode, object kept alive)
         self._memo: dict[int | bytes | Reference, tuple[bytes, object]] = {}
-        self._statements: collections.deque[Reduction] = collections.deque()
+        self._statements: collections.deque[tuple[Reduction, str]] = collections.deque()
+        self._retained: dict[int, object] = {}
         self._statement_keys: set[object] = set()
         self._class_depth = 0
+        self._is_flushing = False
         self._is_sort_key = False
+
+    @property
+    def is_building_class(self) -> bool:
+        return self._class_depth > 0
 
     def encode(self, value: Any) -> None:
         """Append opcodes that push `value`."""
@@ -74,7 +81,7 @@ class Encoder:
             self._class_depth += is_class
             self._encode_reduction(reduction, value)
             self._class_depth -= is_class
-            if self._statements and not self._class_depth:
+            if self._statements and not self._class_depth and not self._is_flushing:
                 self._flush_statements()
 
     def encode_statement(self, value: Any) -> None:
@@ -82,14 +89,34 @@ class Encoder:
         self.encode(value)
         self._output += pickle.POP
 
-    def defer_statement(self, key: object, statement: Reduction) -> None:
+    def defer_statement(self, key: object, statement: Reduction, subject: str = "") -> None:
         """Run `statement` once per `key`, as soon as no class is partly built.
 
         Globals are bound this way, since they may hash instances of the class that reads them.
+        `subject` names the statement in an error message.
         """
         if key not in self._statement_keys:
             self._statement_keys.add(key)
-            self._statements.append(statement)
+            self._statements.append((statement, subject))
+
+    def is_attribute_dict_shared(self, attributes: dict[Any, Any]) -> bool:
+        """Record that an object owns `attributes`, and return whether its identity must be preserved.
+
+        That is known only at the end, so `find_shared_dict_ids` decides whether a second pass is needed.
+        """
+        findings, key = self.findings, id(attributes)
+        if key in findings.attribute_dict_ids:
+            findings.repeated_dict_ids.add(key)
+        findings.attribute_dict_ids.add(key)
+        findings.objects[key] = self._retained[key] = attributes
+        return key in self.context.shared_dict_ids
+
+    def has_encoded(self, value: object) -> bool:
+        return id(value) in self._memo
+
+    def find_shared_dict_ids(self) -> set[int]:
+        findings = self.findings
+        return findings.repeated_dict_ids | {key for key in findings.attribute_dict_ids if key in self._memo}
 
     def build_payload(self) -> Payload:
         return Payload([b"".join((self._output, pickle.STOP)), *self._buffers], b"".join(self.findings.links))
@@ -126,10 +153,14 @@ class Encoder:
             self._memoize(encoded)
 
     def _flush_statements(self) -> None:
-        self._class_depth += 1
+        self._is_flushing = True
         while self._statements:
-            self.encode_statement(self._statements.popleft())
-        self._class_depth -= 1
+            statement, subject = self._statements.popleft()
+            try:
+                self.encode_statement(statement)
+            except SerializationError as error:
+                raise SerializationError(f"{error}{subject and f' (reached through {subject})'}") from error
+        self._is_flushing = False
 
     def _encode_items(self, items: Iterable[Any], opcode: bytes) -> None:
         self._output += pickle.MARK

@@ -3,6 +3,7 @@
 import importlib.util
 import sys
 import types
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from recell.fingerprint.environment import is_library_path
@@ -32,11 +33,6 @@ def is_user_module(name: object) -> bool:
     return isinstance(name, str) and (name == MAIN_MODULE or is_local_module(name))
 
 
-def get_local_modules() -> dict[str, types.ModuleType]:
-    """Return the local modules that are imported."""
-    return {name: module for name, module in list(sys.modules.items()) if is_local_module(name)}
-
-
 def find_attribute(module_name: object, qualified_name: str) -> Any:
     """Return the object at `qualified_name` in an imported module, or None."""
     value: Any = sys.modules.get(module_name) if isinstance(module_name, str) else None
@@ -55,7 +51,7 @@ class ModuleSnapshot(types.ModuleType):
     """
 
     def __getattr__(self, name: str) -> Any:
-        if self.__name__ == MAIN_MODULE or (name.startswith("__") and name not in ("__path__", "__all__")):
+        if self.__name__ == MAIN_MODULE or name.startswith("__"):
             raise AttributeError(f"module {self.__name__!r} has no attribute {name!r}")
         if "__recell_source_module__" not in vars(self):
             installed = sys.modules.pop(self.__name__, None)
@@ -67,6 +63,27 @@ class ModuleSnapshot(types.ModuleType):
                 if installed is not None:
                     sys.modules[self.__name__] = installed
         return getattr(self.__recell_source_module__, name)
+
+
+class PackagePath:
+    """The `__path__` of a package's snapshot. It is searched only to import a module that was not shipped."""
+
+    def __init__(self, package_name: str) -> None:
+        self._package_name = package_name
+
+    def __iter__(self) -> Iterator[str]:
+        parent_path = getattr(sys.modules.get(self._package_name.rpartition(".")[0]), "__path__", None)
+        for finder in sys.meta_path:
+            if spec := finder.find_spec(self._package_name, parent_path):
+                return iter(spec.submodule_search_locations or ())
+        return iter(())
+
+
+def replace_modules(modules: Mapping[str, types.ModuleType | None]) -> dict[str, types.ModuleType | None]:
+    """Put `modules` in `sys.modules`, where None removes one. Return the mapping that undoes this."""
+    displaced = {name: sys.modules.pop(name, None) for name in modules}
+    sys.modules.update({name: module for name, module in modules.items() if module is not None})
+    return displaced
 
 
 def _find_module_path(name: str) -> str | None:

@@ -1,5 +1,6 @@
 """Reduction of arbitrary objects, and the entry point of encoding."""
 
+import copyreg
 import sys
 import types
 from collections.abc import Callable
@@ -14,7 +15,6 @@ from recell.fingerprint.context import DecodingContext, EncodingContext, decode_
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
-    NEW_OBJECT,
     Reduction,
     Reference,
     Sharing,
@@ -51,12 +51,15 @@ def encode_value(
 ) -> Encoder:
     """Return an encoder from `create` that has encoded `value`. Raises SerializationError."""
     encoder = _encode_deep_value(value, context, create)
-    if len(encoder.findings.arrays) > 1:
+    layouts = {}
+    if encoder.findings.arrays:
         from recell.fingerprint.adapters.array_memory import plan_shared_memory
 
-        if layouts := plan_shared_memory(encoder.findings.arrays):
-            context = msgspec.structs.replace(context, array_layouts=layouts)
-            encoder = _encode_deep_value(value, context, create_encoder)
+        layouts = plan_shared_memory(encoder)
+    dict_ids = encoder.find_shared_dict_ids()
+    if layouts or dict_ids:
+        context = msgspec.structs.replace(context, array_layouts=layouts, shared_dict_ids=dict_ids)
+        encoder = _encode_deep_value(value, context, create_encoder)
     return encoder
 
 
@@ -128,16 +131,32 @@ def _reduce_instance(value: Any, encoder: Encoder) -> Reduction | Reference:
         return _check_reference(value, reduction)
     if isinstance(value, set | frozenset) and cls.__reduce__ in (set.__reduce__, frozenset.__reduce__):
         reduction = reduction._replace(arguments=(encoder.sort_items(value),))
-    elif cls.__reduce__ is BaseException.__reduce__ and isinstance(cls.__init__, types.FunctionType):
-        # The default reduction calls `cls(*value.args)`, which need not match a custom constructor.
-        reduction = reduction._replace(function=NEW_OBJECT, arguments=(cls, *value.args))
     elif _is_value_record(value):
         reduction = reduction._replace(sharing=Sharing.IGNORED)
+    elif reduction.sharing and _has_default_state(value) and encoder.is_attribute_dict_shared(vars(value)):
+        reduction = reduction._replace(state=(vars(value),), state_setter=set_instance_dict)
     is_familiar = not is_user_class and str(cls.__module__).partition(".")[0] in _FAMILIAR_PACKAGES
     # Discarding a test-loaded copy would run `__del__`, which may release what the original owns.
     if not is_familiar and _has_custom_pickling(cls) and not hasattr(cls, "__del__"):
         encoder.findings.unfamiliar_types.add(cls)
     return reduction
+
+
+def set_instance_dict(value: object, state: tuple[dict[str, Any]]) -> None:
+    object.__setattr__(value, "__dict__", state[0])
+
+
+def _has_default_state(value: object) -> bool:
+    cls: Any = type(value)
+    return bool(
+        cls.__dictoffset__
+        and cls.__reduce_ex__ is object.__reduce_ex__
+        and cls.__reduce__ is object.__reduce__
+        and cls.__getstate__ is object.__getstate__
+        and not hasattr(cls, "__setstate__")
+        and not getattr(cls, "__slotnames__", None)
+        and cls not in copyreg.dispatch_table
+    )
 
 
 def _check_reference(value: object, reference: Reference) -> Reduction | Reference:

@@ -23,9 +23,11 @@ from recell.fingerprint.files import hash_file
 from recell.fingerprint.modules import (
     MAIN_MODULE,
     ModuleSnapshot,
+    PackagePath,
     find_attribute,
     is_local_module,
     is_user_module,
+    replace_modules,
 )
 from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
 from recell.formats.digest import Digest
@@ -114,9 +116,11 @@ def get_namespace() -> dict[str, Any]:
     return context.namespace
 
 
-def create_scope(name: str, is_importable: bool) -> types.ModuleType:
+def create_scope(name: str, is_importable: bool, is_package: bool) -> types.ModuleType:
     module = ModuleSnapshot(name)
     vars(module).update(__builtins__=builtins, __recell_importable__=is_importable)
+    if is_package:
+        vars(module)["__path__"] = PackagePath(name)
     if is_importable:
         get_decoding_context().modules.setdefault(name, module)
     return module
@@ -127,12 +131,24 @@ def import_modules(*names: str) -> None:
         importlib.import_module(name)
 
 
-def evaluate_global(module_name: str, package: str | None, source: str, name: str) -> Any:
-    """Rebuild an unserializable global of a local module by running the module's saved `source`."""
-    module = types.ModuleType(module_name)
-    module.__package__ = package
-    exec(compile(source, f"<saved module {module_name}>", "exec"), vars(module))
-    return vars(module)[name]
+def evaluate_global(scope: types.ModuleType, package: str | None, source: str, name: str) -> None:
+    """Bind an unserializable global of a local module by running the module's saved `source`."""
+    context = get_decoding_context()
+
+    def execute_source() -> None:
+        variables = {
+            "__name__": scope.__name__,
+            "__package__": package,
+            "__file__": vars(scope).get("__file__"),
+        }
+        displaced = replace_modules(context.modules)
+        try:
+            exec(compile(source, f"<saved module {scope.__name__}>", "exec"), variables)
+        finally:
+            replace_modules(displaced)
+        setattr(scope, name, variables[name])
+
+    context.finalizers.append(execute_source)
 
 
 class _Scope(msgspec.Struct):
@@ -148,7 +164,9 @@ def _reduce_scope(scope: _Scope, encoder: Encoder) -> Reduction:
     is_importable = is_importable or _find_owner(scope.variables) is not None
     if is_importable:
         encoder.findings.modules.add(name)
-    return Reduction(create_scope, (name, is_importable), sharing=Sharing.PRESERVED)
+    return Reduction(
+        create_scope, (name, is_importable, "__path__" in scope.variables), sharing=Sharing.PRESERVED
+    )
 
 
 @register_reducer(types.ModuleType, subclasses=True)
@@ -205,7 +223,9 @@ def _capture_global(
         encoder.findings.global_values[name if module_name == MAIN_MODULE else f"{module_name}.{name}"] = (
             value
         )
-    encoder.defer_statement((id(scope), name), make_call(setattr, get_scope(scope, encoder), name, value))
+    encoder.defer_statement(
+        (id(scope), name), make_call(setattr, get_scope(scope, encoder), name, value), f"the global {name!r}"
+    )
 
 
 def _capture_attributes(module: types.ModuleType, paths: Iterable[AttributePath], encoder: Encoder) -> None:
@@ -249,8 +269,13 @@ def _reduce_to_source(scope: dict[str, Any], name: str, encoder: Encoder) -> Red
     _capture_all_globals(scope, encoder)
     with open(scope["__file__"], "rb") as file:
         source = ast.unparse(ast.parse(file.read()))
+    references = analyze_code(compile(source, scope["__file__"], "exec"))
+    for statement in references.imports:
+        _capture_import(statement, scope, encoder)
+    if "__file__" in references.global_names:
+        _capture_global(scope, "__file__", [()], encoder)
     encoder.findings.has_mutable_code_state = True
-    return make_call(evaluate_global, scope["__name__"], scope.get("__package__"), source, name)
+    return make_call(evaluate_global, get_scope(scope, encoder), scope.get("__package__"), source, name)
 
 
 def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) -> None:

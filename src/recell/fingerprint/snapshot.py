@@ -3,7 +3,6 @@
 import functools
 import mmap
 import os
-import sys
 import types
 import weakref
 from collections.abc import Callable, Sequence
@@ -17,8 +16,9 @@ from recell.fingerprint.context import DecodingContext, EncodingContext, Finding
 from recell.fingerprint.custom_serializers import get_custom_serializers, install_serializers
 from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.environment import get_environment
-from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.modules import is_user_module, replace_modules
 from recell.fingerprint.objects import encode_value, verify_loadable
+from recell.fingerprint.registry import Reduction
 from recell.fingerprint.values import hash_value
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer, Digest, hash_parts
@@ -87,14 +87,15 @@ class LoadedFunction:
         No earlier task has changed the callable's globals. The snapshot's classes become the live ones,
         and its local modules replace those in `sys.modules`.
         """
-        global _active_context
+        global _active_context, _displaced_modules
         if self._is_used and self._trailer.is_stateful:
             self._load_function()
         self._is_used = True
         clear_definitions()
         if _active_context is not self._context:
             _active_context = self._context
-            _install_modules(self._context.modules)
+            replace_modules(_displaced_modules)
+            _displaced_modules = replace_modules(self._context.modules)
             set_snapshot_classes(self._context.classes)
             install_serializers(self._trailer.serializers)
         return self._function
@@ -112,17 +113,6 @@ _displaced_modules: dict[str, types.ModuleType | None] = {}
 def load_function(frames: Sequence[Buffer]) -> LoadedFunction:
     """Load the frames of `FunctionSnapshot.payload`. This imports the libraries that it uses."""
     return LoadedFunction(frames)
-
-
-def _install_modules(modules: dict[str, types.ModuleType]) -> None:
-    while _displaced_modules:
-        name, displaced = _displaced_modules.popitem()
-        if displaced is None:
-            sys.modules.pop(name, None)
-        else:
-            sys.modules[name] = displaced
-    _displaced_modules.update({name: sys.modules.get(name) for name in modules})
-    sys.modules.update(modules)
 
 
 def _create_buffer_factory(frame: Buffer) -> Callable[[], Buffer]:
@@ -145,6 +135,6 @@ def _hash_components(findings: Findings) -> dict[str, Digest]:
     for code in findings.code_objects:
         components[code.co_qualname] = hash_parts(components.get(code.co_qualname, b""), encode_code(code))
     for name, value in findings.global_values.items():
-        if not isinstance(value, type | types.FunctionType):
+        if not isinstance(value, type | types.FunctionType | Reduction):
             components[name] = hash_value(value)
     return components

@@ -9,11 +9,11 @@ import msgspec
 from recell.fingerprint.code import encode_sidecar, load_sidecar
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
-from recell.fingerprint.modules import get_local_modules, is_local_module
+from recell.fingerprint.modules import is_local_module
 from recell.fingerprint.objects import encode_value, verify_loadable
-from recell.fingerprint.values import hash_value
 from recell.formats.content import Payload
-from recell.formats.digest import Buffer, Digest
+from recell.formats.digest import Buffer
+from recell.formats.errors import SerializationError
 
 
 class SerializedVariables(msgspec.Struct):
@@ -46,6 +46,10 @@ def serialize_variables(variables: Mapping[str, object], namespace: dict[str, An
     context = EncodingContext(namespace, frozenset(map(id, variables.values())))
     encoder = encode_value(tuple(variables.items()), context)
     findings = encoder.findings
+    if id(namespace) in findings.objects:
+        raise SerializationError("Cannot serialize a value that holds the notebook's namespace")
+    for key in findings.default_ids:
+        findings.objects.pop(key, None)
     if findings.unfamiliar_types:
         verify_loadable(encoder)
     local_modules = set(filter(is_local_module, findings.modules))
@@ -68,11 +72,6 @@ def deserialize_variables(
 ) -> dict[str, Any]:
     """Invert `serialize_variables`. Functions get `namespace` as their globals; it is not modified."""
     return dict(decode_frames(frames, DecodingContext(namespace, code_objects=load_sidecar(sidecar))))
-
-
-def hash_local_modules() -> dict[str, Digest]:
-    """Return a digest of the loaded code and data of each imported local module."""
-    return {name: hash_value(module) for name, module in get_local_modules().items()}
 
 
 def _list_submodules(package_names: set[str]) -> list[str]:

@@ -10,7 +10,7 @@ import msgspec
 import numpy
 
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.registry import Reduction, Sharing, register_reducer
+from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 
 Array: TypeAlias = "numpy.ndarray[Any, Any]"
 
@@ -42,7 +42,7 @@ class SharedMemory(msgspec.Struct):
         }
 
 
-def find_memory_owner(array: Any) -> object:
+def find_memory_owner(array: Any) -> Any:
     while True:
         base = array.obj if isinstance(array, memoryview) else getattr(array, "base", None)
         if base is None:
@@ -60,13 +60,19 @@ def make_layout_key(use: ArrayUse) -> object:
     return get_address(use.array), use.array.shape, use.array.strides, use.array.itemsize, use.is_borrowed
 
 
-def plan_shared_memory(uses: list[ArrayUse]) -> dict[object, SharedMemory]:
+def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory]:
     """Return, by layout key, the shared memory of each array that overlaps another one."""
     uses_by_owner = collections.defaultdict(list)
-    for use in uses:
+    for use in encoder.findings.arrays:
         uses_by_owner[id(find_memory_owner(use.array))].append(use)
     layouts = {}
     for candidates in uses_by_owner.values():
+        if not isinstance(
+            owner := find_memory_owner(candidates[0].array), numpy.ndarray
+        ) and encoder.has_encoded(owner):
+            bounds = get_bounds(numpy.frombuffer(owner, numpy.uint8))
+            layouts.update(dict.fromkeys(map(make_layout_key, candidates), SharedMemory(owner, *bounds)))
+            continue
         if len(candidates) < 2 or all(use.is_borrowed for use in candidates):
             continue
         for cluster, start, stop in _cluster_by_bounds(_drop_shared_borrowers(candidates)):
@@ -82,6 +88,9 @@ def ensure_writable(buffer: Any) -> Any:
 
 @register_reducer(SharedMemory)
 def _reduce_shared_memory(memory: SharedMemory, encoder: Encoder) -> Reduction:
+    if not isinstance(memory.owner, numpy.ndarray):
+        # A bytearray or similar buffer that the payload also holds directly.
+        return make_call(ensure_writable, memory.owner)
     return Reduction(
         ensure_writable, (pickle.PickleBuffer(numpy.asarray(memory).data),), sharing=Sharing.PRESERVED
     )

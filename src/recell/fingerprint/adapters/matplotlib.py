@@ -3,6 +3,8 @@
 import itertools
 from typing import Any
 
+import matplotlib
+
 from recell.fingerprint.adapters.standard_library import register_singletons
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import (
@@ -34,12 +36,26 @@ def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
     registry._cid_gen = itertools.count(state["_cid_gen"])
     state["callbacks"] = {signal: callbacks for signal, callbacks in state["callbacks"].items() if callbacks}
     state["_cid_gen"] = max(state["_pickled_cids"], default=-1) + 1
-    return reduce_with_state(registry, state)
+    return reduce_with_state(registry, dict(sorted(state.items())))
+
+
+@register_reducer("matplotlib.figure.Figure", subclasses=True)
+def _reduce_figure(figure: Any, encoder: Encoder) -> Reduction:
+    """Loading a figure does not open it in pyplot, whose list of figures is process state."""
+    encoder.findings.default_ids.update(map(id, dict.values(matplotlib.rcParams)))
+    state = figure.__getstate__()
+    state.pop("_restore_to_pylab", None)
+    return reduce_with_state(figure, dict(sorted(state.items())))._replace(state_setter=set_figure_state)
+
+
+def set_figure_state(figure: Any, state: dict[str, Any]) -> None:
+    # `__setstate__` resets this transform, which invalidates transforms that may still be unfinished.
+    transform = state["dpi_scale_trans"]
+    figure.__setstate__({**state, "dpi_scale_trans": type(transform)()})
+    vars(figure).update(dpi_scale_trans=transform, _stale=state["_stale"])
 
 
 @register_reducer("matplotlib.path.Path")
 def _reduce_path(path: Any, encoder: Encoder) -> Reduction:
-    """Read-only paths, such as those of markers, are shared by all figures."""
-    if path.readonly:
-        return reduce_with_state(path, Unaliased(dict(vars(path))), Sharing.PRESERVED)
-    return reduce_with_state(path, vars(path))
+    """All figures share the paths of markers."""
+    return reduce_with_state(path, Unaliased(dict(vars(path))), Sharing.PRESERVED)

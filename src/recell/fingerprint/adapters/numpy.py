@@ -183,12 +183,16 @@ def _build_data_mask(dtype: Any) -> Array:
 @register_reducer("numpy.ma.MaskedArray", "numpy.ma.core.MaskedArray")
 def _reduce_masked_array(array: Any, encoder: Encoder) -> Reduction:
     mask = None if array._mask is numpy.ma.nomask else array._mask
-    # Reading `fill_value` stores the default, so an unset one is encoded as that default.
-    fill_value = numpy.array(array.view().fill_value)
+    # Reading `fill_value` stores the default, so the default is encoded as unset.
+    fill_value = None
+    if array._fill_value is not None:
+        default = numpy.ma.empty(0, array.dtype).fill_value
+        if array._fill_value.tobytes() != numpy.asarray(default).tobytes():
+            fill_value = numpy.array(array._fill_value)
     return Reduction(restore_masked_array, (array.data, mask, fill_value, array.hardmask, array.sharedmask))
 
 
-def restore_masked_array(data: Array, mask: Any, fill_value: Array, is_hard: bool, is_shared: bool) -> Any:
+def restore_masked_array(data: Array, mask: Any, fill_value: Any, is_hard: bool, is_shared: bool) -> Any:
     array: Any = data.view(numpy.ma.MaskedArray)
     array._mask = numpy.ma.nomask if mask is None else mask
     array._fill_value, array._hardmask, array._sharedmask = fill_value, is_hard, is_shared

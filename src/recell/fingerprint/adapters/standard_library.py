@@ -15,6 +15,7 @@ from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
+    NEW_OBJECT,
     Reduction,
     Reference,
     Sharing,
@@ -99,6 +100,19 @@ def _reduce_sentinel(value: object, encoder: Encoder) -> Reduction | Reference:
     return _sentinels[value] or Reduction(object, ())
 
 
+@register_reducer(BaseException, subclasses=True)
+def _reduce_exception(error: Any, encoder: Encoder) -> Reduction:
+    """Ignores `copyreg`, where importing Dask registers reducers that include the traceback."""
+    cls: Any = type(error)
+    reduction = Reduction(*error.__reduce_ex__(5))
+    if cls.__reduce__ is BaseException.__reduce__ and isinstance(cls.__init__, types.FunctionType):
+        # The default reduction calls `cls(*error.args)`, which need not match a custom constructor.
+        reduction = reduction._replace(function=NEW_OBJECT, arguments=(cls, *error.args))
+    if cls.__module__ != "builtins":
+        encoder.findings.unfamiliar_types.add(cls)
+    return reduction._replace(state=reduction.state or None)
+
+
 @register_reducer(bytearray)
 def _reduce_bytearray(value: bytearray, encoder: Encoder) -> Reduction:
     # An exported buffer would keep the user's bytearray from being resized.
@@ -121,8 +135,11 @@ def restore_memoryview(data: bytes, item_format: Any, shape: tuple[int, ...]) ->
 def _reduce_method(method: types.MethodType, encoder: Encoder) -> Reduction:
     owner, name = method.__self__, getattr(method, "__name__", "")
     cls = owner if isinstance(owner, type) else type(owner)
-    attribute = getattr(cls, name, None)
-    if getattr(attribute, "__func__", None) is method.__func__ and not is_user_module(cls.__module__):
+    attribute = getattr(owner, name, None) if hasattr(cls, name) else None
+    # The instance may be unfinished when this loads, so only the class's attribute can be looked up.
+    if not isinstance(owner, type) and name in getattr(owner, "__dict__", ()):
+        attribute = None
+    if getattr(attribute, "__func__", None) is method.__func__ and not encoder.is_building_class:
         return make_call(getattr, owner, name)
     return make_call(types.MethodType, method.__func__, owner)
 

@@ -36,13 +36,16 @@ def _get_fields(value: object) -> dict[str, Any]:
 
 @register_reducer(xarray.Dataset, xarray.DataArray, xarray.Variable, xarray.IndexVariable)
 def _reduce_container(value: object, encoder: Encoder) -> Reduction:
-    fields = _get_fields(value)
+    """Every derived array shares its index coordinates and attribute values, so they are not aliases."""
+    fields, is_index = _get_fields(value), isinstance(value, xarray.IndexVariable)
     fields.pop("_cache", None)
     for name in fields.keys() & {"_attrs", "_encoding"}:
-        fields[name] = fields[name] or None
-    if "source" in (encoding := fields.get("_encoding") or {}):
-        fields["_encoding"] = {**encoding, "source": reduce_path(encoding["source"])}
-    return reduce_with_state(value, (None, fields))
+        if fields[name] is not None and (is_index or not encoder.is_attribute_dict_shared(fields[name])):
+            metadata = dict(fields[name])
+            if name == "_encoding" and "source" in metadata:
+                metadata["source"] = reduce_path(metadata["source"])
+            fields[name] = Unaliased(metadata) if metadata else None
+    return reduce_with_state(value, (None, fields), Sharing.PRESERVED if is_index else Sharing.ALIASED)
 
 
 @register_reducer(AbstractDataStore, subclasses=True)

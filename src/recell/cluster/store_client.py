@@ -52,7 +52,10 @@ class StoreClient(StoreRouter):
         return await self._call_primaries(messages.LOOKUP, messages.NamesRequest, keys, keys)
 
     async def publish(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
-        """Append each entry unless its key has one with that variant. Return the entries of each key."""
+        """Append each entry unless its key has one with that variant. Return the entries of each key.
+
+        An entry without the DIGEST_ONLY flag replaces one of its variant that has the flag.
+        """
         keys = [key for key, _ in items]
         return await self._call_primaries(messages.PUBLISH, messages.PublishRequest, keys, items)
 
@@ -73,6 +76,10 @@ class StoreClient(StoreRouter):
         """Return the missing `digests`. The others are durable on every replica and stamped for GC."""
         is_saved = await self._call_primaries(messages.CONFIRM_BLOBS, messages.NamesRequest, digests, digests)
         return [digest for digest, is_present in zip(digests, is_saved, strict=True) if not is_present]
+
+    async def get_children(self, digests: Sequence[Digest]) -> list[bytes | None]:
+        """Confirm each blob like `confirm_blobs`. Return its packed children, or None if it is missing."""
+        return await self._call_primaries(messages.GET_CHILDREN, messages.NamesRequest, digests, digests)
 
     async def put_blobs(self, blobs: Sequence[Blob]) -> None:
         """Return when every replica has verified and fsynced `blobs`. May raise StorageFullError."""
@@ -99,7 +106,9 @@ class StoreClient(StoreRouter):
                 blobs += response
             return blobs
 
-        return await self.route_items(digests, digests, fetch_batch, allow_readers=True)
+        unique = list(dict.fromkeys(digests))
+        found = await self.route_items(unique, unique, fetch_batch, allow_readers=True)
+        return list(map(dict(zip(unique, found, strict=True)).__getitem__, digests))
 
     async def fetch_placement(self) -> Placement:
         """Return the whole placement map, as one store node knows it."""

@@ -55,6 +55,7 @@ PUBLISH = Method("store.publish", PublishRequest, list[list[Entry]])
 SWAP = Method("store.swap", SwapRequest, list[list[Entry]])
 # Returns whether each blob is saved.
 CONFIRM_BLOBS = Method("store.confirm_blobs", NamesRequest, list[bool])
+GET_CHILDREN = Method("store.get_children", NamesRequest, list[bytes | None])
 PUT_BLOBS = Method("store.put_blobs", PutBlobsRequest, None)
 # Answers a non-empty prefix of the digests, of about BLOB_BATCH_BYTES.
 GET_BLOBS = Method("store.get_blobs", list[Digest], list[Blob | None])

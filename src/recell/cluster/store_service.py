@@ -91,6 +91,9 @@ class StoreService:
         server.register(
             messages.CONFIRM_BLOBS, lambda request, _: primary.confirm_blobs(request.names, request.gc_epoch)
         )
+        server.register(
+            messages.GET_CHILDREN, lambda request, _: primary.get_children(request.names, request.gc_epoch)
+        )
         server.register(messages.PUT_BLOBS, self._put_blobs)
         server.register(messages.GET_BLOBS, lambda digests, _: primary.get_blobs(digests))
         server.register(messages.WATCH_ROUTES, self._watch_routes)

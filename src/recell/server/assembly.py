@@ -5,12 +5,15 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator import open_coordinator
+from recell.cluster.store_service import StoreService
 from recell.formats.errors import ClusterUnavailableError
 from recell.server.revocation import RevocationService
 from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeStatus, StatusReporter, StatusService
+from recell.storage.node_storage import NodeStorage
 
 _logger = logging.getLogger(__name__)
 
@@ -26,6 +29,9 @@ async def add_store_services(
         )
     )
     await _retry_until_available(services.add(RevocationService(coordinator)).load_serials)
+    storage = services.add(await asyncio.to_thread(NodeStorage, node.data_dir))
+    services.add(StoreService(config, node, coordinator, storage))
+    services.add(CatalogService(coordinator))
     services.add(StatusService(get_status))
 
 

@@ -4,6 +4,7 @@ Each one prepares its names, acts on local state in one synchronous step, and th
 state is durable on every replica and that no later epoch has begun. No operation holds a lock.
 """
 
+import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_messages import Swap
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
-from recell.formats.entry import KEY_SIZE, Entry, EntryKind, Key
+from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry, EntryKind, Key
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, SessionExpiredError
 from recell.storage.node_storage import AsyncStorage
 
@@ -59,8 +60,7 @@ class Primary:
         changed = {}
         for key, entry in items:
             entries = entries_by_key[key]
-            if not entries or all(stored.variant != entry.variant for stored in entries):
-                entries.append(entry)
+            if _add_entry(entries, entry):
                 changed[key] = entries
         if changed:
             if unknown_kinds := {key[0] for key in changed} - _ENTRY_KINDS:
@@ -96,6 +96,13 @@ class Primary:
         await self._confirm_operation(operation)
         return [digest not in missing for digest in digests]
 
+    async def get_children(self, digests: Sequence[Digest], gc_epoch: int) -> list[bytes | None]:
+        saved = list(itertools.compress(digests, await self.confirm_blobs(digests, gc_epoch)))
+        children = {blob.digest: blob.children for blob in await self._storage.read_blobs(saved) if blob}
+        if any(digest not in children for digest in saved):
+            raise ClusterUnavailableError("a blob was moved or found corrupt after its confirmation")
+        return list(map(children.get, digests))
+
     async def put_blobs(self, blobs: Sequence[Blob], gc_epoch: int) -> None:
         await verify_blobs(self._storage, blobs)
         blobs_by_digest = {blob.digest: blob for blob in blobs}
@@ -109,7 +116,7 @@ class Primary:
         await self._confirm_operation(operation)
 
     async def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
-        """Answer a prefix of `digests`. Any node may return a blob, but only its primary may report absence."""
+        """Answer a prefix of `digests`. Any node may return a blob, but only its primary reports absence."""
         _check_name_sizes(StreamKind.BLOBS, digests)
         version = self._tracker.placement.version
         blobs = await read_blob_batch(self._storage, digests)
@@ -123,7 +130,7 @@ class Primary:
             if blobs[index] is None:
                 if digest not in fetched:
                     return blobs[:index]
-                blobs[index] = fetched.pop(digest) if fetched[digest] else None
+                blobs[index] = fetched[digest]
         return blobs
 
     async def repair_blobs(self, digests: Sequence[Digest]) -> None:
@@ -206,6 +213,18 @@ class Primary:
         for index in indexes:
             if not placement.partitions[index].is_clean:
                 raise ClusterUnavailableError(f"Cannot delete from partition {index} while it is recovering")
+
+
+def _add_entry(entries: list[Entry], entry: Entry) -> bool:
+    """Append `entry`, or let it replace a digest-only entry of its variant. Return False if it lost."""
+    for index, stored in enumerate(entries):
+        if stored.variant == entry.variant:
+            if not stored.flags & DIGEST_ONLY or entry.flags & DIGEST_ONLY:
+                return False
+            entries[index] = entry
+            return True
+    entries.append(entry)
+    return True
 
 
 def _check_name_sizes(kind: StreamKind, names: Sequence[ObjectName]) -> None:

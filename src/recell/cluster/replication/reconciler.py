@@ -104,7 +104,7 @@ class Reconciler:
             self._peers.call(node_id, messages.READ_RECORDS, request) for node_id in partition.peers
         )
         self._tracker.check_primary(group.indexes, group.version)
-        # A holder that is down may have an uncommitted higher version, which must never displace a revealed one.
+        # A holder that is down may have a higher, uncommitted version. It must not displace this one.
         needs_new_version = will_reveal and len(partition.holders) > 1 + len(partition.peers)
         placement, new_version = self._tracker.placement, self._replicator.create_version()
         replica_count = len(partition.replicas)

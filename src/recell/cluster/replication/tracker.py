@@ -93,7 +93,7 @@ class PlacementTracker:
                 raise ClusterUnavailableError(f"The coordinator has no placement version {version}")
 
     async def publish_placement(self, successor: Placement) -> bool:
-        """Replace `placement` in the coordinator and refresh. Return False if it had already been replaced."""
+        """Replace `placement` in the coordinator and refresh. Return False if `placement` was outdated."""
         snapshot = await self._coordinator.transact(
             {PLACEMENT_KEY: self._revision}, {PLACEMENT_KEY: msgspec.msgpack.encode(successor)}
         )

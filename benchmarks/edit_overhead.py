@@ -1,0 +1,114 @@
+"""Measures the overhead of an edit of the heatwave example, on fresh data, and checks every answer.
+
+The overhead is the wall time of `recell run` minus the unavoidable task time: the larger of the affected
+tasks' CPU time divided by the worker count, and the longest of them. It includes the user's library
+imports and plotting, so `library_imports` is reported beside it.
+"""
+
+import argparse
+import random
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from benchmarks.harness import check_equal, print_record, run_timed, start_cluster, summarize_samples
+from benchmarks.heatwave_project import EDITED_CELL, HeatwaveProject, Run
+from examples.heatwaves.generate_data import YEAR_COUNT, generate_data, write_file
+
+BASE_THRESHOLD = 30.0
+BASELINE_YEAR_COUNT = 30
+
+
+def run_scenarios(
+    project: HeatwaveProject, file_count: int, worker_count: int, edit_count: int, seed: int
+) -> None:
+    """Print one record per scenario. Raises AssertionError on a wrong answer or execution count."""
+    generator = random.Random(seed)
+    tile_count = file_count // YEAR_COUNT
+    generate_data(project.data_directory, file_count, seed)
+    project.prepare_reference()
+    for user in ("alice", "bob"):
+        project.add_user(user)
+
+    def check_runs(name: str, runs: list[Run], threshold: float, expected_counts: dict[str, int]) -> float:
+        executions = project.take_executions()
+        counts = {function: len(seconds) for function, seconds in executions.items()}
+        check_equal(f"{name} executions", counts, {key: n for key, n in expected_counts.items() if n})
+        expected_answer = project.run_reference(threshold).answer
+        check_equal(f"{name} answers are right", all(run.answer == expected_answer for run in runs), True)
+        task_seconds = [seconds for function_seconds in executions.values() for seconds in function_seconds]
+        return max(run.seconds for run in runs) - max([sum(task_seconds) / worker_count, *task_seconds])
+
+    def report_runs(name: str, runs: list[Run], threshold: float, expected_counts: dict[str, int]) -> None:
+        overhead = check_runs(name, runs, threshold, expected_counts)
+        wall_seconds = max(run.seconds for run in runs)
+        print_record(
+            name, wall_s=round(wall_seconds, 3), overhead_s=round(overhead, 3), executed=expected_counts
+        )
+
+    edit_counts = {"count_heatwave_days": tile_count}
+    cold_counts = dict.fromkeys(("read_warm_season", "select_extremes"), file_count)
+    cold_counts |= dict.fromkeys(("read_coordinates", "compute_percentile", "stack_years"), tile_count)
+    report_runs(
+        "cold", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, cold_counts | edit_counts
+    )
+    report_runs("unchanged", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, {})
+
+    overheads = []
+    for _ in range(edit_count):
+        threshold = generator.uniform(28, 34)
+        run = project.run_notebook("bob", threshold)
+        check_equal("statuses above the edit", set(run.statuses[: EDITED_CELL - 1]), {"restored"})
+        overheads.append(check_runs("edit", [run], threshold, edit_counts))
+
+    report_runs("revert", [project.run_notebook("bob", BASE_THRESHOLD)], BASE_THRESHOLD, {})
+    report_runs("comment", [project.run_notebook("bob", BASE_THRESHOLD, "# Reviewed\n")], BASE_THRESHOLD, {})
+    with ThreadPoolExecutor() as pool:
+        runs = list(pool.map(project.run_notebook, ("alice", "bob"), (27.5, 27.5)))
+    report_runs("same_edit_by_two_users", runs, 27.5, edit_counts)
+
+    rewritten = generator.sample(range(file_count), max(file_count // 100, 1))
+    for file_index in rewritten:
+        write_file(project.data_directory, file_index, file_count=file_count, seed=seed + 1)
+    project.prepare_reference()
+    runs = [project.run_notebook("bob", BASE_THRESHOLD)]
+    report_runs("one_percent_of_files", runs, BASE_THRESHOLD, _count_descendants(rewritten))
+
+    import_command = [sys.executable, "-c", "import matplotlib.pyplot, numpy, pandas, xarray"]
+    print_record(
+        "library_imports", wall_s=summarize_samples([run_timed(import_command, {})[0] for _ in range(3)])
+    )
+    print_record("edit", files=file_count, overhead_s=summarize_samples(overheads), executed=edit_counts)
+
+
+def _count_descendants(file_indices: list[int]) -> dict[str, int]:
+    """Return the number of tasks of each function that depend on the files at `file_indices`."""
+    files = [divmod(file_index, YEAR_COUNT) for file_index in file_indices]
+    tiles = {tile for tile, _ in files}
+    baseline_tiles = {tile for tile, year_index in files if year_index < BASELINE_YEAR_COUNT}
+    return {
+        "read_warm_season": len(files),
+        "read_coordinates": sum(year_index == 0 for _, year_index in files),
+        "compute_percentile": len(baseline_tiles),
+        "select_extremes": len(baseline_tiles) * YEAR_COUNT
+        + sum(tile not in baseline_tiles for tile, _ in files),
+        "stack_years": len(tiles),
+        "count_heatwave_days": len(tiles),
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--files", type=int, default=40_000)
+    parser.add_argument("--edits", type=int, default=10)
+    parser.add_argument("--stores", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=12)
+    parser.add_argument("--seed", type=int, default=random.randrange(2**32))
+    options = parser.parse_args()
+    with start_cluster(options.stores, options.workers) as root:
+        run_scenarios(
+            HeatwaveProject(root, root / "cluster"),
+            options.files,
+            options.workers,
+            options.edits,
+            options.seed,
+        )

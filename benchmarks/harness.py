@@ -1,0 +1,64 @@
+"""Clusters, execution counting and reporting that the benchmarks share."""
+
+import contextlib
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+RECELL_COMMAND = (sys.executable, "-P", "-m", "recell")
+
+
+def run_timed(
+    command: Sequence[object], environment: Mapping[str, object], directory: Path | None = None
+) -> tuple[float, str]:
+    """Run `command` with extra environment variables. Return its wall time and standard output."""
+    variables = {**os.environ, **{name: str(value) for name, value in environment.items()}}
+    start = time.perf_counter()
+    process = subprocess.run(
+        list(map(str, command)), env=variables, cwd=directory, capture_output=True, text=True
+    )
+    if process.returncode:
+        raise RuntimeError(f"{command} exited with {process.returncode}:\n{process.stdout}{process.stderr}")
+    return time.perf_counter() - start, process.stdout
+
+
+@contextlib.contextmanager
+def start_cluster(store_count: int, worker_count: int) -> Iterator[Path]:
+    """Yield a scratch directory whose `cluster` subdirectory holds a running cluster."""
+    with tempfile.TemporaryDirectory(prefix="recell-benchmark-") as scratch_directory:
+        options = ("--dir", Path(scratch_directory, "cluster"))
+        sizes = ("--stores", store_count, "--workers", worker_count)
+        try:
+            run_timed([*RECELL_COMMAND, "cluster", "up", *options, *sizes], {})
+            yield Path(scratch_directory)
+        finally:
+            run_timed([*RECELL_COMMAND, "cluster", "down", *options], {})
+
+
+def write_notebook(path: Path, sources: Sequence[str]) -> None:
+    import nbformat
+
+    cells = [nbformat.v4.new_code_cell(source) for source in sources]
+    nbformat.write(nbformat.v4.new_notebook(cells=cells), path)
+
+
+def check_equal(description: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise AssertionError(f"{description}: got {actual!r}, expected {expected!r}")
+
+
+def summarize_samples(samples: Sequence[float]) -> dict[str, float]:
+    summary = {"median": statistics.median(samples), "min": min(samples), "max": max(samples)}
+    if len(samples) >= 1000:
+        summary["p99"] = statistics.quantiles(samples, n=100)[98]
+    return {name: round(value, 3) for name, value in summary.items()} | {"count": len(samples)}
+
+
+def print_record(benchmark: str, **fields: object) -> None:
+    print(json.dumps({"benchmark": benchmark, **fields}), flush=True)

@@ -1,0 +1,125 @@
+"""The heatwave example, instrumented to count executions, with an uncached reference that uses no recell."""
+
+import collections
+import contextlib
+import io
+import json
+import os
+import re
+import tempfile
+import time
+import types
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.harness import RECELL_COMMAND, run_timed, write_notebook
+
+NOTEBOOK_PATH = Path(__file__).parent.parent / "examples" / "heatwaves" / "heatwaves.ipynb"
+EDITED_CELL = 9
+
+_LOGGING_DECORATOR = """
+import functools, os, time
+
+def log_execution(function):
+    @functools.wraps(function)
+    def wrapper(*args, **kwargs):
+        start = time.process_time()
+        result = function(*args, **kwargs)
+        descriptor = os.open({log_path!r}, os.O_WRONLY | os.O_APPEND)
+        os.write(descriptor, b"%s %f\\n" % (function.__name__.encode(), time.process_time() - start))
+        os.close(descriptor)
+        return result
+    return wrapper
+"""
+_ANSWER_STATEMENT = "\nnp.save('heatwave_days.npy', heatwave_days)"
+_ANSWER_FILES = ("heatwave_days.npy", "heatwave_decades.csv")
+
+
+@dataclass
+class Run:
+    seconds: float
+    statuses: list[str]
+    answer: list[bytes]
+
+
+class HeatwaveProject:
+    """Input files are in `root/data`. Each user runs a copy of the notebook in `root/<user>`."""
+
+    def __init__(self, root: Path, cluster_directory: Path) -> None:
+        self.root = root
+        self.data_directory = root / "data"
+        self._cluster_directory = cluster_directory
+        self._log_path = root / "logs" / "executions.log"
+        self._log_path.parent.mkdir()
+        self._log_path.touch()
+        cells = json.loads(NOTEBOOK_PATH.read_text())["cells"]
+        self._sources = ["".join(cell["source"]) for cell in cells if cell["cell_type"] == "code"]
+        self._sources[10] += _ANSWER_STATEMENT
+        self._reference_namespace: dict[str, object] = {}
+
+    def add_user(self, user: str) -> None:
+        """Give `user` a credential and a directory of their own."""
+        (self.root / user).mkdir()
+        (self.root / user / "data").symlink_to(self.data_directory)
+        options = ("--dir", self._cluster_directory, "-o", self.root / f"{user}.toml")
+        run_timed([*RECELL_COMMAND, "credential", "issue", user, *options], {})
+
+    def run_notebook(self, user: str, threshold: float, comment: str = "") -> Run:
+        """Run with an empty client cache. `comment` is added to every cell."""
+        sources = [re.sub("@recell.task\n", r"\g<0>@log_execution\n", source) for source in self._sources]
+        sources[0] += _LOGGING_DECORATOR.format(log_path=str(self._log_path))
+        sources[EDITED_CELL - 1] = f"threshold = {threshold}"
+        directory = self.root / user
+        write_notebook(directory / "heatwaves.ipynb", [comment + source for source in sources])
+        environment = {
+            "RECELL_CLUSTER": self.root / f"{user}.toml",
+            "RECELL_HOME": tempfile.mkdtemp(dir=self._log_path.parent),
+            "RECELL_IGNORE_PATHS": self._log_path.parent,
+        }
+        report_path = self._log_path.with_name(f"{user}.json")
+        command = [*RECELL_COMMAND, "run", "heatwaves.ipynb", "--report", report_path]
+        seconds, _ = run_timed(command, environment, directory)
+        statuses = [cell["status"] for cell in json.loads(report_path.read_text())["cells"]]
+        return Run(seconds, statuses, _read_answer(directory))
+
+    def take_executions(self) -> dict[str, list[float]]:
+        """Return the CPU seconds of each execution since the last call, by function, from the tasks' log."""
+        executions = collections.defaultdict(list)
+        for name, seconds in map(str.split, self._log_path.read_text().splitlines()):
+            executions[name].append(float(seconds))
+        os.truncate(self._log_path, 0)
+        return executions
+
+    def prepare_reference(self) -> None:
+        """Execute the cells above the edit serially. Call this again after changing input files."""
+        os.environ["MPLBACKEND"] = "agg"
+        self._reference_namespace = {"recell": types.SimpleNamespace(task=_SerialTask)}
+        self._execute_reference(self._sources[: EDITED_CELL - 1])
+        del os.environ["MPLBACKEND"]
+
+    def run_reference(self, threshold: float) -> Run:
+        start = time.perf_counter()
+        self._execute_reference([f"threshold = {threshold}", *self._sources[EDITED_CELL:-1]])
+        return Run(time.perf_counter() - start, [], _read_answer(self.root))
+
+    def _execute_reference(self, sources: list[str]) -> None:
+        with contextlib.chdir(self.root), contextlib.redirect_stdout(io.StringIO()):
+            for source in sources:
+                exec(source.replace("import recell", ""), self._reference_namespace)
+
+
+class _Values(list):
+    def result(self) -> list:
+        return self
+
+
+class _SerialTask:
+    def __init__(self, function) -> None:
+        self._function = function
+
+    def map(self, *iterables, **kwargs) -> _Values:
+        return _Values(self._function(*arguments, **kwargs) for arguments in zip(*iterables, strict=True))
+
+
+def _read_answer(directory: Path) -> list[bytes]:
+    return [(directory / name).read_bytes() for name in _ANSWER_FILES]

@@ -1,0 +1,38 @@
+"""Times recell beside its peers on one machine. Each repeat uses a new cluster and new data."""
+
+import argparse
+import collections
+import os
+import sys
+
+from benchmarks.harness import print_record, start_cluster, summarize_samples
+from benchmarks.one_machine.fanout import measure_fanout
+from benchmarks.one_machine.notebook_state import measure_notebook_state
+
+TOOLS = ["recell", "joblib", "dask", "nbclient", "dill", "marimo"]
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--suites", nargs="+", default=["fanout", "state"])
+parser.add_argument("--tools", nargs="+", choices=TOOLS, default=TOOLS)
+parser.add_argument("--repeats", type=int, default=3)
+parser.add_argument("--tasks", type=int, default=40_000)
+parser.add_argument("--state-bytes", type=int, default=10**9)
+parser.add_argument("--stores", type=int, default=3)
+parser.add_argument("--workers", type=int, default=12)
+options = parser.parse_args()
+
+suites = {
+    "fanout": lambda root: measure_fanout(root, options.tools, options.tasks, options.workers),
+    "state": lambda root: measure_notebook_state(root, options.tools, options.state_bytes),
+}
+samples = collections.defaultdict(list)
+for suite in [name for name in options.suites if name in suites] * options.repeats:
+    with start_cluster(options.stores, options.workers) as root:
+        (root / "logs").mkdir()
+        os.environ["RECELL_CLUSTER"] = str(root / "cluster" / "cluster.toml")
+        os.environ["RECELL_IGNORE_PATHS"] = str(root / "logs")
+        for name, seconds in suites[suite](root):
+            print(f"{name}: {seconds:.3f} s", file=sys.stderr)
+            samples[name].append(seconds)
+for name in sorted(samples):
+    print_record(name, seconds=summarize_samples(samples[name]))

@@ -1,6 +1,7 @@
 """An in-memory disk for the real storage engine, with crashes that tear and lose unsynced writes."""
 
 import asyncio
+import contextlib
 import errno
 import itertools
 import random
@@ -14,8 +15,8 @@ SECTOR_SIZE = 512
 _disk_numbers = itertools.count()
 
 
-class PowerLoss(BaseException):
-    """Raised by the disk operation that `SimulatedDisk.operations_until_power_loss` selects."""
+class PowerLoss(Exception):
+    """Raised by the disk operation that `operations_until_power_loss` selects, and by later ones."""
 
 
 class SimulatedDisk:
@@ -34,6 +35,7 @@ class SimulatedDisk:
 
     def open_engine(self, pack_size: int = 64 * 1024, get_time: Callable[[], float] = lambda: 0.0):
         self._staged.clear()
+        self.operations_until_power_loss = None
         self._engine = StorageEngine(
             self,
             self,
@@ -48,10 +50,8 @@ class SimulatedDisk:
         engine, self._engine, self._random = self._engine, None, rng
         if engine and engine.durable_position < engine.write_position and rng.random() < 0.5:
             self.operations_until_power_loss = 0
-            try:
+            with contextlib.suppress(PowerLoss, OSError):
                 engine.begin_commit()()
-            except (PowerLoss, OSError):
-                self.operations_until_power_loss = None
 
     def list_packs(self):
         return {pack: len(data) for pack, data in self.packs.items()}
@@ -70,6 +70,9 @@ class SimulatedDisk:
 
     def read(self, pack, extents):
         return [bytes(self.packs.get(pack, b"")[offset : offset + size]) for offset, size in extents]
+
+    def read_cached(self, pack, extents):
+        return [b""] * len(extents)
 
     def truncate(self, pack, size):
         self._count_operation()
@@ -101,7 +104,6 @@ class SimulatedDisk:
 
     def _count_operation(self) -> None:
         if self.operations_until_power_loss == 0:
-            self.operations_until_power_loss = None
             raise PowerLoss
         if self.operations_until_power_loss is not None:
             self.operations_until_power_loss -= 1

@@ -1,7 +1,6 @@
 """One node's records, blobs and metadata, as a synchronous log-structured store."""
 
 import dataclasses
-import itertools
 import logging
 import time
 import uuid
@@ -15,6 +14,7 @@ from recell.formats.pack import encode_record_header, parse_record
 from recell.storage.files import PackFiles
 from recell.storage.index import Index
 from recell.storage.log import GROUP_HEADER_SIZE, Changes, LogPosition, encode_group
+from recell.storage.reads import read_records
 from recell.storage.recovery import recover_table
 from recell.storage.rows import (
     ALL_PREFIXES,
@@ -157,7 +157,7 @@ class StorageEngine:
     def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
         """Return each verified blob, or None if it is absent or corrupt. Blocks on the disk."""
         blobs, locations = self.locate_blobs(digests)
-        blobs.update(self.verify_records(locations, read_records(self.files, locations)))
+        blobs.update(self.verify_records(locations, read_records(self.files.read, locations)))
         return list(map(blobs.get, digests))
 
     def locate_blobs(self, digests: Sequence[Digest]) -> tuple[dict[Digest, Blob], dict[Digest, Location]]:
@@ -287,13 +287,3 @@ class StorageEngine:
     def _scan(self, space: bytes, prefixes: range, after: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         start = max(space + prefixes.start.to_bytes(2), after + b"\0")
         return self.table.scan(start, space + (prefixes.stop - 1).to_bytes(2) + b"\xff" * 31, limit)
-
-
-def read_records(files: PackFiles, locations: Mapping[Digest, Location]) -> dict[Digest, Buffer]:
-    """Read the records at `locations` in disk order. Blocks, and may run on any thread."""
-    records: dict[Digest, Buffer] = {}
-    ordered = sorted(zip(locations.values(), locations, strict=True))
-    for pack, items in itertools.groupby(ordered, lambda item: item[0].pack):
-        extents = {digest: (location.offset, location.size) for location, digest in items}
-        records.update(zip(extents, files.read(pack, list(extents.values())), strict=True))
-    return records

@@ -1,8 +1,10 @@
 """The pack files of one data directory. Every fsync of a pack or directory is in this module."""
 
 import contextlib
+import errno
 import fcntl
 import os
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
@@ -15,7 +17,7 @@ MIN_UNCACHED_WRITE_SIZE = 4 * 1024 * 1024
 
 
 class PackFiles(Protocol):
-    """Numbered files. Methods may be called from any thread."""
+    """Numbered files. Methods may be called from any thread, but only one `write` at a time."""
 
     def list_packs(self) -> dict[int, int]:
         """Return the size of each pack by number."""
@@ -25,6 +27,9 @@ class PackFiles(Protocol):
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         """Read each (offset, size). Bytes that are absent or unreadable give a short result."""
+
+    def read_cached(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
+        """Like `read`, but a result is also short if it would have to wait for the disk."""
 
     def truncate(self, pack: int, size: int) -> None:
         """Cut the pack to `size` bytes and make those durable."""
@@ -40,6 +45,7 @@ class PackDirectory:
     def __init__(self, directory: Path) -> None:
         create_directory(directory)
         self._directory = directory
+        self._writers: dict[int, int] = {}
         self._descriptor = os.open(directory, os.O_RDONLY)
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -48,6 +54,7 @@ class PackDirectory:
             raise InvalidInputError(f"{directory} is in use by another store node") from None
 
     def close(self) -> None:
+        self._close_writer()
         os.close(self._descriptor)
 
     def list_packs(self) -> dict[int, int]:
@@ -58,43 +65,59 @@ class PackDirectory:
         return sizes
 
     def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
-        descriptor = os.open(self._get_path(pack), os.O_WRONLY | os.O_CREAT, 0o600)
-        try:
-            data = memoryview(b"".join(buffers))
-            written_size = 0
-            while written_size < len(data):
-                written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
+        # Each system call waits for the GIL afterwards, so a typical group takes only one.
+        if pack not in self._writers:
+            self._close_writer()
+            self._writers[pack] = os.open(self._get_path(pack), os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
+        descriptor = self._writers[pack]
+        data = memoryview(b"".join(buffers))
+        written_size = 0
+        while written_size < len(data):
+            written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
+        if sys.platform != "linux":
             sync_file(descriptor)
-            if len(data) >= MIN_UNCACHED_WRITE_SIZE and hasattr(os, "posix_fadvise"):
-                os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
-        finally:
-            os.close(descriptor)
+        elif len(data) >= MIN_UNCACHED_WRITE_SIZE:
+            os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
         if offset == 0:
             os.fsync(self._descriptor)
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
-        try:
-            descriptor = os.open(self._get_path(pack), os.O_RDONLY)
-        except FileNotFoundError:
+        return self._read_extents(pack, extents, 0)
+
+    def read_cached(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
+        if not hasattr(os, "RWF_NOWAIT"):
             return [b""] * len(extents)
-        try:
-            return [os.pread(descriptor, size, offset) for offset, size in extents]
-        finally:
-            os.close(descriptor)
+        return self._read_extents(pack, extents, os.RWF_NOWAIT)
 
     def truncate(self, pack: int, size: int) -> None:
-        with open(self._get_path(pack), "r+b") as file:
-            file.truncate(size)
-            sync_file(file.fileno())
+        resize_file(self._get_path(pack), size)
         os.fsync(self._descriptor)
 
     def remove(self, pack: int) -> None:
+        # Truncation frees the space even if the writer still has the file open.
+        os.truncate(self._get_path(pack), 0)
         os.unlink(self._get_path(pack))
         os.fsync(self._descriptor)
 
     def get_free_bytes(self) -> int:
         status = os.fstatvfs(self._descriptor)
         return status.f_bavail * status.f_frsize
+
+    def _read_extents(self, pack: int, extents: Sequence[tuple[int, int]], flags: int) -> list[Buffer]:
+        results: list[Buffer] = [b""] * len(extents)
+        with contextlib.suppress(FileNotFoundError), open(self._get_path(pack), "rb", buffering=0) as file:
+            for index, (offset, size) in enumerate(extents):
+                buffer = memoryview(bytearray(size))
+                try:
+                    results[index] = buffer[: os.preadv(file.fileno(), [buffer], offset, flags)]
+                except OSError as error:
+                    if not flags and error.errno != errno.EIO:
+                        raise
+        return results
+
+    def _close_writer(self) -> None:
+        if self._writers:
+            os.close(self._writers.popitem()[1])
 
     def _get_path(self, pack: int) -> str:
         return f"{self._directory}/{pack:08d}.pack"
@@ -106,6 +129,12 @@ def sync_file(descriptor: int) -> None:
         fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
     else:
         os.fdatasync(descriptor)
+
+
+def resize_file(path: str | Path, size: int) -> None:
+    with open(path, "r+b") as file:
+        file.truncate(size)
+        sync_file(file.fileno())
 
 
 def sync_directory(directory: Path) -> None:

@@ -12,7 +12,7 @@ from zlib import crc32
 import lmdb
 
 from recell.formats.errors import CorruptDataError
-from recell.storage.files import create_directory, sync_directory
+from recell.storage.files import create_directory, resize_file, sync_directory
 
 INITIAL_MAP_SIZE = 1 << 30
 # The CRC-32 of any message followed by its own little-endian CRC-32.
@@ -46,6 +46,7 @@ class LmdbIndex:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._data_path = directory / "data.mdb"
         self._environment: lmdb.Environment | None = None
         self._transaction: lmdb.Transaction | None = None
 
@@ -85,8 +86,11 @@ class LmdbIndex:
     def commit(self) -> None:
         transaction, self._transaction = self._transaction, None
         if transaction is not None:
-            with self._open():
+            with self._open() as environment:
                 transaction.commit()
+                # LMDB does not write free pages at the end of the file, which would look like truncation.
+                if self._data_path.stat().st_size < _get_used_size(environment):
+                    resize_file(self._data_path, _get_used_size(environment))
 
     def clear(self) -> None:
         self.close()
@@ -107,6 +111,9 @@ class LmdbIndex:
                     str(self._directory), INITIAL_MAP_SIZE, mode=0o700, lock=False, max_spare_txns=0
                 )
                 sync_directory(self._directory)
+                # Reading a mapped page beyond the end of the file would raise SIGBUS.
+                if self._data_path.stat().st_size < _get_used_size(self._environment):
+                    raise CorruptDataError(f"Index {self._data_path} is truncated")
             yield self._environment
         except (lmdb.CorruptedError, lmdb.InvalidError, lmdb.PageNotFoundError) as error:
             raise CorruptDataError(f"Index {self._directory} is corrupt: {error}") from error
@@ -115,9 +122,12 @@ class LmdbIndex:
 
 
 def _grow_map(environment: "lmdb.Environment") -> None:
-    info = environment.info()
-    if 2 * info["last_pgno"] * environment.stat()["psize"] > info["map_size"]:
-        environment.set_mapsize(2 * info["map_size"])
+    if 2 * _get_used_size(environment) > environment.info()["map_size"]:
+        environment.set_mapsize(4 * _get_used_size(environment))
+
+
+def _get_used_size(environment: "lmdb.Environment") -> int:
+    return int((environment.info()["last_pgno"] + 1) * environment.stat()["psize"])
 
 
 def _strip_crc(key: bytes, value: bytes) -> bytes:

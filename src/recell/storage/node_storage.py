@@ -6,23 +6,30 @@ import errno
 import functools
 import logging
 import os
+import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from recell.formats.blob import Blob
-from recell.formats.digest import Digest
-from recell.formats.errors import StorageFullError
-from recell.storage.engine import StorageEngine, read_records
+from recell.formats.digest import Buffer, Digest
+from recell.formats.errors import CorruptDataError, StorageFullError
+from recell.formats.pack import RECORD_HEADER_SIZE, parse_record_header
+from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
 from recell.storage.index import LmdbIndex
+from recell.storage.reads import read_records
+from recell.storage.rows import Location
 
 MAX_UNFLUSHED_ROWS = 200_000
 MAX_UNFLUSHED_PACKS = 16
 MAINTENANCE_INTERVAL = 0.5
 IDLE_INTERVALS_BEFORE_FLUSH = 6
 DISK_THREAD_COUNT = 16
+# A busy event loop retakes the GIL more often than every 5 ms, the default interval, so a disk thread's
+# request for it would never time out (journal/storage-log.md).
+GIL_SWITCH_INTERVAL = 0.0002
 
 T = TypeVar("T")
 
@@ -70,12 +77,30 @@ class AsyncStorage:
         """Return each verified blob, or None if it is absent or corrupt."""
         blobs, locations = self.engine.locate_blobs(digests)
         while locations:
-            records = await self.run_blocking(functools.partial(read_records, self.engine.files, locations))
+            records = await self._read_records(locations)
             blobs.update(self.engine.verify_records(locations, records))
             # Compaction may have moved a blob during the read.
             moved_blobs, locations = self.engine.locate_blobs(sorted(locations.keys() - blobs.keys()))
             blobs.update(moved_blobs)
         return list(map(blobs.get, digests))
+
+    async def read_children(self, digests: Sequence[Digest]) -> dict[Digest, bytes]:
+        """Return the packed child digests of each stored blob, without reading its data."""
+        blobs, locations = self.engine.locate_blobs(digests)
+        children = {digest: blob.children for digest, blob in blobs.items()}
+        headers = {}
+        for digest, location in locations.items():
+            if location.children_size:
+                headers[digest] = location._replace(size=RECORD_HEADER_SIZE + location.children_size)
+            else:
+                children[digest] = b""
+        for digest, record in (await self._read_records(headers)).items():
+            with contextlib.suppress(CorruptDataError):
+                if (header := parse_record_header(record)).digest == digest:
+                    children[digest] = header.children
+        # An unreadable header has moved or is corrupt. A full read tells which.
+        reread = await self.read_blobs([digest for digest in headers if digest not in children])
+        return children | {blob.digest: blob.children for blob in reread if blob}
 
     async def flush_index(self) -> None:
         async with self._flush_lock:
@@ -90,6 +115,16 @@ class AsyncStorage:
             "storage_corrupt_blobs": len(self.engine.corrupt_digests),
             "storage_fsyncs_total": self._commit_count,
         }
+
+    async def _read_records(self, locations: dict[Digest, Location]) -> dict[Digest, Buffer]:
+        files = self.engine.files
+        records = read_records(files.read_cached, locations)
+        uncached = {
+            digest: locations[digest] for digest in records if len(records[digest]) < locations[digest].size
+        }
+        if uncached:
+            records |= await self.run_blocking(functools.partial(read_records, files.read, uncached))
+        return records
 
     async def _commit_groups(self) -> None:
         while True:
@@ -150,6 +185,7 @@ class NodeStorage(AsyncStorage):
             super().__init__(StorageEngine(files, self._index))
             self._resources = resources.pop_all()
         self._executor = ThreadPoolExecutor(DISK_THREAD_COUNT, "recell-disk")
+        sys.setswitchinterval(GIL_SWITCH_INTERVAL)
 
     async def run_blocking(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)

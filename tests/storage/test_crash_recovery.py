@@ -1,0 +1,141 @@
+"""Power loss at every disk operation keeps a prefix of the writes that includes all acknowledged ones."""
+
+import asyncio
+import itertools
+import random
+
+import pytest
+
+from recell.formats.errors import FormatVersionError
+from recell.formats.pack import PACK_HEADER
+from recell.storage import table
+from recell.storage.compaction import compact_packs
+from recell.storage.log import GROUP_HEADER_SIZE
+from tests.support.blobs import create_random_blob
+from tests.support.simulated_disk import PowerLoss, SimulatedDisk, SimulatedStorage
+
+
+def read_state(engine):
+    digests = engine.scan_digests()
+    assert None not in engine.get_blobs(digests)
+    return dict(engine.scan_records()), set(digests)
+
+
+class Workload:
+    """Random writes, concurrent with flushes and compactions. `states` are those that a crash may leave."""
+
+    def __init__(self, engine, seed):
+        self.random = random.Random(seed)
+        self.storage = SimulatedStorage(engine)
+        self.blobs = [create_random_blob(self.random, 3000) for _ in range(24)]
+        self.states = [read_state(engine)]
+
+    async def run(self):
+        tasks = [
+            asyncio.create_task(coroutine)
+            for coroutine in (self.storage.run(), self._write(), self._compact())
+        ]
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        for task in done:
+            task.result()
+
+    async def _write(self):
+        engine = self.storage.engine
+        for _ in range(30):
+            records, digests = self.states[-1]
+            added, deleted = self.random.sample(self.blobs, 4), self.random.sample(self.blobs, 3)
+            new_records = {b"\1" + blob.digest: self.random.randbytes(8) for blob in added}
+            deleted_digests = [blob.digest for blob in deleted]
+            engine.put_blobs(added)
+            engine.put_records(new_records.items())
+            engine.delete_blobs(deleted_digests)
+            engine.delete_records(b"\1" + digest for digest in deleted_digests)
+            records = {
+                key: value for key, value in (records | new_records).items() if key[1:] not in deleted_digests
+            }
+            self.states.append((records, (digests | {blob.digest for blob in added}) - set(deleted_digests)))
+            if self.random.random() < 0.6:
+                await self.storage.sync()
+                del self.states[:-1]
+            await asyncio.sleep(0)
+            assert read_state(engine) == self.states[-1]
+
+    async def _compact(self):
+        while True:
+            await compact_packs(self.storage)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_c32_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monkeypatch):
+    monkeypatch.setattr(table, "ROWS_PER_STEP", 8)
+    monkeypatch.setattr(table, "STEPS_PER_COMMIT", 2)
+    for operation_count in itertools.count():
+        disk = SimulatedDisk(seed=operation_count)
+        engine = disk.open_engine(pack_size=20_000)
+        disk_id = engine.disk_id
+        crash_count = 0
+        # The second crash hits a log that has been recovered once.
+        for countdown in (operation_count, operation_count % 7):
+            disk.operations_until_power_loss = countdown
+            workload = Workload(engine, seed + crash_count)
+            try:
+                asyncio.run(workload.run())
+            except PowerLoss:
+                crash_count += 1
+            engine = disk.open_engine(pack_size=20_000)
+            assert engine.disk_id == disk_id
+            assert read_state(engine) in workload.states
+        if crash_count < 2:
+            break
+    assert operation_count > 20
+
+
+@pytest.fixture
+def disk():
+    return SimulatedDisk()
+
+
+def write_groups(engine, group_count):
+    blobs = [create_random_blob(random.Random(index)) for index in range(group_count)]
+    for blob in blobs:
+        engine.put_blobs([blob])
+        engine.put_records([(b"\1" + blob.digest, b"value")])
+        engine.set_metadata("epoch", b"7")
+        engine.commit()
+    return blobs
+
+
+def test_damage_inside_the_log_changes_the_disk_identity_and_keeps_blobs(disk):
+    engine = disk.open_engine()
+    blobs = write_groups(engine, 5)
+    location = engine.scan_locations()[blobs.pop(2).digest]
+    disk.packs[location.pack][location.offset - GROUP_HEADER_SIZE] ^= 1
+
+    recovered = disk.open_engine()
+    assert recovered.disk_id != engine.disk_id
+    assert recovered.get_metadata("epoch") is None
+    assert read_state(recovered) == ({}, {blob.digest for blob in blobs})
+    assert disk.open_engine().disk_id == recovered.disk_id
+
+
+def test_lost_index_after_compaction_changes_the_disk_identity(disk):
+    engine = disk.open_engine(pack_size=1)
+    blobs = write_groups(engine, 3)
+    del disk.packs[min(disk.packs)]
+    disk.clear()
+
+    recovered = disk.open_engine()
+    assert recovered.disk_id != engine.disk_id
+    assert read_state(recovered) == ({}, {blob.digest for blob in blobs})
+
+
+def test_newer_pack_format_is_refused_and_left_alone(disk):
+    write_groups(disk.open_engine(), 2)
+    disk.packs[max(disk.packs)][len(PACK_HEADER) - 4] = 2
+    sizes = disk.list_packs()
+    with pytest.raises(FormatVersionError):
+        disk.open_engine()
+    assert disk.list_packs() == sizes

@@ -1,0 +1,238 @@
+"""Storage on a real file system."""
+
+import asyncio
+import contextlib
+import errno
+import random
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from recell.formats.entry import EntryKind
+from recell.formats.errors import CorruptDataError, InvalidInputError, StorageFullError
+from recell.storage.compaction import compact_packs
+from recell.storage.node_storage import NodeStorage
+from tests.support.blobs import create_random_blob
+from tests.support.simulated_disk import SimulatedDisk
+
+KEY = b"\1" + bytes(32)
+
+
+def run_with_storage(directory, scenario):
+    async def run_scenario():
+        with contextlib.closing(NodeStorage(directory)) as storage:
+            task = asyncio.create_task(storage.run())
+            try:
+                return await scenario(storage)
+            finally:
+                task.cancel()
+
+    return asyncio.run(run_scenario())
+
+
+async def write_blobs(storage, blob_count=20, size=10_000):
+    rng = random.Random(0)
+    blobs = [create_random_blob(rng, size) for _ in range(blob_count)]
+    storage.engine.put_blobs(blobs)
+    await storage.sync()
+    return blobs, [blob.digest for blob in blobs]
+
+
+def test_acknowledged_writes_survive_sigkill(tmp_path):
+    writer = """
+import asyncio, itertools, sys
+from recell.formats.blob import create_node, encode_blob
+from recell.storage.node_storage import NodeStorage
+
+async def flush_forever(storage):
+    while True:
+        await storage.flush_index()
+
+async def write_forever():
+    storage = NodeStorage(sys.argv[1])
+    tasks = [asyncio.create_task(storage.run()), asyncio.create_task(flush_forever(storage))]
+    for index in itertools.count(int(sys.argv[2])):
+        blob = encode_blob(create_node(str(index).encode() * 1000))
+        storage.engine.put_blobs([blob])
+        storage.engine.put_records([(b"\\1" + blob.digest, blob.digest)])
+        await storage.sync()
+        print(blob.digest.hex(), flush=True)
+
+asyncio.run(write_forever())
+"""
+    digests = []
+    for start in range(0, 300_000, 100_000):
+        with subprocess.Popen(
+            [sys.executable, "-c", writer, tmp_path, str(start)], stdout=subprocess.PIPE, text=True
+        ) as process:
+            digests += [bytes.fromhex(process.stdout.readline()) for _ in range(50)]
+            process.kill()
+        assert process.returncode == -signal.SIGKILL
+        with contextlib.closing(NodeStorage(tmp_path)) as storage:
+            assert None not in storage.engine.get_blobs(digests)
+            assert storage.engine.get_records([b"\1" + digest for digest in digests]) == digests
+
+
+def test_scans_merge_flushed_and_recent_rows(tmp_path):
+    async def scenario(storage):
+        rng, engine, expected = random.Random(0), storage.engine, {}
+        keys = [bytes([rng.choice([1, 2])]) + rng.randbytes(32) for _ in range(200)] + [
+            KEY,
+            b"\2" + b"\xff" * 32,
+        ]
+        for step in range(60):
+            added = {key: rng.randbytes(rng.randrange(3)) for key in rng.sample(keys, 30)}
+            deleted = rng.sample(keys, 30)
+            engine.put_records(added.items())
+            engine.delete_records(deleted)
+            expected = {key: value for key, value in (expected | added).items() if key not in deleted}
+            if step % 3 == 0:
+                await storage.flush_index()
+            prefixes = range(*sorted(rng.sample([0, 9000, 40000, 65536], 2)))
+            scanned = []
+            while page := engine.scan_records(
+                prefixes, scanned[-1][0] if scanned else b"", rng.randint(1, 9)
+            ):
+                scanned += page
+            assert scanned == sorted(
+                row for row in expected.items() if int.from_bytes(row[0][1:3]) in prefixes
+            )
+            assert engine.get_records(keys) == list(map(expected.get, keys))
+        assert {key[0] for key, _ in engine.scan_records(kinds=[EntryKind.CELL])} == {EntryKind.CELL}
+
+    run_with_storage(tmp_path, scenario)
+
+
+def test_duplicate_blobs_are_stored_once(tmp_path):
+    async def scenario(storage):
+        await write_blobs(storage)
+        sizes = storage.engine.files.list_packs()
+        await write_blobs(storage)
+        assert storage.engine.files.list_packs() == sizes
+
+    run_with_storage(tmp_path, scenario)
+
+
+def test_corrupt_blobs_are_misses_and_can_be_stored_again(tmp_path):
+    async def scenario(storage):
+        blobs, digests = await write_blobs(storage)
+        (pack,) = (tmp_path / "packs").iterdir()
+        for blob in blobs[:2]:
+            pack.write_bytes(pack.read_bytes().replace(blob.data[:16], bytes(16)))
+        assert await storage.read_blobs(digests[1:]) == [None, *blobs[2:]]
+        assert storage.engine.find_missing(digests) == digests[:2]
+        assert storage.engine.corrupt_digests == set(digests[:2])
+        await write_blobs(storage)
+        assert await storage.read_blobs(digests) == blobs
+        assert not storage.engine.corrupt_digests
+
+    run_with_storage(tmp_path, scenario)
+
+
+def test_corrupt_index_row_stops_the_node_and_is_rebuilt(tmp_path):
+    async def write_record(storage):
+        storage.engine.put_records([(KEY, b"original")])
+        await storage.sync()
+        await storage.flush_index()
+
+    async def read_corrupt_record(storage):
+        with pytest.raises(CorruptDataError):
+            storage.engine.get_records([KEY])
+        with pytest.raises(CorruptDataError):
+            await storage.run()
+
+    run_with_storage(tmp_path, write_record)
+    index_file = tmp_path / "index" / "data.mdb"
+    index_file.write_bytes(index_file.read_bytes().replace(b"original", b"modified"))
+    run_with_storage(tmp_path, read_corrupt_record)
+    with contextlib.closing(NodeStorage(tmp_path)) as storage:
+        assert storage.engine.get_records([KEY]) == [b"original"]
+
+
+@pytest.mark.parametrize("damage", [lambda data: bytes(len(data)), lambda data: data[: len(data) // 2]])
+def test_unreadable_index_file_is_rebuilt(tmp_path, damage):
+    async def write_and_flush(storage):
+        written = await write_blobs(storage, 2000, 100)
+        await storage.flush_index()
+        return written
+
+    blobs, digests = run_with_storage(tmp_path, write_and_flush)
+    index_file = tmp_path / "index" / "data.mdb"
+    index_file.write_bytes(damage(index_file.read_bytes()))
+    assert run_with_storage(tmp_path, lambda storage: storage.read_blobs(digests)) == blobs
+
+
+def test_compaction_returns_space_while_readers_never_miss(tmp_path):
+    async def scenario(storage):
+        blobs, digests = await write_blobs(storage, 200, 50_000)
+        storage.engine.delete_blobs(digests[::2])
+        compaction = asyncio.create_task(compact_packs(storage))
+        while not compaction.done():
+            assert await storage.read_blobs(digests[1::2]) == blobs[1::2]
+        assert compaction.result() > 100 * 50_000
+        assert sum(storage.engine.files.list_packs().values()) < 1.02 * 100 * 50_000
+        assert await storage.read_blobs(digests[:2]) == [None, blobs[1]]
+
+    run_with_storage(tmp_path, scenario)
+
+
+def test_reader_resolves_again_when_compaction_removes_its_pack(tmp_path):
+    async def scenario(storage):
+        blobs, digests = await write_blobs(storage)
+        storage.engine.delete_blobs(digests[1:])
+
+        async def compact_then_run(function):
+            del storage.run_blocking
+            await compact_packs(storage)
+            return function()
+
+        storage.engine.files.read_cached = lambda pack, extents: [b""] * len(extents)
+        storage.run_blocking = compact_then_run
+        assert await storage.read_blobs(digests[:1]) == blobs[:1]
+        assert not storage.engine.corrupt_digests
+
+    run_with_storage(tmp_path, scenario)
+
+
+def test_c11_full_disk_refuses_writes_and_loses_nothing(tmp_path):
+    async def scenario(storage):
+        written = await write_blobs(storage)
+        files = storage.engine.files
+
+        def write_partially(pack, offset, buffers):
+            type(files).write(files, pack, offset, buffers[:1])
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+        files.write, files.get_free_bytes = write_partially, lambda: 0
+        with pytest.raises(StorageFullError, match="recell gc"):
+            storage.engine.check_free_space()
+        storage.engine.put_records([(KEY, b"value")])
+        with pytest.raises(StorageFullError):
+            await storage.sync()
+        assert await storage.read_blobs(written[1]) == written[0]
+        del files.write
+        await storage.sync()
+        return written
+
+    blobs, digests = run_with_storage(tmp_path, scenario)
+    with contextlib.closing(NodeStorage(tmp_path)) as storage:
+        assert storage.engine.get_blobs(digests) == blobs
+        assert storage.engine.get_records([KEY]) == [b"value"]
+
+
+def test_second_open_of_a_directory_is_refused(tmp_path):
+    with contextlib.closing(NodeStorage(tmp_path)), pytest.raises(InvalidInputError, match="in use"):
+        NodeStorage(tmp_path)
+
+
+def test_unused_records_are_selected_by_last_put():
+    now = 1000.0
+    engine = SimulatedDisk().open_engine(get_time=lambda: now)
+    engine.put_records([(KEY, b"")])
+    now = 1100.0
+    assert engine.select_unused([KEY], 50) == [KEY]
+    assert engine.select_unused([KEY], 200) == []
+    now = 0.0
+    assert engine.select_unused([KEY], 0) == [KEY]

@@ -171,6 +171,7 @@ def test_compaction_returns_space_while_readers_never_miss(tmp_path):
         compaction = asyncio.create_task(compact_packs(storage))
         while not compaction.done():
             assert await storage.read_blobs(digests[1::2]) == blobs[1::2]
+            await asyncio.sleep(0)
         assert compaction.result() > 100 * 50_000
         assert sum(storage.engine.files.list_packs().values()) < 1.02 * 100 * 50_000
         assert await storage.read_blobs(digests[:2]) == [None, blobs[1]]

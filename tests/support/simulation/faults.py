@@ -1,0 +1,116 @@
+"""Random, overlapping faults that stay within the failure model: at most one lost disk at a time."""
+
+import asyncio
+
+import msgspec
+
+from recell.cluster.replication.controller import LEASE_KEY, Lease
+from tests.support.simulation.cluster import SimulatedCluster, SimulatedNode
+from tests.support.simulation.coordinator import COORDINATOR_HOST
+from tests.support.simulation.loop import get_time
+
+
+class FaultInjector:
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.log: list[str] = []
+        self._cluster = cluster
+        self._network = cluster.network
+        self._random = cluster.random
+        self._disk_copies = {}
+        self._node_with_lost_disk: SimulatedNode | None = None
+
+    async def run(self, duration: float) -> None:
+        """Inject faults for `duration` seconds. Call `cluster.recover()` afterwards."""
+        weights = {
+            self.crash_node: 4,
+            self.restart_node: 3,
+            self.crash_all_nodes: 1,
+            self.start_node: 6,
+            self.pause_node: 2,
+            self.isolate_node: 2,
+            self.partition_network: 3,
+            self.heal_network: 5,
+            self.reset_connections: 2,
+            self.slow_disk: 2,
+            self.replace_disk: 2,
+            self.copy_disk: 2,
+            self.restore_disk: 2,
+            self.end_all_faults: 5,
+        }
+        deadline = get_time() + duration
+        while get_time() < deadline:
+            await asyncio.sleep(self._random.random() * self._random.choice([0.05, 1.0, 4.0]))
+            (inject_fault,) = self._random.choices(list(weights), list(weights.values()))
+            node = self._random.choice(list(self._cluster.nodes.values()))
+            self.log.append(f"{get_time():.3f} {inject_fault.__name__} {node.id}")
+            inject_fault(node)
+
+    def crash_node(self, node: SimulatedNode) -> None:
+        node.crash(is_silent=self._random.random() < 0.5)
+
+    def restart_node(self, node: SimulatedNode) -> None:
+        self.crash_node(node)
+        node.start()
+
+    def crash_all_nodes(self, absent_node: SimulatedNode) -> None:
+        for node in self._cluster.nodes.values():
+            node.crash(is_silent=True)
+            if node is not absent_node:
+                node.start()
+
+    def start_node(self, node: SimulatedNode) -> None:
+        node.process.resume()
+        node.start()
+
+    def pause_node(self, node: SimulatedNode) -> None:
+        node.process.pause()
+
+    def isolate_node(self, node: SimulatedNode) -> None:
+        node.isolate()
+
+    def partition_network(self, node: SimulatedNode) -> None:
+        hosts = [*self._cluster.nodes, COORDINATOR_HOST]
+        sides = [[node.id], self._random.sample(hosts, self._random.randint(1, len(hosts)))]
+        self._random.shuffle(sides)
+        self._network.partition_hosts(*sides, one_way=self._random.random() < 0.5)
+        self.log[-1] += f" {sides}"
+
+    def heal_network(self, node: SimulatedNode) -> None:
+        self._network.heal_links()
+
+    def reset_connections(self, node: SimulatedNode) -> None:
+        self._network.reset_connections(node.id)
+
+    def slow_disk(self, node: SimulatedNode) -> None:
+        node.disk_delay = self._random.choice([0.001, 0.05, 0.5])
+
+    def replace_disk(self, node: SimulatedNode) -> None:
+        self._lose_disk(node, self._cluster.create_disk())
+
+    def copy_disk(self, node: SimulatedNode) -> None:
+        generation = int(node.storage.engine.get_metadata("generation") or 0)
+        self._disk_copies[node.id] = (node.copy_disk(), generation)
+
+    def restore_disk(self, node: SimulatedNode) -> None:
+        """Restore a copy, if the controller has recorded a later generation of the disk."""
+        lease = msgspec.msgpack.decode(self._cluster.coordinator_state.records[LEASE_KEY].value, type=Lease)
+        disk, generation = self._disk_copies.pop(node.id, (None, float("inf")))
+        if generation < lease.generations.get(node.id, 0):
+            self._lose_disk(node, disk)
+
+    def end_all_faults(self, node: SimulatedNode) -> None:
+        self._network.heal_links()
+        for other_node in self._cluster.nodes.values():
+            self.start_node(other_node)
+
+    def _lose_disk(self, node: SimulatedNode, replacement) -> None:
+        placement = self._cluster.placement
+        if self._node_with_lost_disk is not None:
+            store = self._node_with_lost_disk.store
+            if not (store.get_metrics()["ready"] and placement.is_clean):
+                return
+        self._node_with_lost_disk = node
+        self.crash_node(node)
+        node.disk = replacement
+        node.start()
+        self.log[-1] += " (applied)"

@@ -1,0 +1,173 @@
+"""Clients that race on few keys and blobs under random faults, and the checks of what they observe.
+
+`python -m tests.support.simulation.store_workload FIRST_SEED LAST_SEED` runs a range of seeds.
+"""
+
+import asyncio
+import collections
+import contextlib
+import sys
+
+from recell.cluster.store_client import StoreClient
+from recell.formats.blob import Blob, create_node, decode_blob, encode_blob
+from recell.formats.entry import Entry, EntryKind, make_key
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError
+from tests.support.simulation.cluster import SimulatedCluster
+from tests.support.simulation.faults import FaultInjector
+from tests.support.simulation.linearizability import Operation, find_violation
+from tests.support.simulation.loop import get_time, run_simulation
+
+CLIENT_COUNT = 4
+FAULT_DURATION = 40.0
+
+
+def create_key(rng) -> bytes:
+    return make_key(EntryKind.TASK, rng.randbytes(32))
+
+
+def create_blob(rng, size: int = 64) -> Blob:
+    return encode_blob(create_node(rng.randbytes(size)))
+
+
+def check_replicas_equal(cluster: SimulatedCluster) -> None:
+    placement = cluster.placement
+    for index, partition in enumerate(placement.partitions):
+        prefixes = placement.get_prefixes(index)
+        engines = [cluster.nodes[node_id].storage.engine for node_id in partition.replicas]
+        states = [
+            (e.scan_records(prefixes, limit=1 << 30), e.scan_digests(prefixes, limit=1 << 30))
+            for e in engines
+        ]
+        assert states.count(states[0]) == placement.replica_count, f"the replicas of partition {index} differ"
+
+
+class StoreWorkload:
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.histories: dict[bytes, list[Operation]] = collections.defaultdict(list)
+        self._cluster = cluster
+        self._random = cluster.random
+        self._keys = [create_key(self._random)]
+        self._blobs = [create_blob(self._random)]
+        self._last_results: dict[bytes, tuple[Entry, ...]] = {}
+        self._saved_digests: set[bytes] = set()
+        self._deleted_keys: list[bytes] = []
+
+    async def run_client(self, client: StoreClient) -> None:
+        """Start operations without waiting for earlier ones. Each is a single attempt."""
+        client.retry_timeout = 0
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(self._random.expovariate(10))
+                tasks.create_task(self._run_operation(client))
+
+    async def change_membership(self, client: StoreClient) -> None:
+        """Add a node, then drain one and let it resume."""
+        await asyncio.sleep(self._random.uniform(0, FAULT_DURATION))
+        self._cluster.add_node().start()
+        node_id = self._random.choice(list(self._cluster.nodes))
+        for action in ("drain", "resume"):
+            await asyncio.sleep(self._random.uniform(0, 5))
+            with contextlib.suppress(InvalidInputError):
+                await client.change_member(node_id, action)
+
+    async def check_final_state(self, client: StoreClient) -> None:
+        for key in self._keys:
+            await self._access_key(client, key, Operation(None, None, get_time()))
+        assert not await client.confirm_blobs(sorted(self._saved_digests)), "a saved blob is lost"
+        assert not any(await client.lookup(self._deleted_keys)), "a deleted entry has returned"
+        for key, history in self.histories.items():
+            violation = find_violation(history)
+            assert violation is None, f"the history of key {key.hex()} is not linearizable at {violation}"
+        check_replicas_equal(self._cluster)
+
+    async def _run_operation(self, client: StoreClient) -> None:
+        (operation,) = self._random.choices(
+            [self._use_index, self._use_blobs, self._delete_entry], [14, 5, 1]
+        )
+        with contextlib.suppress(ClusterUnavailableError):
+            await operation(client)
+
+    def _choose_item(self, items: list, create_item):
+        """Prefer recent items, so that clients collide on them."""
+        if self._random.random() < 0.08:
+            items.append(create_item(self._random))
+        return self._random.choice(items[-self._random.choice([3, 12, len(items)]) :])
+
+    async def _use_index(self, client: StoreClient) -> None:
+        key = self._choose_item(self._keys, create_key)
+        known = self._last_results.get(key)
+        expected = self._random.choice(known) if known and self._random.random() < 0.25 else None
+        variant = expected.variant if expected else self._random.choice([b"", b"other"])
+        new = (
+            Entry(variant, self._random.randbytes(4).hex().encode()) if self._random.random() < 0.5 else None
+        )
+        await self._access_key(client, key, Operation(expected, new, get_time()))
+
+    async def _access_key(self, client: StoreClient, key: bytes, operation: Operation) -> None:
+        self.histories[key].append(operation)
+        if operation.expected:
+            (entries,) = await client.replace([(key, operation.expected, operation.new)])
+        elif operation.new:
+            (entries,) = await client.publish([(key, operation.new)])
+        else:
+            (entries,) = await client.lookup([key])
+        operation.result, operation.end_time = tuple(entries), get_time()
+        self._last_results[key] = operation.result
+
+    async def _use_blobs(self, client: StoreClient) -> None:
+        blob = self._choose_item(self._blobs, create_blob)
+        was_saved = blob.digest in self._saved_digests
+        action = self._random.choice(["put", "confirm", "get"])
+        if action == "get":
+            (found,) = await client.get_blobs([blob.digest])
+            assert decode_blob(found) if found else not was_saved, "a saved blob reads as absent"
+        elif action == "confirm" and await client.confirm_blobs([blob.digest]):
+            assert not was_saved, "a saved blob is reported missing"
+        else:
+            if action == "put":
+                await client.put_blobs([blob])
+            self._saved_digests.add(blob.digest)
+
+    async def _delete_entry(self, client: StoreClient) -> None:
+        """Publish an entry and later delete it as GC does, without a tombstone."""
+        key = create_key(self._random)
+        await client.publish([(key, Entry(b"", b"garbage"))])
+        await asyncio.sleep(self._random.uniform(0, 10))
+        for node in self._cluster.get_replicas(key)[:1]:
+            if node.process.is_alive:
+                (deletion,), _ = await asyncio.wait([node.process.spawn(node.store.delete([key], []))])
+                if not deletion.cancelled():
+                    deletion.result()
+                    self._deleted_keys.append(key)
+
+
+async def simulate_faults(seed: int) -> StoreWorkload:
+    """Run one seed. Raises AssertionError on a violation, or TimeoutError if the cluster does not recover."""
+    store_count, replica_count = [(3, 2), (4, 2), (3, 2), (5, 3), (2, 2), (6, 2)][seed % 6]
+    async with SimulatedCluster(seed, store_count, replica_count) as cluster:
+        workload, injector = StoreWorkload(cluster), FaultInjector(cluster)
+        admin, *clients = [await cluster.connect_client() for _ in range(1 + CLIENT_COUNT)]
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(workload.run_client(client)) for client in clients]
+                tasks.append(group.create_task(workload.change_membership(admin)))
+                await injector.run(FAULT_DURATION)
+                await cluster.recover()
+                for task in tasks:
+                    task.cancel()
+            await asyncio.sleep(3)
+            await cluster.recover()
+            await workload.check_final_state(admin)
+        except Exception as error:
+            error.add_note("\n".join([f"seed {seed}; faults:", *injector.log]))
+            raise
+    return workload
+
+
+if __name__ == "__main__":
+    first_seed, last_seed = map(int, sys.argv[1:])
+    operation_count = 0
+    for seed in range(first_seed, last_seed + 1):
+        histories = run_simulation(simulate_faults(seed)).histories.values()
+        operation_count += sum(op.result is not None for history in histories for op in history)
+    print(f"seeds {first_seed} to {last_seed}: {operation_count} completed index operations, no violation")

@@ -1,0 +1,122 @@
+"""What `distributed.Client()` returns in a recell kernel."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Self
+
+from dask.base import compute
+from dask.delayed import delayed
+
+from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster, ClusterHandle
+from recell.client.dask.futures import Future, gather_futures, replace_futures
+from recell.client.dask.scheduler import dask_get, submit_keys
+from recell.client.dask.waiting import find_futures
+from recell.client.executor import Executor
+from recell.client.refs import Ref, RefList
+from recell.client.task import Task, put, put_many
+
+# Options of `submit` and `map` that only affect where or when a task runs.
+_SCHEDULING_HINTS = frozenset(
+    {"allow_other_workers", "batch_size", "fifo_timeout", "key", "priority", "resources", "workers"}
+)
+
+
+class AttachedClient(ClusterHandle):
+    """The task and collection methods of `distributed.Client`, with their parameter names."""
+
+    cluster = AttachedCluster()
+
+    def submit(self, func: Callable[..., Any], *args: Any, **kwargs: Any) -> Future:
+        task, keywords = _create_task(func, **kwargs)
+        return Future(task.submit(*replace_futures(args), **keywords), kwargs.get("key"))
+
+    def map(self, func: Callable[..., Any], *iterables: Iterable[Any], **kwargs: Any) -> list[Future]:
+        task, keywords = _create_task(func, **kwargs)
+        refs = task.map(*[replace_futures(list(iterable)) for iterable in iterables], **keywords)
+        keys = kwargs["key"] if isinstance(kwargs.get("key"), list) else [None] * len(refs)
+        return list(map(Future, refs, keys))
+
+    def gather(self, futures: Any, errors: str = "raise", **hints: Any) -> Any:
+        if isinstance(futures, set | frozenset):
+            return type(futures)(self.gather(list(futures), errors))
+        if isinstance(futures, Iterator):
+            return (self.gather(item, errors) for item in futures)
+        if errors == "skip" and isinstance(futures, list):
+            futures = [item for item in futures if not isinstance(item, Future) or item.exception() is None]
+        return gather_futures(futures)
+
+    def scatter(self, data: Any, *hints: Any, **keyword_hints: Any) -> Any:
+        if isinstance(data, dict):
+            return dict(zip(data, map(Future, put_many(data.values()), data), strict=True))
+        if isinstance(data, range | Iterator):
+            data = list(data)
+        if type(data) in (list, tuple, set, frozenset):
+            return type(data)(map(Future, put_many(data)))
+        return Future(put(data))
+
+    def get(self, dsk: Any, keys: Any, **hints: Any) -> Any:
+        return dask_get(dsk, keys)
+
+    def compute(self, collections: Any, sync: bool = False, **hints: Any) -> Any:
+        """Return a Future for a collection, or a list for a sequence of them; with `sync`, their values."""
+        if not isinstance(collections, list | tuple | set | frozenset):
+            return self.compute([collections], sync)[0]
+        if sync:
+            return list(compute(*collections, scheduler=dask_get))
+        items = [
+            delayed(item) if isinstance(item, list | tuple | set | dict) else item for item in collections
+        ]
+        return list(compute(*items, traverse=False, scheduler=_start_futures))
+
+    def persist(self, collections: Any, **hints: Any) -> Any:
+        if isinstance(collections, list | tuple | set | frozenset):
+            return list(dask_get.persist(list(collections)))
+        return dask_get.persist([collections])[0]
+
+    def cancel(self, futures: Any, **hints: Any) -> None:
+        RefList(future.ref for future in find_futures(futures)).cancel()
+
+    def futures_of(self, futures: Any) -> list[Future]:
+        return find_futures(futures)
+
+    def get_executor(self, pure: bool = True, retries: int | None = None, **hints: Any) -> Executor:
+        return Executor(cache=pure, retries=retries or 0)
+
+    def scheduler_info(self, **hints: Any) -> dict[str, Any]:
+        return {"type": "Scheduler", "address": SCHEDULER_ADDRESS, "workers": self.cluster.workers}
+
+    def nthreads(self) -> dict[str, int]:
+        return {name: worker["nthreads"] for name, worker in self.cluster.workers.items()}
+
+    ncores = nthreads
+    shutdown = ClusterHandle.close
+
+    def restart(self, **hints: Any) -> Self:
+        """Do nothing: workers keep no state between tasks."""
+        return self
+
+    def as_current(self) -> Self:
+        return self
+
+    def upload_file(self, filename: str, **hints: Any) -> None:
+        """Do nothing: each task carries the local modules that it uses."""
+
+    def __getattr__(self, name: str) -> Any:
+        raise AttributeError(f"A Client attached to recell does not support {name!r}")
+
+    def __repr__(self) -> str:
+        return "<Client: attached to recell>"
+
+
+def _create_task(
+    function: Callable[..., Any], /, pure: bool = True, retries: int | None = None, **keywords: Any
+) -> tuple[Task[..., Any], dict[str, Any]]:
+    """Split the keywords of `submit` into a Task's options and the keyword arguments of `function`."""
+    if keywords.pop("actor", False) | keywords.pop("actors", False):
+        raise NotImplementedError("A Client attached to recell does not support actor=True")
+    arguments = {name: value for name, value in keywords.items() if name not in _SCHEDULING_HINTS}
+    return Task(function, retries=retries or 0, cache=pure), replace_futures(arguments)
+
+
+def _start_futures(dask_graph: Any, keys: list[Any]) -> list[Future]:
+    results = submit_keys(dask_graph, keys)
+    return [Future(result if isinstance(result, Ref) else put(result)) for result in results]

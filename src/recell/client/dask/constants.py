@@ -1,0 +1,108 @@
+"""Serializes each object that a graph embeds once, however many tasks use it."""
+
+import re
+import sys
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from recell.client.dask.costs import Kind, is_opaque_function
+from recell.client.dask.futures import Future, replace_futures
+from recell.client.dask.graph import Constant, Graph, Operation
+from recell.client.dask.program import SerializedInput
+from recell.client.refs import Ref, RefList
+from recell.client.session import get_session
+from recell.fingerprint.context import EncodingContext
+from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.objects import encode_value, verify_loadable
+from recell.formats.arguments import replace_leaves
+from recell.formats.content import Content
+from recell.formats.digest import Digest
+from recell.formats.errors import SerializationError
+from recell.formats.merkle import ContentTree, build_tree
+from recell.tracing.scope import suspend_tracing
+
+_RANDOM_NAMES = re.compile(rb"random|default_rng|rvs|sample|secrets|uuid")
+_DASK_COLLECTION_PACKAGES = ("dask.array", "dask.bag", "dask.dataframe")
+
+
+@dataclass(slots=True, eq=False)
+class CapturedConstant:
+    """What stands for all the equal constants of a graph.
+
+    `argument` arrives in a task as the value, and `recipe_argument` replaces it in a recipe. If
+    `is_function`, it is the callable itself, which belongs in the task's function snapshot.
+    """
+
+    argument: Any
+    packages: frozenset[str] = frozenset()
+    recipe_argument: SerializedInput | None = None
+    is_function: bool = False
+    may_be_random: bool = False
+
+
+class ConstantTable:
+    def __init__(self) -> None:
+        self.captured: dict[Constant, CapturedConstant] = {}
+        self._interned: dict[Content | Digest, CapturedConstant] = {}
+        self._context = EncodingContext()
+        self._verified_types: set[type] = set()
+        self._trees: list[ContentTree] = []
+
+    def capture_graph(self, graph: Graph) -> list[SerializationError]:
+        """Store the constants of the non-LOCAL nodes. A node with an unserializable one becomes LOCAL."""
+        errors: dict[Constant, SerializationError] = {}
+        operations = dict.fromkeys(node.operation for node in graph.nodes if node.kind is not Kind.LOCAL)
+        failed_operations: set[Operation] = set()
+        with suspend_tracing():
+            for operation in operations:
+                for constant in operation.constants:
+                    if constant not in self.captured and constant not in errors:
+                        try:
+                            self.captured[constant] = self._capture_value(constant.value)
+                        except SerializationError as error:
+                            errors[constant] = error
+                    if constant in errors:
+                        failed_operations.add(operation)
+        if failed_operations:
+            for node in graph.nodes:
+                if node.operation in failed_operations:
+                    node.kind = Kind.LOCAL
+        if self._trees:
+            get_session().store.put_trees(self._trees)
+            self._trees = []
+        return list(errors.values())
+
+    def _capture_value(self, value: Any) -> CapturedConstant:
+        if replace_leaves(value, (Future, Ref, RefList), lambda leaf: None) is not value:
+            return CapturedConstant(replace_futures(value))
+        encoder = encode_value(value, self._context)
+        findings = encoder.findings
+        packages = _get_packages(findings.modules)
+        if "partd" in packages:
+            raise SerializationError("a disk-based shuffle needs one machine; select the 'tasks' method")
+        if not findings.unfamiliar_types <= self._verified_types:
+            verify_loadable(encoder)
+            self._verified_types |= findings.unfamiliar_types
+        payload = encoder.build_payload()
+        if is_opaque_function(value):
+            may_be_random = bool(_RANDOM_NAMES.search(payload.frames[0]))
+            function = CapturedConstant(value, packages, is_function=True, may_be_random=may_be_random)
+            return self._interned.setdefault(encoder.compute_digest(), function)
+        tree = build_tree(payload)
+        if tree.content not in self._interned:
+            if tree.nodes:
+                self._trees.append(tree)
+            serialized = SerializedInput(tuple(map(bytes, payload.frames))) if findings.files else None
+            ref = RefList.from_contents([tree.content])[0]
+            self._interned[tree.content] = CapturedConstant(ref, packages, serialized)
+        return self._interned[tree.content]
+
+
+def _get_packages(module_names: Iterable[str]) -> frozenset[str]:
+    """Return the third-party packages of `module_names`. Each Dask collection is a package of its own."""
+    packages = {
+        ".".join(name.split(".")[: 2 if name.startswith(_DASK_COLLECTION_PACKAGES) else 1])
+        for name in module_names
+    }
+    return frozenset(name for name in packages - sys.stdlib_module_names if not is_user_module(name))

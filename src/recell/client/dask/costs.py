@@ -1,0 +1,141 @@
+"""A static cost model of library functions.
+
+Costs are estimates from function names and block sizes, never measurements: they decide the task
+boundaries, which must be equal in every run for results to be reused. A function that is not listed here
+is opaque, and its result is always saved. See journal/dask-task-boundaries.md.
+"""
+
+import enum
+import functools
+import types
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+# The unit of cost is one pass over one byte, about 0.5 ns.
+SAVE_COST_PER_BYTE = 32
+FETCH_COST_PER_BYTE = 4
+STEP_COST = 20_000
+PART_COST = 200_000
+FILE_OPEN_COST = 6_000_000
+# Less work than this is not worth a task of its own.
+MIN_TASK_COST = 100_000_000
+# More work than this on independent branches is spread over several tasks.
+MAX_SERIAL_COST = 2_000_000_000
+# A smaller input of an opaque function is saved, because that is cheaper than reading it twice.
+MIN_DIGEST_ONLY_SIZE = FILE_OPEN_COST // SAVE_COST_PER_BYTE
+# The size assumed for a block or partition whose shape is unknown.
+DEFAULT_BLOCK_SIZE = 16 * 2**20
+
+
+class Kind(enum.IntEnum):
+    """What an operation does. An operation that calls several functions has the highest of their kinds."""
+
+    LITERAL = 0
+    SLICE = 1
+    READ = 2
+    EXACT = 3  # The result has the same bytes on every processor.
+    INEXACT = 4  # Rounding may depend on the processor.
+    PERSISTED = 5  # It returns the value of a Ref.
+    OPAQUE = 6  # It may be costly or nondeterministic.
+    LOCAL = 7  # It must run in the client process.
+
+
+class Profile(NamedTuple):
+    """`pass_count` multiplies the bytes processed, and `size_factor` the size that Dask declares."""
+
+    kind: Kind
+    pass_count: int = 1
+    size_factor: int = 1
+
+
+OPAQUE_PROFILE = Profile(Kind.OPAQUE)
+
+_FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
+    Profile(Kind.LITERAL, 0): {
+        "builtins": "bool complex dict float frozenset int list object set slice str tuple",
+        "dask": "_identity_cast apply constructor identity to_container",
+        "toolz": "identity",
+    },
+    Profile(Kind.SLICE): {"_operator": "getitem", "dask": "_getitem getitem"},
+    Profile(Kind.READ): {"dask": "getter getter_inline getter_nofancy"},
+    Profile(Kind.EXACT): {
+        "_operator": "abs add and_ eq ge gt inv invert le lt mul ne neg not_ or_ pos sub truediv xor",
+        "dask": """_concatenate2 _enforce_dtype _trim _vindex_merge _vindex_slice_and_transpose astype
+            concatenate3 concatenate_arrays concatenate_axes concatenate_shaped finalize setitem view""",
+        "method": "astype copy reshape",
+        "numpy": """absolute add all any around array asanyarray asarray bitwise_and bitwise_or bitwise_xor
+            broadcast_to ceil clip concatenate divide equal expand_dims fabs floor full full_like greater
+            greater_equal imag invert isfinite isinf isnan isnat less less_equal logical_and logical_not
+            logical_or logical_xor maximum minimum moveaxis multiply negative not_equal ones ones_like real
+            repeat reshape rint round sign sliding_window_view sqrt square squeeze stack subtract swapaxes
+            transpose trunc where zeros zeros_like""",
+        "xarray": "_apply_mask _scale_offset_decoding",
+    },
+    Profile(Kind.INEXACT): {
+        "dask": """_cumsum_merge _nanmax_skip _nanmin_skip arange chunk_max chunk_min linspace mean_agg
+            moment_agg nannumel numel safe_sqrt _sqrt""",
+        "numpy": """amax amin cumsum deg2rad degrees fmax fmin max min nancumsum nanmax nanmin nanprod nansum
+            prod rad2deg radians sum""",
+    },
+    Profile(Kind.INEXACT, size_factor=3): {"dask": "mean_chunk mean_combine moment_chunk moment_combine"},
+    Profile(Kind.INEXACT, 4): {
+        "_operator": "floordiv mod pow",
+        "dask": "_apply_random _apply_random_func",
+        "numpy": """arccos arcsin arctan arctan2 cos cosh exp expm1 floor_divide hypot log log10 log1p log2
+            power remainder sin sinh tan tanh""",
+    },
+    Profile(Kind.PERSISTED): {"recell": "load_persisted_block"},
+    Profile(Kind.LOCAL): {"dask": "load_chunk load_store_chunk"},
+}
+_PROFILES = {
+    (package, name): profile
+    for profile, packages in _FUNCTION_NAMES.items()
+    for package, names in packages.items()
+    for name in names.split()
+}
+_ARRAY_SOURCE_PACKAGES = frozenset({"h5netcdf", "h5py", "netCDF4", "numpy", "xarray", "zarr"})
+
+
+def get_package(value: Any) -> str:
+    """Return the top-level package that defines the function or class `value`."""
+    return (getattr(value, "__module__", None) or "").partition(".")[0]
+
+
+def is_library_array(value: Any) -> bool:
+    """Return whether indexing `value` only reads data."""
+    return get_package(type(value)) in _ARRAY_SOURCE_PACKAGES and getattr(value, "ndim", 0) != 0
+
+
+def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
+    """Yield (package, name) for each callable in `values`, looking inside partials and compositions."""
+    callables: Iterable[Any] = filter(callable, values)
+    for value in callables:
+        package, type_name = get_package(type(value)), type(value).__name__
+        if type(value) is functools.partial or (package in ("toolz", "cytoolz") and type_name == "curry"):
+            yield from iterate_function_names([value.func, *value.args, *value.keywords.values()])
+        elif package in ("toolz", "cytoolz") and type_name == "Compose":
+            yield from iterate_function_names([value.first, *value.funcs])
+        elif (package, type_name) == ("dask", "methodcaller"):
+            yield "method", value.method
+        elif package == "numpy" and type_name in ("ufunc", "_ArrayFunctionDispatcher"):
+            yield package, value.__name__
+        elif isinstance(value, type) and get_package(value) == "numpy":
+            continue  # A scalar type given as a dtype.
+        elif isinstance(value, types.FunctionType | types.BuiltinFunctionType | type):
+            yield get_package(value), value.__name__
+        else:
+            yield "", getattr(value, "__name__", type_name)
+
+
+def estimate_profile(constants: Iterable[Any]) -> Profile:
+    """Return the profile of an operation that may call every callable in `constants`."""
+    profiles = [_PROFILES.get(name, OPAQUE_PROFILE) for name in iterate_function_names(constants)]
+    return Profile(
+        max((profile.kind for profile in profiles), default=Kind.LITERAL),
+        sum(profile.pass_count for profile in profiles),
+        max((profile.size_factor for profile in profiles), default=1),
+    )
+
+
+def is_opaque_function(value: Any) -> bool:
+    return estimate_profile([value]).kind is Kind.OPAQUE

@@ -1,0 +1,33 @@
+"""Routes a kernel's Dask work to recell. Nothing is imported until user code imports Dask."""
+
+import functools
+from typing import Any
+
+from recell.tracing.import_hooks import call_after_import
+
+
+@functools.cache
+def install() -> None:
+    """Make recell the default Dask scheduler of this process, and make `Client()` attach to it."""
+    call_after_import("dask", _configure_dask)
+    call_after_import("distributed", _hook_distributed)
+    call_after_import("xarray.backends.writers", _guard_zarr_writes)
+
+
+def _configure_dask(dask: Any) -> None:
+    from recell.client.dask.scheduler import dask_get
+
+    # Defaults survive `dask.config.refresh()`. The other shuffle methods need one disk or Dask's own workers.
+    dask.config.update_defaults({"scheduler": dask_get, "dataframe": {"shuffle": {"method": "tasks"}}})
+
+
+def _hook_distributed(distributed: Any) -> None:
+    from recell.client.dask.distributed_hooks import hook_distributed
+
+    hook_distributed(distributed)
+
+
+def _guard_zarr_writes(writers: Any) -> None:
+    from recell.client.dask.zarr_overwrite import guard_to_zarr
+
+    writers.to_zarr = guard_to_zarr(writers.to_zarr)

@@ -1,0 +1,281 @@
+"""Translate Dask graphs into `graph.Graph`. Only this module uses Dask's private interfaces.
+
+High-level graphs are read before optimization, and fused subgraphs are expanded, because fusion would join
+an edited step to the costly steps upstream of it. Blockwise layers are translated once per layer, and never
+materialized.
+"""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeAlias
+
+import msgspec
+from dask._expr import HLGExpr, _HLGExprSequence
+from dask._task_spec import (
+    Alias,
+    DataNode,
+    GraphNode,
+    List,
+    Task,
+    TaskRef,
+    Tuple,
+    _execute_subgraph,
+    convert_legacy_task,
+    parse_input,
+)
+from dask.base import collections_to_expr
+from dask.blockwise import Blockwise, blockwise_token
+from dask.core import flatten
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+
+from recell.client.dask import costs
+from recell.client.dask.costs import Kind
+from recell.client.dask.expressions import CALL, LIST, OPERAND, TUPLE, Expression, encode_literal
+from recell.client.dask.graph import Constant, Graph, Node, Operation
+
+DaskKey: TypeAlias = Any
+# An operation and the keys of its operands. An alias has no operation and one key.
+Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
+
+
+def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
+    """Return the part of `dask_graph`, an expression or a mapping, that the flat list `keys` needs."""
+    source = _GraphSource()
+    source.add_graph(dask_graph)
+    translated: dict[DaskKey, Node] = {}
+    unfinished: dict[DaskKey, Definition] = {}
+    nodes: list[Node] = []
+    stack = list(reversed(keys))
+    while stack:
+        key = stack.pop()
+        if key in translated:
+            continue
+        definition = unfinished.pop(key, None)
+        if definition is None:
+            definition = source.define_key(key)
+            if missing := [operand for operand in definition[1] if operand not in translated]:
+                unfinished[key] = definition
+                if not unfinished.keys().isdisjoint(missing):
+                    raise RuntimeError(f"Cycle detected in the Dask graph at key {key!r}")
+                stack.append(key)
+                stack += reversed(missing)
+                continue
+        operation, operand_keys = definition
+        if operation is None:
+            translated[key] = translated[operand_keys[0]]
+        else:
+            operands = tuple(map(translated.__getitem__, operand_keys))
+            translated[key] = node = source.create_node(key, operation, operands)
+            nodes.append(node)
+    return Graph(nodes, [translated[key] for key in keys])
+
+
+def list_constants(collection: Any) -> list[Any]:
+    """Return the distinct objects that the graph of `collection` embeds."""
+    expression = collections_to_expr(collection).optimize()
+    graph = translate_graph(expression, list(flatten(expression.__dask_keys__())))
+    constants = dict.fromkeys(constant for node in graph.nodes for constant in node.operation.constants)
+    return [constant.value for constant in constants]
+
+
+def get_layer_state(layer: Any) -> dict[str, Any]:
+    """Return the attributes that `layer` had before anything materialized it."""
+    state = {name: value for name, value in vars(layer).items() if name not in ("_cached_dict", "_dims")}
+    if "_cached_keys" in state:
+        state["_cached_keys"] = None
+    return state
+
+
+def is_finalize_key(key: DaskKey) -> bool:
+    """Return whether `key` names the step of `compute` that assembles a collection's blocks."""
+    return isinstance(key, str) and key.startswith("finalize-hlgfinalizecompute")
+
+
+def _encode_task(task: Any, constants: list[Any], keys: dict[DaskKey, int]) -> Expression:
+    """Return the expression of a task or argument, adding to `constants` and to the operand `keys`."""
+    task_type = type(task)
+    if task_type is Alias:
+        return [OPERAND, keys.setdefault(task.target, len(keys))]
+    if isinstance(task, TaskRef):
+        return [OPERAND, keys.setdefault(task.key, len(keys))]
+    if not isinstance(task, GraphNode):
+        return encode_literal(task, constants)
+    if not isinstance(task, Task):
+        return encode_literal(task({}), constants)
+    arguments = [_encode_task(argument, constants, keys) for argument in task.args]
+    if task_type is List or task_type is Tuple:
+        return [LIST if task_type is List else TUPLE, *arguments]
+    keywords = {name: _encode_task(argument, constants, keys) for name, argument in task.kwargs.items()}
+    return [CALL, encode_literal(task.func, constants), arguments, keywords]
+
+
+def _estimate_block_size(layer: Any) -> int:
+    """Return the size in bytes of the largest block of `layer`, or 0 if it is not an array's layer."""
+    annotations = layer.collection_annotations or {}
+    if "chunksize" not in annotations:
+        return 0
+    shape = annotations["chunksize"]
+    if isinstance(layer, Blockwise) and layer.task.kwargs.get("keepdims") is True:
+        # The first layer of a reduction is annotated with the shape of its input.
+        axes = layer.task.kwargs.get("axis")
+        if isinstance(axes, tuple):
+            shape = [length for axis, length in enumerate(shape) if axis not in axes]
+    size = math.prod(shape) * annotations["dtype"].itemsize
+    return costs.DEFAULT_BLOCK_SIZE if math.isnan(size) else max(int(size), 1)
+
+
+class _GraphSource:
+    """The definitions of a Dask graph's keys, translated on demand."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[DaskKey, Any] = {}
+        self._blockwise_layers: dict[str, Blockwise] = {}
+        self._blockwise_definers: dict[str, Callable[[DaskKey], Definition]] = {}
+        self._block_sizes: dict[str, int] = {}
+        self._default_size = 0
+        self._array_nodes: set[Node] = set()
+        self._constants: dict[int, Constant] = {}
+        self._operations: dict[tuple[Any, ...], Operation] = {}
+
+    def add_graph(self, graph: Any) -> None:
+        if isinstance(graph, _HLGExprSequence):
+            for operand in graph.operands:
+                self.add_graph(operand)
+        elif isinstance(graph, HLGExpr):
+            self.add_graph(graph.hlg)
+        elif isinstance(graph, HighLevelGraph):
+            for name, layer in graph.layers.items():
+                self._add_layer(name, layer)
+        elif isinstance(graph, Mapping):
+            self._tasks.update(graph)
+        else:
+            self._tasks.update(graph.__dask_graph__())
+            self._default_size = costs.DEFAULT_BLOCK_SIZE
+
+    def _add_layer(self, name: str, layer: Any) -> None:
+        self._block_sizes[name] = _estimate_block_size(layer)
+        if type(layer) is Blockwise and all(
+            indices is None or set(indices) <= set(layer.output_indices) for _, indices in layer.indices
+        ):
+            self._blockwise_layers[layer.output] = layer
+        else:
+            self._tasks.update(layer.mapping if type(layer) is MaterializedLayer else layer)
+
+    def __contains__(self, key: object) -> bool:
+        if key in self._tasks:
+            return True
+        layer = self._blockwise_layers.get(key[0]) if type(key) is tuple and key else None
+        if layer is None or not isinstance(key, tuple) or len(key) != len(layer.output_indices) + 1:
+            return False
+        return all(
+            coordinate in range(layer.dims[index])
+            for coordinate, index in zip(key[1:], layer.output_indices, strict=True)
+        )
+
+    def define_key(self, key: DaskKey) -> Definition:
+        if key in self._tasks:
+            return self._define_task(key, convert_legacy_task(key, self._tasks[key], self))
+        name = key[0] if type(key) is tuple and key else None
+        if name not in self._blockwise_definers:
+            if name not in self._blockwise_layers:
+                raise KeyError(f"{key!r} is not a key in the Dask graph")
+            self._blockwise_definers[name] = self._translate_blockwise(self._blockwise_layers[name])
+        return self._blockwise_definers[name](key)
+
+    def _define_task(self, key: DaskKey, task: Any) -> Definition:
+        if isinstance(task, Alias):
+            if task.target != key:
+                return None, [task.target]
+            task = DataNode(key, key)
+        if isinstance(task, Task) and task.func is _execute_subgraph:
+            return None, [self._expand_subgraph(*task.args)]
+        return self._translate_task(task)
+
+    def _translate_task(self, task: Any) -> tuple[Operation, list[DaskKey]]:
+        values: list[Any] = []
+        keys: dict[DaskKey, int] = {}
+        code = msgspec.msgpack.encode(_encode_task(task, values, keys))
+        identity = (code, *map(id, values))
+        operation = self._operations.get(identity)
+        if operation is None:
+            constants = tuple(self._constants.setdefault(id(value), Constant(value)) for value in values)
+            operation = self._operations[identity] = Operation(
+                code, constants, costs.estimate_profile(values)
+            )
+        return operation, list(keys)
+
+    def _add_argument(self, key: DaskKey, argument: Any) -> DaskKey:
+        """Define `key` as a task's `argument`, and return it."""
+        if isinstance(argument, TaskRef):
+            argument = Alias(key, argument.key)
+        self._tasks[key] = argument if isinstance(argument, GraphNode) else DataNode(key, argument)
+        return key
+
+    def _expand_subgraph(self, tasks: Any, output_key: DaskKey, input_keys: Any, *inputs: Any) -> DaskKey:
+        scope = object()
+        for key, task in tasks.items():
+            self._tasks[key, scope] = task.substitute({name: (name, scope) for name in task.dependencies})
+        for key, argument in zip(input_keys, inputs, strict=True):
+            self._add_argument((key, scope), argument)
+        return output_key, scope
+
+    def _translate_blockwise(self, layer: Any) -> Callable[[DaskKey], Definition]:
+        """Return a function that defines the keys of `layer`, which contracts no index."""
+        operation, placeholders = self._translate_task(layer.task)
+        arguments = {blockwise_token(index): pair for index, pair in enumerate(layer.indices)}
+        key_builders = [
+            self._create_key_builder(layer, *arguments.get(placeholder, (TaskRef(placeholder), None)))
+            for placeholder in placeholders
+        ]
+        return lambda key: (operation, [build_key(key) for build_key in key_builders])
+
+    def _create_key_builder(self, layer: Any, argument: Any, indices: Any) -> Callable[[DaskKey], DaskKey]:
+        """Return a function from an output key of `layer` to the key of its `argument`."""
+        if indices is None:
+            shared_key = self._add_argument((layer.output, object()), argument)
+            return lambda key: shared_key
+        key_positions = {index: position for position, index in enumerate(layer.output_indices, 1)}
+        positions = [
+            0 if block_count == 1 else key_positions[index]
+            for index, block_count in zip(indices, layer.numblocks[argument], strict=False)
+        ]
+        if argument not in layer.io_deps:
+            return lambda key: (argument, *[position and key[position] for position in positions])
+
+        def build_generated_key(key: DaskKey) -> DaskKey:
+            coordinates = tuple([position and key[position] for position in positions])
+            generated_key = (argument, coordinates)
+            if generated_key not in self._tasks:
+                value = layer.io_deps[argument].get(coordinates, coordinates)
+                self._add_argument(generated_key, parse_input(value))
+            return generated_key
+
+        return build_generated_key
+
+    def create_node(self, key: DaskKey, operation: Operation, operands: tuple[Node, ...]) -> Node:
+        size = self._block_sizes.get(key[0], self._default_size) if type(key) is tuple and key else 0
+        kind = operation.profile.kind
+        if kind <= Kind.READ:
+            kind = _refine_kind(operation, operands)
+            if kind is Kind.READ:
+                size = size or costs.DEFAULT_BLOCK_SIZE
+        node = Node(key, operation, operands, kind, size)
+        if not size and Kind.LITERAL < kind < Kind.PERSISTED:
+            if any(operand.size or operand in self._array_nodes for operand in operands):
+                self._array_nodes.add(node)
+            else:
+                node.kind = Kind.OPAQUE  # An operator of an arbitrary object runs arbitrary code.
+        return node
+
+
+def _refine_kind(operation: Operation, operands: tuple[Node, ...]) -> Kind:
+    """Return the kind of a LITERAL, SLICE or READ `operation` when it is applied to `operands`."""
+    kind = operation.profile.kind
+    computed = [operand for operand in operands if operand.kind is not Kind.LITERAL]
+    if kind is Kind.LITERAL:
+        return Kind.EXACT if computed else Kind.LITERAL
+    if kind is Kind.SLICE or computed:
+        return Kind.SLICE if len(computed) == 1 and computed[0] is operands[0] else Kind.EXACT
+    operations = [operation, *(operand.operation for operand in operands)]
+    values = [constant.value for item in operations for constant in item.constants]
+    return Kind.READ if any(map(costs.is_library_array, values)) else Kind.OPAQUE

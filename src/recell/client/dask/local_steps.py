@@ -1,0 +1,60 @@
+"""Runs the LOCAL nodes of a graph in the calling thread, on the results of its tasks.
+
+These are the steps that assemble a collection, write to a file or an in-memory target, or hold an
+unserializable object. Running them in one thread gives each file and each Zarr chunk one writer.
+"""
+
+from collections import Counter, deque
+from typing import Any
+
+from recell.client.dask.expressions import compile_code
+from recell.client.dask.futures import gather_futures
+from recell.client.dask.graph import Graph, Node
+from recell.client.refs import Ref, RefList
+from recell.formats.content import get_size
+
+MAX_PREFETCH_SIZE = 64 * 2**20
+
+
+def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) -> dict[Node, Any]:
+    """Return the values of `outputs`, given a Ref in `results` for each node that a task computes.
+
+    No step starts before all of its tasks have finished, so a graph may overwrite data that it reads. Each
+    value is fetched shortly before its first use and released after its last.
+    """
+    use_counts = Counter(outputs)
+    steps: deque[Node] = deque()
+    for node in reversed(graph.nodes):
+        if node in use_counts and node not in results:
+            steps.appendleft(node)
+            use_counts.update(node.operands)
+    uses = [*(operand for node in steps for operand in node.operands), *outputs]
+    values = _PrefetchingValues({node: results[node] for node in uses if node in results})
+    for node in steps:
+        constants = [gather_futures(constant.value) for constant in node.operation.constants]
+        operands = [values[operand] for operand in node.operands]
+        values[node] = compile_code(node.operation.code)(constants, operands)
+        use_counts.subtract(node.operands)
+        for operand in node.operands:
+            if not use_counts[operand]:
+                values.pop(operand, None)
+    return {node: values[node] for node in outputs}
+
+
+class _PrefetchingValues(dict[Node, Any]):
+    """Fetches `results`, which are in order of first use, in batches of about MAX_PREFETCH_SIZE bytes."""
+
+    def __init__(self, results: dict[Node, Ref]) -> None:
+        self._results = results
+        sizes = map(get_size, RefList(results.values()).get_contents())
+        self._unfetched = deque(zip(results, sizes, strict=True))
+
+    def __missing__(self, node: Node) -> Any:
+        batch, batch_size = [], 0
+        while self._unfetched and batch_size < MAX_PREFETCH_SIZE:
+            next_node, size = self._unfetched.popleft()
+            batch.append(next_node)
+            batch_size += size
+        fetched = dict(zip(batch, RefList(map(self._results.__getitem__, batch)).result(), strict=True))
+        self.update(fetched)
+        return fetched[node]

@@ -1,0 +1,133 @@
+"""Programs: the parts of a Dask graph that workers run as single tasks."""
+
+import enum
+import itertools
+import types
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+import msgspec
+
+from recell.client.dask.costs import get_package
+from recell.client.dask.expressions import compile_code
+from recell.client.failures import InputMismatchError
+from recell.fingerprint.values import deserialize, hash_value
+from recell.formats.digest import Digest
+from recell.tracing.scope import ignore_reads
+
+# An encoded Program and its inputs.
+Recipe: TypeAlias = tuple[bytes, list[Any]]
+
+_LAZY_ITERATOR_TYPES = (types.GeneratorType, map, filter, zip, enumerate, itertools.chain, itertools.islice)
+
+
+class ResultMode(enum.IntEnum):
+    VALUE = 0  # The value of the only output.
+    DIGEST = 1  # Its BlockDigest.
+    PARTS = 2  # A list with a Ref for each output.
+
+
+class Program(msgspec.Struct, array_like=True):
+    """Straight-line code over a table of values.
+
+    The table holds the runner's functions, then the result of each step; input `i` is at index `~i`. An
+    operation is its code and the indices of its constants. A step is the position of its operation followed
+    by the indices of its operands. `occurrence` only keeps equal calls of an opaque function apart.
+    """
+
+    operations: list[tuple[bytes, tuple[int, ...]]]
+    steps: list[list[int]]
+    outputs: list[int]
+    mode: ResultMode
+    occurrence: int = 0
+
+
+@dataclass(frozen=True)
+class BlockDigest:
+    """Stands for a block that is cheaper to recompute than to store."""
+
+    digest: Digest
+
+
+@dataclass(frozen=True)
+class SerializedInput:
+    """A file-backed input of a recipe. Loading it reads its files, so it is loaded with the recipe."""
+
+    frames: tuple[bytes, ...]
+
+
+@dataclass(frozen=True)
+class _DrainedIterator:
+    """Serializes as an iterator over `items`."""
+
+    items: list[Any]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return iter, (self.items,)
+
+
+@dataclass(frozen=True)
+class ProgramRunner:
+    """The function of every Dask task. `modules` puts its inputs' libraries in its environment."""
+
+    functions: tuple[Any, ...]
+    modules: tuple[types.ModuleType, ...]
+
+    __recell_immutable__ = True
+
+    def __call__(self, code: bytes, inputs: list[Any], recipes: dict[int, Recipe] | None) -> Any:
+        """Run the encoded Program `code`. `recipes` recompute the `inputs` that are BlockDigests."""
+        for index, recipe in (recipes or {}).items():
+            inputs[index] = _recompute_block(recipe, inputs[index])
+        program = _decode_program(code)
+        outputs = _run_program(program, self.functions, inputs)
+        if program.mode is ResultMode.PARTS:
+            from recell.client.task import put_many
+
+            return put_many(outputs)
+        if program.mode is ResultMode.DIGEST:
+            return BlockDigest(hash_value(outputs[0]))
+        return _DrainedIterator(list(outputs[0])) if _is_lazy_iterator(outputs[0]) else outputs[0]
+
+
+_decode_program = msgspec.msgpack.Decoder(Program).decode
+
+
+def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[Any]) -> list[Any]:
+    """Return the outputs of `program`, releasing each intermediate value after its last use."""
+    values = [*functions, *[None] * len(program.steps), *reversed(inputs)]
+    operations = [
+        (compile_code(code), [values[index] for index in indices]) for code, indices in program.operations
+    ]
+    steps = list(enumerate(program.steps, len(functions)))
+    last_uses = {operand: index for index, step in steps for operand in step[1:]}
+    last_uses.update(dict.fromkeys(program.outputs, -1))
+    for index, (operation_index, *operands) in steps:
+        evaluate, constants = operations[operation_index]
+        values[index] = evaluate(constants, [values[operand] for operand in operands])
+        for operand in operands:
+            if last_uses[operand] == index:
+                values[operand] = None
+    return [values[index] for index in program.outputs]
+
+
+def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
+    """Return the block that `recipe` computes. Its reads are not inputs, because its digest is one."""
+    code, inputs = recipe
+    with ignore_reads():
+        inputs = [deserialize(item.frames) if isinstance(item, SerializedInput) else item for item in inputs]
+        (block,) = _run_program(_decode_program(code), (), inputs)
+        if hash_value(block) != expected.digest:
+            raise InputMismatchError(
+                f"An input block no longer has the digest {expected.digest.hex()[:12]}: "
+                "its files changed during the computation, or differ between workers"
+            )
+    return block
+
+
+def _is_lazy_iterator(value: object) -> bool:
+    """Return whether `value` is an unserializable iterator of the kind that bag partitions can be."""
+    return isinstance(value, _LAZY_ITERATOR_TYPES) or (
+        isinstance(value, Iterator) and get_package(type(value)) in ("cytoolz", "dask")
+    )

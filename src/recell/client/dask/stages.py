@@ -1,0 +1,184 @@
+"""Compiles the nodes of a planned graph into stages, each of which becomes one task."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeAlias
+
+import msgspec
+
+from recell.client.dask.constants import CapturedConstant
+from recell.client.dask.costs import MIN_DIGEST_ONLY_SIZE, Kind
+from recell.client.dask.graph import Constant, Graph, Node, Operation
+from recell.client.dask.program import Program, ResultMode
+
+
+@dataclass(slots=True, eq=False, repr=False)
+class Stage:
+    """An encoded Program that computes `root`, or `part_count` slices of which `root` is one.
+
+    `depth` exceeds that of each stage among `inputs`.
+    """
+
+    root: Node
+    code: bytes
+    mode: ResultMode
+    part_count: int
+    functions: tuple[CapturedConstant, ...]
+    inputs: tuple["Source", ...]
+    packages: frozenset[str] = field(init=False)
+    depth: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        packages: set[str] = set()
+        self.depth = 0
+        for source in self.inputs:
+            if isinstance(source, CapturedConstant):
+                packages |= source.packages
+                continue
+            stage = source if isinstance(source, Stage) else source.stage
+            self.depth = max(self.depth, stage.depth + 1)
+            if stage.mode is ResultMode.DIGEST:
+                packages |= stage.packages
+        self.packages = frozenset(packages)
+
+
+class Part(NamedTuple):
+    stage: Stage
+    position: int
+
+
+Source: TypeAlias = CapturedConstant | Stage | Part
+
+
+class StageBuilder:
+    """`stages` lists the stages built so far, each after its inputs."""
+
+    def __init__(self, constants: dict[Constant, CapturedConstant]) -> None:
+        self.stages: list[Stage] = []
+        self._constants = constants
+        self._sources: dict[Node, Source] = {}
+        self._pure_stages: dict[tuple[Any, ...], Stage] = {}
+        self._occurrences: Counter[tuple[Any, ...]] = Counter()
+
+    def add_saved_nodes(self, graph: Graph, splits: dict[Node, list[Node]]) -> None:
+        """Build the stages of the saved nodes in dependency order, which keeps recursion shallow."""
+        for node in graph.nodes:
+            if node.is_saved:
+                self.get_source(node)
+            if slices := splits.get(node):
+                stage = self._build_pure_stage(slices, ResultMode.PARTS)
+                self._sources.update({part: Part(stage, position) for position, part in enumerate(slices)})
+
+    def get_source(self, node: Node) -> Source:
+        """Return where the value of `node` is stored, adding a stage for it if there is none."""
+        source = self._sources.get(node)
+        if source is None:
+            if node.kind is Kind.PERSISTED:
+                source = self._constants[node.operation.constants[0]]
+            elif node.kind is Kind.OPAQUE:
+                source = self._build_opaque_stage(node)
+            else:
+                source = self._build_pure_stage([node], ResultMode.VALUE)
+            self._sources[node] = source
+        return source
+
+    def _build_pure_stage(self, outputs: Sequence[Node], mode: ResultMode) -> Stage:
+        program, functions, inputs = self._build_program(outputs, mode, {})
+        code = msgspec.msgpack.encode(program)
+        identity = (code, functions, inputs)
+        if identity not in self._pure_stages:
+            self._pure_stages[identity] = Stage(outputs[0], code, mode, len(outputs), functions, inputs)
+            self.stages.append(self._pure_stages[identity])
+        return self._pure_stages[identity]
+
+    def _build_opaque_stage(self, node: Node) -> Stage:
+        """Return a stage whose identity has the content of each operand, not the steps that compute it."""
+        operand_sources = {
+            operand: self._get_operand_source(operand)
+            for operand in node.operands
+            if operand.kind is not Kind.LITERAL
+        }
+        program, functions, inputs = self._build_program([node], ResultMode.VALUE, operand_sources)
+        # Dask runs every key, so equal calls must not share one random sample. Inputs from different stages
+        # can turn out equal too, but numbering all calls would tie each identity to its block's position.
+        may_be_random = any(function.may_be_random for function in functions)
+        identity = (msgspec.msgpack.encode(program), functions, () if may_be_random else inputs)
+        program.occurrence = self._occurrences[identity]
+        self._occurrences[identity] += 1
+        self.stages.append(Stage(node, msgspec.msgpack.encode(program), program.mode, 1, functions, inputs))
+        return self.stages[-1]
+
+    def _get_operand_source(self, operand: Node) -> Source:
+        if not operand.is_saved and operand.is_exact and operand.size >= MIN_DIGEST_ONLY_SIZE:
+            return self._build_pure_stage([operand], ResultMode.DIGEST)
+        return self.get_source(operand)
+
+    def _build_program(
+        self, outputs: Sequence[Node], mode: ResultMode, operand_sources: dict[Node, Source]
+    ) -> tuple[Program, tuple[CapturedConstant, ...], tuple[Source, ...]]:
+        """Return the program of `outputs` and their unsaved ancestors, with its functions and inputs."""
+        nodes, boundary = _collect_nodes(outputs, operand_sources)
+        constants = {
+            operation: [self._constants[constant] for constant in operation.constants]
+            for operation in dict.fromkeys([node.operation for node in nodes])
+        }
+        functions = tuple({item: None for items in constants.values() for item in items if item.is_function})
+        # An opaque function may mutate an argument, so equal inputs do not become one object.
+        table = _InputTable(functions, should_merge=outputs[0].kind is not Kind.OPAQUE)
+        indices = {
+            node: table.add_source(operand_sources.get(node) or self._sources[node]) for node in boundary
+        }
+        indices.update(zip(nodes, range(len(functions), len(functions) + len(nodes)), strict=True))
+        encodings: dict[tuple[bytes, tuple[int, ...]], int] = {}
+        positions: dict[Operation, int] = {
+            operation: encodings.setdefault(
+                (operation.code, tuple(map(table.add_source, items))), len(encodings)
+            )
+            for operation, items in constants.items()
+        }
+        get_index = indices.__getitem__
+        steps = [[positions[node.operation], *map(get_index, node.operands)] for node in nodes]
+        return (
+            Program(list(encodings), steps, list(map(get_index, outputs)), mode),
+            functions,
+            tuple(table.inputs),
+        )
+
+
+class _InputTable:
+    """Assigns the indices of a Program's functions and inputs."""
+
+    def __init__(self, functions: Iterable[CapturedConstant], should_merge: bool) -> None:
+        self.inputs: list[Source] = []
+        self._indices: dict[Source, int] = {function: index for index, function in enumerate(functions)}
+        self._should_merge = should_merge
+
+    def add_source(self, source: Source) -> int:
+        index = self._indices.get(source)
+        if index is None:
+            index = ~len(self.inputs)
+            self.inputs.append(source)
+            if self._should_merge:
+                self._indices[source] = index
+        return index
+
+
+def _collect_nodes(outputs: Sequence[Node], given: Iterable[Node]) -> tuple[list[Node], list[Node]]:
+    """Return `outputs` with their unsaved ancestors in postorder, and the saved or `given` nodes they use."""
+    boundary = list(given)
+    visited = {*boundary, *outputs}
+    nodes = []
+    for output in outputs:
+        stack = [(output, iter(output.operands))]
+        while stack:
+            for operand in stack[-1][1]:
+                if operand not in visited:
+                    visited.add(operand)
+                    if not operand.is_saved:
+                        stack.append((operand, iter(operand.operands)))
+                        break
+                    boundary.append(operand)
+            else:
+                nodes.append(stack.pop()[0])
+    return nodes, boundary

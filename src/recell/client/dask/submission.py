@@ -1,0 +1,98 @@
+"""Submits the stages of a graph as batches of ordinary tasks."""
+
+import importlib
+from collections import defaultdict
+from typing import Any
+
+from dask.utils import key_split
+
+from recell.client.capture import Unhashed
+from recell.client.dask.constants import CapturedConstant, ConstantTable
+from recell.client.dask.costs import Kind
+from recell.client.dask.futures import has_failed
+from recell.client.dask.graph import Graph, Node
+from recell.client.dask.planning import plan_graph, propagate_local_nodes
+from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
+from recell.client.dask.stages import Part, Source, Stage, StageBuilder
+from recell.client.refs import Ref, RefList
+from recell.client.session import get_session
+from recell.client.task import Task
+
+
+def report_local_fallback(error: Exception) -> None:
+    get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {error}")
+
+
+class Submission:
+    """The running tasks of `graph`. `results` has a Ref for each non-LOCAL node that the client needs."""
+
+    def __init__(self, graph: Graph) -> None:
+        propagate_local_nodes(graph)
+        constants = ConstantTable()
+        if errors := constants.capture_graph(graph):
+            report_local_fallback(errors[0])
+            propagate_local_nodes(graph)
+        builder = StageBuilder(constants.captured)
+        builder.add_saved_nodes(graph, plan_graph(graph))
+        needed = [operand for node in graph.nodes if node.kind is Kind.LOCAL for operand in node.operands]
+        sources = {
+            node: builder.get_source(node)
+            for node in (*needed, *graph.outputs)
+            if Kind.LITERAL < node.kind < Kind.LOCAL
+        }
+        self._stages = builder.stages
+        self._refs: dict[Source, Ref] = {}
+        try:
+            self._submit_stages()
+        except BaseException:
+            self.cancel_tasks()
+            raise
+        self.results: dict[Node, Ref] = {node: self._get_argument(source) for node, source in sources.items()}
+
+    def cancel_tasks(self) -> None:
+        RefList(self._refs.values()).cancel()
+
+    def find_failed_nodes(self) -> list[Node]:
+        """Wait for every task, and return the nodes whose own task or whose inputs failed."""
+        RefList(self._refs.values()).wait()
+        return [stage.root for stage in self._stages if has_failed(self._refs[stage])]
+
+    def _submit_stages(self) -> None:
+        batches: defaultdict[tuple[Any, ...], list[Stage]] = defaultdict(list)
+        for stage in sorted(self._stages, key=lambda stage: stage.depth):
+            batches[stage.depth, stage.functions, stage.packages].append(stage)
+        for (_, functions, packages), stages in batches.items():
+            runner = ProgramRunner(
+                tuple(function.argument for function in functions),
+                tuple(map(importlib.import_module, sorted(packages))),
+            )
+            refs = Task(runner, name=f"dask:{key_split(stages[0].root.key)}").map(
+                [stage.code for stage in stages],
+                [self._collect_inputs(stage) for stage in stages],
+                [Unhashed(self._collect_recipes(stage)) for stage in stages],
+            )
+            for stage, ref in zip(stages, refs, strict=True):
+                self._refs[stage] = ref
+                if stage.mode is ResultMode.PARTS:
+                    for position, part in enumerate(ref.split(stage.part_count)):
+                        self._refs[Part(stage, position)] = part
+
+    def _get_argument(self, source: Source) -> Any:
+        return source.argument if isinstance(source, CapturedConstant) else self._refs[source]
+
+    def _collect_inputs(self, stage: Stage) -> RefList | list[Any]:
+        arguments = list(map(self._get_argument, stage.inputs))
+        return RefList(arguments) if set(map(type, arguments)) == {Ref} else arguments
+
+    def _collect_recipes(self, stage: Stage) -> dict[int, Recipe] | None:
+        recipes = {
+            index: (source.code, list(map(self._get_recipe_argument, source.inputs)))
+            for index, source in enumerate(stage.inputs)
+            if isinstance(source, Stage) and source.mode is ResultMode.DIGEST
+        }
+        return recipes or None
+
+    def _get_recipe_argument(self, source: Source) -> Any:
+        if isinstance(source, CapturedConstant) and source.recipe_argument:
+            return source.recipe_argument
+        return self._get_argument(source)

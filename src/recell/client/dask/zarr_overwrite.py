@@ -1,0 +1,47 @@
+"""Refuses `to_zarr(mode="w")` over a store that the dataset still reads lazily.
+
+xarray deletes the store before it computes anything, so every block would be read back as fill values.
+"""
+
+import functools
+import inspect
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+
+def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap xarray's `to_zarr(dataset, store, mode, group, ...)` function."""
+
+    @functools.wraps(to_zarr)
+    def write_dataset(dataset: Any, *arguments: Any, **options: Any) -> Any:
+        bound = inspect.signature(to_zarr).bind(dataset, *arguments, **options).arguments
+        store = bound.get("store")
+        root = store if isinstance(store, str | os.PathLike) else getattr(store, "root", None)
+        if bound.get("mode") == "w" and root is not None:
+            for source in _iterate_source_directories(dataset):
+                if source.resolve().is_relative_to(
+                    Path(root, (bound.get("group") or "").strip("/")).resolve()
+                ):
+                    raise ValueError(
+                        f"to_zarr(mode='w') would delete {source} before the dataset has read it. "
+                        "Write to another store, or call load() first"
+                    )
+        return to_zarr(dataset, *arguments, **options)
+
+    return write_dataset
+
+
+def _iterate_source_directories(dataset: Any) -> Iterator[Path]:
+    """Yield the directory of each local Zarr array that the Dask graph of `dataset` reads."""
+    if not any(variable.chunks is not None for variable in dataset.variables.values()):
+        return
+    from recell.client.dask.costs import get_package
+    from recell.client.dask.internals import list_constants
+
+    for source in list_constants(dataset):
+        while get_package(type(source)) == "xarray":
+            source = source.get_array() if hasattr(source, "get_array") else getattr(source, "array", None)
+        if get_package(type(source)) == "zarr" and hasattr(getattr(source, "store", None), "root"):
+            yield Path(source.store.root, source.path)

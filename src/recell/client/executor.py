@@ -1,0 +1,85 @@
+"""`recell.Executor`, the `concurrent.futures` interface to the cluster."""
+
+import concurrent.futures
+import time
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+from recell.client.callbacks import call_when_done
+from recell.client.refs import Ref, RefList
+from recell.client.task import Task
+
+R = TypeVar("R")
+
+
+class Executor(concurrent.futures.Executor):
+    """Runs each call as a memoized task. `task_options` are those of `recell.task`.
+
+    `max_workers` is accepted for compatibility and ignored. Shutting down never stops the cluster.
+    """
+
+    def __init__(self, max_workers: int | None = None, **task_options: Any) -> None:
+        Task(print, **task_options)  # Rejects invalid options now instead of at the first submit.
+        self._task_options = task_options
+        self._pending: set[Future[Any]] = set()
+        self._is_shut_down = False
+
+    def submit(self, fn: Callable[..., R], /, *args: Any, **kwargs: Any) -> Future[R]:
+        ref = self._create_task(fn).submit(*args, **kwargs)
+        future: Future[R] = Future()
+
+        def release_task(future: Future[R]) -> None:
+            self._pending.discard(future)
+            ref.cancel()
+
+        self._pending.add(future)
+        future.add_done_callback(release_task)
+        call_when_done(ref, lambda: _copy_outcome(ref, future))
+        return future
+
+    def map(
+        self,
+        fn: Callable[..., R],
+        *iterables: Iterable[Any],
+        timeout: float | None = None,
+        chunksize: int = 1,
+    ) -> Iterator[R]:
+        """Submit all calls as one batch, and yield their results in order. `chunksize` is ignored."""
+        deadline = None if timeout is None else time.monotonic() + timeout
+        task = self._create_task(fn)
+        return _iterate_results(task.map(*iterables) if iterables else RefList(), deadline)
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        self._is_shut_down = True
+        if cancel_futures:
+            for future in self._pending.copy():
+                future.cancel()
+        if wait:
+            concurrent.futures.wait(self._pending.copy())
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_pending": set()}
+
+    def _create_task(self, function: Callable[..., R]) -> Task[..., R]:
+        if self._is_shut_down:
+            raise RuntimeError("cannot schedule new futures after shutdown")
+        return function if isinstance(function, Task) else Task(function, **self._task_options)
+
+
+def _copy_outcome(ref: Ref, future: Future[Any]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            value = ref.result()
+        except BaseException as error:
+            future.set_exception(error)
+        else:
+            future.set_result(value)
+
+
+def _iterate_results(refs: RefList, deadline: float | None) -> Iterator[Any]:
+    try:
+        for ref in refs:
+            yield ref.result(None if deadline is None else max(deadline - time.monotonic(), 0))
+    finally:
+        refs.cancel()

@@ -1,0 +1,91 @@
+"""Applies seeded edits to generated notebooks, and compares each run with plain execution.
+
+Usage: python -m tests.fuzzing.campaign FIRST_SEED SEED_COUNT [--edits N] [--processes N]
+"""
+
+import argparse
+import collections
+import functools
+import json
+import shutil
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.fuzzing.programs import Program
+from tests.support.notebooks import Project
+
+ORACLE_PATH = Path(__file__).with_name("oracle.py")
+
+
+def write_inputs(program, directory):
+    for name in ("data", "output"):
+        (directory / name).mkdir(parents=True, exist_ok=True)
+    for relative_path, text in program.files.items():
+        path = directory / relative_path
+        if text is None:
+            path.unlink(missing_ok=True)
+        elif not path.exists() or path.read_text() != text:
+            path.write_text(text)
+
+
+def check_run(program, project, seen_inputs):
+    """Assert that outputs, variables and written files are right. Return the needlessly executed cells too."""
+    reference_directory = project.root / "reference"
+    shutil.rmtree(reference_directory, ignore_errors=True)
+    for directory in (project.directory, reference_directory):
+        write_inputs(program, directory)
+    project.environment.update(program.environment)
+    oracle = project.run_python(ORACLE_PATH, "execute", reference_directory, json.dumps(program.cells))
+    expected = json.loads(oracle.stdout)
+
+    result = project.run(program.cells)
+
+    assert result.texts == expected["texts"], f"outputs {result.texts}, expected {expected['texts']}"
+    variables = json.loads(project.run_python(ORACLE_PATH, "checkpoint", project.name).stdout)
+    assert variables == expected["variables"], sorted(variables.items() ^ expected["variables"].items())
+    for path in (reference_directory / "output").iterdir():
+        assert (project.directory / "output" / path.name).read_text() == path.read_text(), path.name
+    needless = [index for index in result.executed if expected["inputs"][index - 1] in seen_inputs]
+    seen_inputs.update(expected["inputs"])
+    return result, needless
+
+
+def run_sequence(seed, edit_count):
+    """Return counts for one notebook. An execution is needless if the cell ran before with equal inputs."""
+    program, counts, seen_inputs = Program(seed), collections.Counter(), set()
+    with tempfile.TemporaryDirectory() as root:
+        project = Project(Path(root))
+        for step in range(edit_count + 1):
+            kind = program.apply_edit() if step else "first run"
+            try:
+                result, needless = check_run(program, project, seen_inputs)
+            except AssertionError as error:
+                cells = "\n".join(f"--- {index}\n{cell}" for index, cell in enumerate(program.cells, 1))
+                print(f"FAILED seed={seed} step={step} edit={kind}: {error}\n{cells}", file=sys.stderr)
+                return counts + collections.Counter(failures=1)
+            for index in needless:
+                cell, reason = program.cells[index - 1], result.get_reason(index)
+                print(f"needless seed={seed} step={step}: {cell!r}: {reason}", file=sys.stderr)
+            if step:
+                counts.update(
+                    edits=1, cells=len(program.cells), executed=len(result.executed), needless=len(needless)
+                )
+    return counts
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("seed_count", type=int)
+    parser.add_argument("--edits", type=int, default=20)
+    parser.add_argument("--processes", type=int, default=4)
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.seed_count)
+    with ThreadPoolExecutor(options.processes) as pool:
+        totals = sum(
+            pool.map(functools.partial(run_sequence, edit_count=options.edits), seeds), collections.Counter()
+        )
+    print(json.dumps({"failures": 0, "needless": 0, **totals}))
+    sys.exit(bool(totals["failures"]))

@@ -1,0 +1,118 @@
+"""Prints the state of a notebook as JSON, from a checkpoint or from plain execution without recell.
+
+Usage: oracle.py checkpoint NAME | oracle.py execute DIRECTORY CELLS_JSON
+"""
+
+import ast
+import contextlib
+import io
+import json
+import os
+import random
+import re
+import sys
+import types
+from pathlib import Path
+
+import numpy as np
+
+VARIABLE_NAME = re.compile(r"\b(?:[nldagpfor][012]|extra|index)\b")
+DEFINITION_NAME = re.compile(r"\b(?:work|Box)\b")
+
+
+class Values(list):
+    def result(self):
+        return list(self)
+
+
+class SerialTask:
+    def __init__(self, function):
+        self.function = function
+
+    def map(self, arguments):
+        return Values(map(self.function, arguments))
+
+    def submit(self, argument):
+        value = self.function(argument)
+        return types.SimpleNamespace(result=lambda: value)
+
+
+def describe_variable(name, value):
+    describers = {
+        "a": lambda: value.tolist(),
+        "g": lambda: value.bit_generator.state,
+        "p": lambda: value.to_dict(),
+        "f": lambda: value(1),
+        "o": lambda: (vars(value), value.scale, value.total()),
+        "r": lambda: value.result(),
+    }
+    return repr(describers.get(name[0], lambda: value)())
+
+
+def describe_variables(namespace):
+    return {
+        name: describe_variable(name, namespace[name]) for name in namespace if VARIABLE_NAME.fullmatch(name)
+    }
+
+
+def find_mutable_ids(value):
+    if isinstance(value, np.ndarray):
+        return {id(value if value.base is None else value.base)}
+    children = [*value.values()] if isinstance(value, dict) else [getattr(value, "items", None)]
+    children += [cell.cell_contents for cell in getattr(value, "__closure__", None) or ()]
+    return set() if isinstance(value, int) else {id(value), *(id(c) for c in children if isinstance(c, list))}
+
+
+def describe_code(value):
+    members = [value, getattr(value, "function", None), getattr(value, "total", None)]
+    codes = [(member.__module__, member.__code__) for member in members if hasattr(member, "__code__")]
+    described = [
+        (module, code.co_name, code.co_code, code.co_consts, code.co_names) for module, code in codes
+    ]
+    return repr((described, getattr(value, "scale", None), getattr(value, "args", None)))
+
+
+def describe_inputs(source, namespace):
+    """Return all that a cell can depend on: its code, the variables it reaches with their aliases, and outside state."""
+    text, seen = ast.unparse(ast.parse(source)), set()
+    identities = {
+        name: find_mutable_ids(namespace[name]) for name in namespace if VARIABLE_NAME.fullmatch(name)
+    }
+    while names := {*VARIABLE_NAME.findall(text), *DEFINITION_NAME.findall(text)} - seen:
+        seen |= names
+        for name in sorted(names & namespace.keys()):
+            text += f" {name} {describe_code(namespace[name])}"
+            if name in identities:
+                aliases = sorted(other for other in identities if identities[other] & identities[name])
+                text += f" {describe_variable(name, namespace[name])} {aliases}"
+    outside_state = {
+        "data/": sorted((path.name, path.read_text()) for path in Path("data").iterdir()),
+        "helpers": (Path("helpers.py").read_text(), getattr(sys.modules.get("helpers"), "CONFIG", None)),
+        "FUZZ_MODE": os.environ.get("FUZZ_MODE"),
+        "randrange": hash(random.getstate()[1]),
+        "randint": np.random.get_state()[2],
+        " / 7": np.get_printoptions()["precision"],
+    }
+    return text + repr([state for marker, state in outside_state.items() if marker in text])
+
+
+def execute_cells(directory, cells):
+    os.chdir(directory)
+    sys.path.insert(0, directory)
+    sys.modules["recell"] = types.SimpleNamespace(task=SerialTask)
+    namespace, texts, inputs = {"__name__": "__main__"}, [], []
+    for source in cells:
+        inputs.append(describe_inputs(source, namespace))
+        with contextlib.redirect_stdout(io.StringIO()) as output:
+            exec(source, namespace)
+        texts.append(output.getvalue())
+    return {"variables": describe_variables(namespace), "texts": texts, "inputs": inputs}
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "execute":
+        print(json.dumps(execute_cells(sys.argv[2], json.loads(sys.argv[3]))))
+    else:
+        import recell
+
+        print(json.dumps(describe_variables(recell.load_checkpoint(sys.argv[2]))))

@@ -61,8 +61,8 @@ class AuditBackend:
             "os.listdir": _record_listing,
             "os.scandir": _record_listing,
             "os.mkdir": _record_directory_creation,
-            "os.remove": functools.partial(_record_removal, False),
-            "os.rmdir": functools.partial(_record_removal, True),
+            "os.remove": functools.partial(_record_removal, False, False),
+            "os.rmdir": functools.partial(_record_removal, True, False),
             "os.rename": _record_rename,
             "os.link": _record_link,
             "os.symlink": lambda recorder, _, path, dir_fd: _record_link(recorder, None, path, -1, dir_fd),
@@ -70,6 +70,10 @@ class AuditBackend:
         }
         for event in (*_PROCESS_EVENTS, "sqlite3.connect", "ctypes.dlopen"):
             self._handlers[event] = functools.partial(_record_unobservable, event)
+        self._tree_removal_handlers: dict[str, Callable[..., None]] = {
+            "os.remove": self._handlers["os.remove"],
+            "os.rmdir": functools.partial(_record_removal, True, True),
+        }
         sys.addaudithook(self._handle_event)
         # The "open" event omits dir_fd, so rmtree has to use whole paths.
         vars(shutil).update(_use_fd_functions=False, _rmtree_impl=vars(shutil)["_rmtree_unsafe"])
@@ -103,7 +107,9 @@ class AuditBackend:
 
     def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in self._handlers and is_recording():
-            self._record_operation(self._handlers[event], *arguments)
+            is_removing_tree = self.thread_modes[threading.get_native_id()] == Mode.REMOVE_TREE
+            if handler := (self._tree_removal_handlers if is_removing_tree else self._handlers).get(event):
+                self._record_operation(handler, *arguments)
 
     def _record_operation(self, handler: Callable[..., None], *arguments: Any) -> None:
         with self._lock, suspend_tracing():
@@ -178,9 +184,11 @@ def _record_directory_creation(recorder: Recorder, path: Any, mode: int, dir_fd:
         recorder.record_directory_creation(path)
 
 
-def _record_removal(is_directory: bool, recorder: Recorder, path: Any, dir_fd: int) -> None:
+def _record_removal(
+    is_directory: bool, is_recursive: bool, recorder: Recorder, path: Any, dir_fd: int
+) -> None:
     if path := _normalize_path(recorder, path, dir_fd):
-        recorder.record_removal(path, is_directory)
+        recorder.record_removal(path, is_directory, is_recursive)
 
 
 def _record_rename(recorder: Recorder, source: Any, destination: Any, *dir_fds: int) -> None:

@@ -73,7 +73,7 @@ class FileDigests:
         for path, key in keys.items():
             if digest := self._digests.get(key):
                 accept_digest(path, digest)
-        if self._index and count_pending_bytes() >= MIN_SHARED_BYTES:
+        if self._index is not None and count_pending_bytes() >= MIN_SHARED_BYTES:
             entry_lists = self._index.lookup([keys[path] for path in statuses])
             for path, entries in zip(list(statuses), entry_lists, strict=True):
                 if entries:
@@ -105,7 +105,7 @@ class FileDigests:
         if len(self._digests) > MAX_CACHED_DIGESTS:
             self._digests = {}
         self._digests.update(digests)
-        if self._index and should_publish and digests:
+        if self._index is not None and should_publish and digests:
             self._index.publish([(key, Entry(b"", INLINE_TAG + digest)) for key, digest in digests.items()])
 
 

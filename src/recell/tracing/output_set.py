@@ -19,7 +19,8 @@ class _Output(NamedTuple):
 class OutputSet:
     """Outputs are keyed by physical path, so that aliases through linked directories agree."""
 
-    def __init__(self, overlay: Overlay) -> None:
+    def __init__(self, overlay: Overlay, temporary_prefix: str) -> None:
+        self._temporary_prefix = temporary_prefix
         self._overlay = overlay
         self._outputs: dict[str, _Output] = {}
         self._names: dict[str, set[str]] = {}
@@ -76,22 +77,25 @@ class OutputSet:
         return path in self._cleared_trees or not self._cleared_trees.isdisjoint(iterate_ancestors(path))
 
     def is_temporary(self, path: str) -> bool:
-        """Return whether the work created `path` and has removed it again."""
-        output = self._outputs.get(self.resolve_parents(path)) if self._outputs else None
-        return output is not None and output.is_new and not os.path.lexists(self.locate(path))
+        """Return whether `path` is in an entry of the temporary directory that the work created and removed."""
+        path = self.resolve_parents(path) if self._outputs else ""
+        if not path.startswith(self._temporary_prefix):
+            return False
+        entry = self._temporary_prefix + path.removeprefix(self._temporary_prefix).partition("/")[0]
+        output = self._outputs.get(entry)
+        return output is not None and output.is_new and not os.path.lexists(self._overlay.locate(entry))
 
     def get_names(self, directory: str) -> set[str]:
-        """Return the names of the outputs in `directory`, except temporary ones."""
-        names = self._names.get(self.resolve_directory(directory), ()) if self._outputs else ()
-        return {name for name in names if not self.is_temporary(os.path.join(directory, name))}
+        """Return the names of the outputs in `directory`."""
+        return self._names.get(self.resolve_directory(directory), set()) if self._outputs else set()
 
     def list_writes(self) -> list[Write]:
         """Return the changes that lead to the present state, parents first."""
         writes = []
-        for physical_path, (path, is_new) in sorted(self._outputs.items()):
+        for physical_path, (path, _) in sorted(self._outputs.items()):
             location = self._overlay.locate(physical_path)
             status = get_status(location, follow_symlinks=False)
-            is_deleted = physical_path in self._cleared_trees if status else not is_new
+            is_deleted = physical_path in self._cleared_trees if status else not self.is_temporary(path)
             if is_deleted and self._cleared_trees.isdisjoint(iterate_ancestors(physical_path)):
                 writes.append(Write(EffectKind.DELETE, path))
             if status and stat.S_ISDIR(status.st_mode):

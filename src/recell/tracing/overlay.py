@@ -23,11 +23,13 @@ class Overlay:
         self._changed_names: dict[str, set[str]] = {}
 
     def __contains__(self, path: str) -> bool:
-        return path in self._paths
+        """Return whether `path` is staged, or hidden because a parent was deleted or replaced by a file."""
+        staged_parents = self._paths.intersection(iterate_ancestors(path)) if self._paths else ()
+        return path in self._paths or not all(os.path.isdir(self.directory + name) for name in staged_parents)
 
     def locate(self, path: str) -> str:
         """Return the real path that holds the state of `path`."""
-        return self.directory + path if path in self._paths else path
+        return self.directory + path if path in self else path
 
     def has_changed_entries(self, directory: str) -> bool:
         return directory in self._changed_names or directory in self._paths

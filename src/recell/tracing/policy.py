@@ -2,6 +2,7 @@
 
 import os
 import sys
+import tempfile
 from collections.abc import Iterable
 
 import msgspec
@@ -29,6 +30,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     """
 
     notebook_prefix: str
+    temporary_prefix: str
     tracked_prefixes: tuple[str, ...]
     ignored_prefixes: tuple[str, ...]
     program_directories: frozenset[str]
@@ -69,6 +71,7 @@ def create_policy(view: View, internal_directories: Iterable[str]) -> PathPolicy
     search_path = {os.path.normpath(entry) for entry in os.get_exec_path(view.environ) if entry[:1] == "/"}
     return PathPolicy(
         notebook_prefix=os.path.join(view.directory, ""),
+        temporary_prefix=os.path.join(os.path.realpath(tempfile.gettempdir()), ""),
         tracked_prefixes=(*roots, "/dev/shm/", "/run/media/"),
         ignored_prefixes=(
             *default_prefixes - roots,

@@ -36,7 +36,7 @@ class Recorder:
     def __init__(self, policy: PathPolicy, staging_directory: str = "") -> None:
         self.policy = policy
         self.overlay = Overlay(staging_directory)
-        self.outputs = OutputSet(self.overlay)
+        self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
         self.log = AccessLog()
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
@@ -176,7 +176,8 @@ class Recorder:
         elif not self.policy.contains_root(path) if status else self._check_writable(os.path.dirname(path)):
             self.outputs.add_directory(path)
 
-    def record_removal(self, path: str, is_directory: bool) -> None:
+    def record_removal(self, path: str, is_directory: bool, is_recursive: bool) -> None:
+        """Record an unlink or rmdir. A recursive removal would have removed any other entries too."""
         status = get_status(self.outputs.locate(path), follow_symlinks=False)
         if stat.S_ISDIR(status.st_mode) != is_directory if status else is_directory:
             self.record_probe(path)
@@ -187,8 +188,7 @@ class Recorder:
         elif self.overlay.list_directory(self.outputs.resolve_directory(path)):
             self.record_listing(path)
         else:
-            # Work that lists a directory and then removes it would remove any other entries too.
-            if not self._listings.pop((path, "*"), None):
+            if not is_recursive:
                 self.record_listing(path)
             self.outputs.clear_tree(path)
 
@@ -203,18 +203,23 @@ class Recorder:
     def record_rename(self, source: str, destination: str) -> None:
         """Record a rename. Either absolute path may be untracked."""
         physical_source = self.outputs.resolve_parents(source)
-        tree = self.overlay.list_tree(physical_source)
-        suffixes = [path.removeprefix(physical_source) for path, _ in tree]
-        if self.policy.is_tracked(source):
+        tree = {
+            path.removeprefix(physical_source): kind for path, kind in self.overlay.list_tree(physical_source)
+        }
+        is_source_tracked = self.policy.is_tracked(source)
+        if is_source_tracked:
             self.record_read(source)
-            for suffix, (_, is_directory) in zip(suffixes, tree, strict=True):
+            for suffix, is_directory in tree.items():
                 (self.record_listing if is_directory else self.record_read)(source + suffix)
-                self.outputs.add_removal(source + suffix)
+        if not tree or source == destination or destination.startswith(source + "/"):
+            return
         if self.policy.is_tracked(destination):
-            if tree and tree[0][1]:
-                self.record_probe(destination)
-            for suffix in suffixes:
+            if not self._check_rename_destination(destination, is_directory=tree[""]):
+                return
+            for suffix in tree:
                 self.outputs.add_entry(destination + suffix)
+        for suffix in tree if is_source_tracked else ():
+            self.outputs.add_removal(source + suffix)
 
     def record_mode_change(self, path: str, mode: int) -> None:
         self.record_probe(path)
@@ -258,9 +263,7 @@ class Recorder:
         reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
         log.inputs = [item for item in reduced_inputs if item]
         log.inputs += [
-            item
-            for (path, _), item in self._listings.items()
-            if not self.outputs.is_cleared(os.path.dirname(path)) and not self.outputs.is_temporary(path)
+            item for (path, _), item in self._listings.items() if not self.outputs.is_temporary(path)
         ]
         return log
 
@@ -284,8 +287,8 @@ class Recorder:
         path = item.subject
         if item.kind != ObservationKind.PROBE:
             return item
-        if self.has_read(path) or self.outputs.is_cleared(path) or self.outputs.is_temporary(path):
-            return item if item.state == ABSENT and self.has_read(path) else None
+        if (item.state != ABSENT and self.has_read(path)) or self.outputs.is_temporary(path):
+            return None
         if item.state == DIRECTORY:
             return None if path in output_parents or self.outputs.is_determined(path) else item
         if not self.outputs.is_determined(path):
@@ -296,6 +299,17 @@ class Recorder:
             # Had the directory existed, the work might have emptied it first.
             return _observe_listing(path, {}, "*", self.outputs.get_names(path))
         return item
+
+    def _check_rename_destination(self, path: str, is_directory: bool) -> bool:
+        status = get_status(self.outputs.locate(path), follow_symlinks=False)
+        if status and stat.S_ISDIR(status.st_mode) != is_directory:
+            self.record_probe(path)
+            return False
+        if is_directory:
+            self.record_listing(path)
+            if self.overlay.list_directory(self.outputs.resolve_directory(path)):
+                return False
+        return self._check_writable(os.path.dirname(path))
 
     def _check_writable(self, path: str) -> bool:
         if os.access(self.outputs.locate(path), os.W_OK):

@@ -22,7 +22,9 @@ class Mode(enum.IntEnum):
     RECORD = 0
     # A library replaces its destination whatever it finds there, so probes are not inputs.
     IGNORE_PROBES = 1
-    SUSPENDED = 2
+    # A whole tree is being removed, so listings are not inputs either.
+    REMOVE_TREE = 2
+    SUSPENDED = 3
 
 
 class ThreadModes(Protocol):

@@ -4,6 +4,7 @@ import os
 import threading
 from typing import Any
 
+from recell.tracing.access_log import NoteKind
 from recell.tracing.file_states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_function
@@ -11,7 +12,9 @@ from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
     Mode,
     ThreadMode,
+    add_note,
     is_recording,
+    make_absolute,
     mark_volatile,
     record_read,
     suspend_tracing,
@@ -36,6 +39,7 @@ def install_library_hooks() -> None:
         wrap_function(module_name, qualified_name, _call_ignoring_probes)
     for name in ("copy", "copy2", "move"):
         wrap_function("shutil", name, _copy_file)
+    wrap_function("shutil", "rmtree", _remove_tree)
     wrap_function("subprocess", "Popen.__init__", _start_program)
     wrap_function(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
@@ -52,6 +56,13 @@ def _copy_file(original: Function, src: Any, dst: Any, *args: Any, **kwargs: Any
         involves_directory = os.path.isdir(src) or os.path.isdir(dst)
     with ThreadMode(Mode.RECORD if involves_directory else Mode.IGNORE_PROBES):
         return original(src, dst, *args, **kwargs)
+
+
+def _remove_tree(original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+    if is_recording() and kwargs.get("dir_fd") is None:
+        add_note(NoteKind.PROBE, make_absolute(path))
+    with ThreadMode(Mode.REMOVE_TREE):
+        return original(path, *args, **kwargs)
 
 
 def _start_program(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -5,11 +5,13 @@ Every other connection is seen by the tracer and makes the work volatile.
 
 import functools
 from contextlib import AbstractContextManager
+from types import ModuleType
 from typing import Any
 from urllib.parse import urlsplit
 
 from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
+from recell.tracing.import_hooks import call_after_import
 from recell.tracing.scope import add_note, is_recording, mark_volatile, state
 from recell.tracing.urls import (
     VersionUnavailableError,
@@ -40,8 +42,20 @@ def install_network_hooks() -> None:
         for name in _READ_METHODS + _LISTING_METHODS:
             wrapper = functools.partial(_read_object, name in _LISTING_METHODS)
             wrap_function(module_name, f"{class_name}.{name}", wrapper)
+        call_after_import(module_name, functools.partial(_rebind_blocking_methods, class_name))
     for module_name, class_name in _FILE_CLASSES:
         wrap_function(module_name, f"{class_name}.read", _read_open_object)
+
+
+def _rebind_blocking_methods(class_name: str, module: ModuleType) -> None:
+    """Redo definitions such as `exists = sync_wrapper(_exists)`, which captured the unwrapped coroutine."""
+    from fsspec.asyn import sync_wrapper
+
+    owner = getattr(module, class_name)
+    for name in _READ_METHODS + _LISTING_METHODS:
+        coroutine_function = getattr(owner, name)
+        if getattr(vars(owner).get(name[1:]), "__wrapped__", None) is coroutine_function.__wrapped__:
+            setattr(owner, name[1:], sync_wrapper(coroutine_function))
 
 
 def _connect_socket(original: Function, /, *args: Any) -> Any:

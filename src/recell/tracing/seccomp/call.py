@@ -5,6 +5,7 @@ import itertools
 import os
 import socket
 
+from recell.tracing.scope import Mode
 from recell.tracing.seccomp.kernel import ProcessMemory, invoke_syscall
 from recell.tracing.seccomp.syscalls import (
     AT_FDCWD,
@@ -65,6 +66,10 @@ class Call:
     def get_process_id(self) -> int:
         with open(f"/proc/{self.thread_id}/status", "rb") as stream:
             return int(stream.read().partition(b"\nTgid:")[2].split(maxsplit=1)[0])
+
+    def is_removing_tree(self) -> bool:
+        """Return whether the caller is `shutil.rmtree` or rm."""
+        return self.mode == Mode.REMOVE_TREE or os.readlink(f"/proc/{self.thread_id}/exe").endswith("/bin/rm")
 
     def duplicate_descriptor(self, descriptor: int) -> int:
         """Return a descriptor of this process that shares its offset with the caller's `descriptor`."""

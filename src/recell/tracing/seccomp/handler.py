@@ -103,7 +103,7 @@ class SyscallHandler:
         return self._open_file(call, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, call.options[0])
 
     def _handle_list(self, call: Call) -> int | None:
-        if path := self._get_listed_directory(call):
+        if (path := self._get_listed_directory(call)) and not call.is_removing_tree():
             self.recorder.record_listing(path)
         return self._list_staged(call, path)
 
@@ -135,7 +135,7 @@ class SyscallHandler:
         if self.recorder.is_created_in_place(path) and not self._is_staged(path):
             # Lock files and journals are shared with other processes, so their removal is too.
             return None
-        self.recorder.record_removal(path, is_directory)
+        self.recorder.record_removal(path, is_directory, is_directory and call.is_removing_tree())
         return self._stage_change(
             lambda: self._overlay.remove_entry(self._resolve_parents(path), is_directory)
         )

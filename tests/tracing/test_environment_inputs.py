@@ -1,0 +1,73 @@
+import os
+
+import msgspec
+import pytest
+
+from recell.formats.errors import InvalidInputError
+from recell.formats.trace import ObservationKind
+from recell.tracing.view import capture_view, hash_settings
+from tests.support.traced_process import TracedProcess
+
+
+def describe_changes(execution, **variables):
+    environ = {**execution.view.environ, **variables}
+    return execution.describe_changes(msgspec.structs.replace(execution.view, environ=environ))
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "os.getenv('REGION')",
+        "'REGION' in os.environ",
+        "os.environb.get(b'REGION')",
+        "dict(os.environ)",
+        "os.system('echo $REGION')",
+        "subprocess.run([sys.executable, '-Ic', 'import os; os.environ.get(\"REGION\")'])",
+        "subprocess.run(['sh', 'script.sh'])",
+        "os.waitpid(os.fork() or os._exit(bool(os.getenv('REGION'))), 0)",
+    ],
+)
+def test_variable_read_is_an_input_and_the_login_is_not(process, directory, source):
+    (directory / "script.sh").write_text("echo ${REGION}")
+    execution = process.execute(source)
+    assert describe_changes(execution, USER="colleague", RECELL_HOME="/elsewhere") == []
+    assert describe_changes(execution, REGION="arctic")
+
+
+def test_variable_set_before_it_is_read_is_not_an_input(process):
+    assert process.execute("os.environ['REGION'] = 'arctic'; os.environ['REGION']").log is None
+
+
+def test_values_are_not_recorded(directory):
+    with TracedProcess(directory, TOKEN="dummy-secret") as process:
+        execution = process.execute("os.environ['TOKEN']")
+    assert execution.get_subjects(ObservationKind.ENVIRONMENT_VARIABLE) == ["TOKEN"]
+    assert b"dummy-secret" not in msgspec.msgpack.encode(execution.trace)
+
+
+def test_program_is_identified_by_content_wherever_the_search_path_finds_it(directory, tmp_path):
+    for name, text in [("first", "1"), ("copy", "1"), ("upgraded", "2")]:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "regrid").write_text(f"#!/bin/sh\necho {text}")
+        (tmp_path / name / "regrid").chmod(0o755)
+    with TracedProcess(directory, PATH=f"{os.defpath}:{tmp_path}/first") as process:
+        execution = process.execute("subprocess.run(['regrid'], check=True)")
+    assert describe_changes(execution, PATH=f"{tmp_path}/copy") == []
+    assert describe_changes(execution, PATH=f"{tmp_path}/upgraded") == ["program regrid"]
+    assert describe_changes(execution, REGRID_METHOD="bilinear") == ["environment variable REGRID_*"]
+
+
+def test_settings_cover_the_time_zone_but_not_the_location(directory, tmp_path, monkeypatch):
+    monkeypatch.chdir(directory)
+    digest = hash_settings(capture_view(directory))
+    monkeypatch.chdir(tmp_path)
+    assert hash_settings(capture_view(tmp_path)) == digest
+    monkeypatch.setenv("TZ", "Pacific/Chatham")
+    assert hash_settings(capture_view(tmp_path)) != digest
+
+
+@pytest.mark.parametrize("roots", ["/data", "era5=", "a/b=/data", "..=/data", "a=/x:a=/y"])
+def test_malformed_data_roots_are_refused(roots, directory, monkeypatch):
+    monkeypatch.setenv("RECELL_DATA_ROOTS", roots)
+    with pytest.raises(InvalidInputError, match="RECELL_DATA_ROOTS"):
+        capture_view(directory)

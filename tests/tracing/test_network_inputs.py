@@ -1,0 +1,100 @@
+import fsspec
+import msgspec
+import pytest
+
+from tests.support.http_server import run_http_server
+from tests.support.s3_server import BUCKET, get_storage_options, run_s3_server
+from tests.support.traced_process import TracedProcess
+
+CLIENTS = {
+    "urllib": "import urllib.request; result = urllib.request.urlopen(url).read()",
+    "requests": "import requests; result = requests.get(url).content",
+    "fsspec open": "import fsspec\nwith fsspec.open(url) as stream: result = stream.read()",
+    "fsspec cat": "import fsspec; result = fsspec.filesystem('http').cat(url)",
+}
+CONNECT = "import http.client; connection = http.client.HTTPConnection({!r}); "
+REQUEST = "connection.request('GET', '/index'); connection.getresponse().read()"
+
+
+@pytest.fixture
+def bodies():
+    return {"/index": b"1", "/unversioned/index": b"1"}
+
+
+@pytest.fixture
+def base_url(bodies, monkeypatch):
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    with run_http_server(bodies) as url:
+        yield url
+
+
+@pytest.fixture(scope="module")
+def s3_environment(tmp_path_factory):
+    with run_s3_server(tmp_path_factory.mktemp("s3")) as environment:
+        yield environment
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+def test_read_with_no_version_is_volatile(base_url, any_process, client):
+    for _ in range(2):
+        execution = any_process.execute(f"url = '{base_url}/unversioned/index'; {CLIENTS[client]}")
+        assert execution.result == b"1"
+        assert execution.trace.volatile_reasons
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+def test_immutable_prefix_covers_only_its_own_urls(base_url, directory, client):
+    with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{base_url}/unversioned/") as process:
+        assert (
+            process.execute(f"url = '{base_url}/unversioned/index'; {CLIENTS[client]}").describe_changes()
+            == []
+        )
+        assert process.execute(f"url = '{base_url}/index'; {CLIENTS['urllib']}").trace.volatile_reasons
+
+
+def test_immutable_server_covers_any_client(base_url, directory):
+    with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{base_url}/") as process:
+        assert (
+            process.execute(CONNECT.format(base_url.removeprefix("http://")) + REQUEST).describe_changes()
+            == []
+        )
+
+
+@pytest.mark.parametrize("client", ["fsspec open", "fsspec cat"])
+def test_http_etag_is_an_input(base_url, bodies, any_process, client):
+    executions = [any_process.execute(f"url = '{base_url}/index'; {CLIENTS[client]}") for _ in range(2)]
+    assert [execution.describe_changes() for execution in executions] == [[], []]
+    bodies["/index"] = b"2"
+    assert all(execution.describe_changes() == [f"{base_url}/index version"] for execution in executions)
+
+
+def test_use_of_a_connection_opened_by_earlier_work_is_volatile(base_url, process):
+    process.execute(CONNECT.format(base_url.removeprefix("http://")) + REQUEST)
+    assert process.execute("pass").log is None
+    assert "used the network" in process.execute(REQUEST).trace.volatile_reasons[0]
+
+
+def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process):
+    options = get_storage_options(s3_environment)
+    s3 = fsspec.filesystem("s3", **options)
+    s3.pipe_file(f"{BUCKET}/years/1990", b"1")
+    process.execute(f"import fsspec, xarray; options = {options!r}; s3 = fsspec.filesystem('s3', **options)")
+
+    read = process.execute(f"result = s3.open('{BUCKET}/years/1990').read()")
+    listing = process.execute(f"s3.glob('{BUCKET}/years/*')")
+    probe = process.execute(f"s3.exists('{BUCKET}/years/1991')")
+    assert options["secret"].encode() not in msgspec.msgpack.encode(read.trace)
+    s3.pipe_file(f"{BUCKET}/years/1990", b"1")
+    assert read.describe_changes() == listing.describe_changes() == probe.describe_changes() == []
+    s3.pipe({f"{BUCKET}/years/1990": b"22", f"{BUCKET}/years/1991": b"3"})
+    assert read.describe_changes() == [f"s3://{BUCKET}/years/1990 version"]
+    assert listing.describe_changes()
+    assert probe.describe_changes()
+    assert process.execute(f"result = s3.open('{BUCKET}/years/1990').read()").result == b"22"
+
+    store = f"'s3://{BUCKET}/t.zarr', storage_options=options"
+    assert process.execute(f"xarray.Dataset({{'t': ('x', [1, 2])}}).to_zarr({store})").trace.volatile_reasons
+    total = process.execute(f"result = int(xarray.open_zarr({store}, chunks=None).t.sum())")
+    assert (total.result, total.describe_changes()) == (3, [])
+    s3.pipe_file(f"{BUCKET}/t.zarr/t/c/0", b"rewritten")
+    assert f"s3://{BUCKET}/t.zarr/t/c/0 version" in total.describe_changes()

@@ -1,5 +1,6 @@
 """Detection of arrays in one payload that overlap in memory, so that they are restored as views."""
 
+import array as array_module
 import collections
 import itertools
 import pickle
@@ -67,9 +68,8 @@ def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory]:
         uses_by_owner[id(find_memory_owner(use.array))].append(use)
     layouts = {}
     for candidates in uses_by_owner.values():
-        if not isinstance(
-            owner := find_memory_owner(candidates[0].array), numpy.ndarray
-        ) and encoder.has_encoded(owner):
+        owner = find_memory_owner(candidates[0].array)
+        if isinstance(owner, bytearray | array_module.array) and encoder.has_encoded(owner):
             bounds = get_bounds(numpy.frombuffer(owner, numpy.uint8))
             layouts.update(dict.fromkeys(map(make_layout_key, candidates), SharedMemory(owner, *bounds)))
             continue

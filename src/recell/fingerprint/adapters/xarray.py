@@ -60,7 +60,7 @@ def _reduce_data_store(store: object, encoder: Encoder) -> Reduction | Reference
 
 @register_reducer(CachingFileManager)
 def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
-    opener, arguments, mode, keyword_arguments, lock, _ = manager.__getstate__()
+    opener, arguments, mode, keyword_arguments, lock, _, *other_state = manager.__getstate__()
     if arguments and isinstance(arguments[0], str | os.PathLike) and os.path.isabs(arguments[0]):
         path = os.fspath(arguments[0])
         is_read_only = not isinstance(mode, str) or mode in ("r", "rb")
@@ -68,7 +68,7 @@ def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
             raise TypeError(f"restoring it would open {path} with mode {mode!r}")
         arguments = (reduce_file(path, encoder) if is_read_only else reduce_path(path), *arguments[1:])
     # A manager id of None makes the restored manager draw a new one, so it never gets a cached handle.
-    state = (opener, arguments, mode, dict(keyword_arguments), lock, None)
+    state = (opener, arguments, mode, dict(keyword_arguments), lock, None, *other_state)
     return reduce_with_state(manager, state, Sharing.PRESERVED)
 
 

@@ -7,8 +7,9 @@ from dask.base import compute
 from dask.delayed import delayed
 
 from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster, ClusterHandle
+from recell.client.dask.evaluation import submit_keys
 from recell.client.dask.futures import Future, gather_futures, replace_futures
-from recell.client.dask.scheduler import dask_get, submit_keys
+from recell.client.dask.scheduler import dask_get
 from recell.client.dask.waiting import find_futures
 from recell.client.executor import Executor
 from recell.client.refs import Ref, RefList

@@ -31,6 +31,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """`load_config` resolves it against the cluster file's directory, and defaults it to `data/<id>`."""
     slots: Annotated[int, msgspec.Meta(ge=1)] = 1
     """Number of tasks that a worker runs concurrently."""
+    memory_limit: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """Bytes of memory for all of a worker's tasks together."""
+    owner: str | None = None
+    """If set, a worker runs only this user's tasks."""
 
     @property
     def host(self) -> str:
@@ -158,7 +162,21 @@ def _normalize_config(config: ClusterConfig, directory: Path) -> ClusterConfig:
     coordinator = config.coordinator
     if coordinator.path:
         coordinator = replace(coordinator, path=resolve_path(coordinator.path))
-    return replace(config, nodes=nodes, coordinator=coordinator)
+    if coordinator.credential:
+        coordinator = replace(coordinator, credential=_normalize_credential(coordinator.credential))
+    return replace(
+        config, nodes=nodes, coordinator=coordinator, credential=_normalize_credential(config.credential)
+    )
+
+
+def _normalize_credential(credential: Credential) -> Credential:
+    """Remove the indentation and blank lines that editors add, which OpenSSL rejects."""
+
+    def normalize_pem(text: str) -> str:
+        return "".join(f"{line.strip()}\n" for line in text.splitlines() if line.strip())
+
+    pem_fields = (credential.authority, credential.certificate, credential.private_key)
+    return Credential(credential.user, credential.role, *map(normalize_pem, pem_fields))
 
 
 def validate_config(config: ClusterConfig) -> None:
@@ -171,3 +189,5 @@ def validate_config(config: ClusterConfig) -> None:
             raise InvalidInputError(f"two nodes have the {field_name} {max(values, key=values.count)!r}")
     if config.replicas == 1 and not config.is_single_machine:
         raise InvalidInputError("replicas must be at least 2 when store nodes are on several machines")
+    if config.coordinator.path and not config.is_single_machine:
+        raise InvalidInputError("store nodes on several machines need etcd endpoints, not coordinator.path")

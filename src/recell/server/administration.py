@@ -1,26 +1,68 @@
-"""Blocking calls to store nodes, for administrative commands."""
+"""Calls to store nodes for administrative commands."""
 
 import asyncio
 import contextlib
+import time
+from collections.abc import Callable
 
 from recell.cluster.config import ClusterConfig
+from recell.cluster.placement import Partition
+from recell.cluster.store_client import StoreClient
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
 
 _TIMEOUT = 10.0
+_POLL_INTERVAL = 0.2
+_REPORT_INTERVAL = 10.0
 
 
-def call_all_stores(config: ClusterConfig, method: Method[Request, Response], request: Request) -> Response:
-    """Call an idempotent `method` on every store node and return one response. Fails only if all fail."""
+def call_all_stores(
+    config: ClusterConfig, method: Method[Request, Response], request: Request
+) -> list[Response]:
+    """Call an idempotent `method` on every store node and return the responses. Fails only if all fail."""
 
     async def gather_results() -> list[Response | BaseException]:
         with contextlib.closing(ConnectionPool(config.credential)) as pool:
             calls = [pool.call(address, method, request, _TIMEOUT) for address in config.store_addresses]
             return await asyncio.gather(*calls, return_exceptions=True)
 
-    errors = []
-    for result in asyncio.run(gather_results()):
-        if not isinstance(result, BaseException):
-            return result
-        errors.append(result)
-    raise errors[0]
+    results = asyncio.run(gather_results())
+    responses = [result for result in results if not isinstance(result, BaseException)]
+    if not responses and isinstance(results[0], BaseException):
+        raise results[0]
+    return responses
+
+
+async def wait_for_recovery(config: ClusterConfig, report: Callable[[str], None]) -> None:
+    """Wait until every replica holds all of its data, which takes as long as the copying does."""
+    with contextlib.closing(await StoreClient.connect(config)) as store:
+        await _wait_for_partitions(store, lambda partition: partition.is_clean, report)
+
+
+async def evacuate_store(
+    config: ClusterConfig, node_id: str, force: bool, report: Callable[[str], None]
+) -> None:
+    """Return once no partition depends on `node_id`. With `force`, the node must be stopped."""
+    with contextlib.closing(await StoreClient.connect(config)) as store:
+        if node_id in (await store.fetch_placement()).members:
+            await store.change_member(node_id, "drain")
+        if force:
+            await _wait_for_partitions(
+                store, lambda partition: node_id not in partition.replicas + partition.sources, report
+            )
+            await store.change_member(node_id, "remove")
+        await _wait_for_partitions(store, lambda partition: node_id not in partition.holders, report)
+
+
+async def _wait_for_partitions(
+    store: StoreClient, is_finished: Callable[[Partition], bool], report: Callable[[str], None]
+) -> None:
+    report_time = time.monotonic()
+    while pending := [item for item in (await store.fetch_placement()).partitions if not is_finished(item)]:
+        if time.monotonic() - report_time > _REPORT_INTERVAL:
+            report_time = time.monotonic()
+            unavailable_count = sum(not partition.replicas for partition in pending)
+            report(
+                f"Waiting for {len(pending)} partitions ({unavailable_count} need a store node that is down)"
+            )
+        await asyncio.sleep(_POLL_INTERVAL)

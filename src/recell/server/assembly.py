@@ -8,8 +8,10 @@ from typing import TypeVar
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator import open_coordinator
+from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
 from recell.formats.errors import ClusterUnavailableError
+from recell.server.coordinator_backup import BackupService
 from recell.server.revocation import RevocationService
 from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeStatus, StatusReporter, StatusService
@@ -30,6 +32,9 @@ async def add_store_services(
     )
     await _retry_until_available(services.add(RevocationService(coordinator)).load_serials)
     storage = services.add(await asyncio.to_thread(NodeStorage, node.data_dir))
+    await _retry_until_available(
+        services.add(BackupService(coordinator, config.cluster_id, node.data_dir)).verify_coordinator
+    )
     services.add(StoreService(config, node, coordinator, storage))
     services.add(CatalogService(coordinator))
     services.add(StatusService(get_status))
@@ -38,8 +43,10 @@ async def add_store_services(
 async def add_worker_services(
     services: ServiceGroup, config: ClusterConfig, node: NodeConfig, get_status: Callable[[], NodeStatus]
 ) -> None:
+    store = services.add(StoreClient(config))
+    store.start_watching()
     if "store" not in node.roles:
-        services.add(StatusReporter(config, get_status))
+        services.add(StatusReporter(store, get_status))
 
 
 async def _retry_until_available(operation: Callable[[], Awaitable[Result]]) -> Result:

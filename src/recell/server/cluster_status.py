@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.processes import get_node_pid
+from recell.cluster.store_messages import WATCH_ROUTES
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.pool import ConnectionPool
 from recell.server.etcd_member import is_member_healthy
@@ -17,20 +18,24 @@ STATUS_TIMEOUT = 3.0
 
 
 async def fetch_cluster_status(config: ClusterConfig, pool: ConnectionPool) -> list[NodeStatus]:
-    """Return the status of the nodes in `config`, in order, followed by those of other workers."""
+    """Return the status of the nodes in `config`, in order, followed by those of the others."""
     statuses = {node.id: _describe_node(node, "down") for node in config.nodes}
+    live_addresses: set[str] = set()
 
     async def query_store(address: str) -> None:
         with contextlib.suppress(ClusterUnavailableError):
             for status in await pool.call(address, LIST_STATUSES, None, STATUS_TIMEOUT):
                 if status.id not in statuses or statuses[status.id].state in ("down", "unresponsive"):
                     statuses[status.id] = status
+            if routes := await pool.call(address, WATCH_ROUTES, -1, STATUS_TIMEOUT):
+                live_addresses.update(routes.addresses.values())
 
     async def query_etcd(node: NodeConfig) -> None:
         if await asyncio.to_thread(is_member_healthy, config, node):
             statuses[node.id] = _describe_node(node, "up")
 
     await asyncio.gather(*map(query_store, config.store_addresses), *map(query_etcd, config.etcd_nodes))
+    await asyncio.gather(*map(query_store, live_addresses.difference(config.store_addresses)))
     return list(statuses.values())
 
 

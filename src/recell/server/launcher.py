@@ -4,13 +4,19 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.processes import get_node_pid, read_last_log_line
-from recell.formats.errors import ClusterError, ClusterUnavailableError
+from recell.cluster.deployment.provision import save_cluster
+from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
 from recell.rpc.pool import ConnectionPool
+from recell.server.administration import evacuate_store, wait_for_recovery
 from recell.server.cluster_status import fetch_cluster_status
+from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import Action, control_nodes
 
 READY_TIMEOUT = 120.0
@@ -23,6 +29,15 @@ def start_cluster(directory: ClusterDirectory, config: ClusterConfig, timeout: f
     etcd_nodes, stores, workers = _split_by_role(config)
     _control_groups(directory, config, "start", [etcd_nodes, stores + workers])
     wait_until_ready(directory, config, config.nodes, timeout)
+
+
+def start_coordinator(directory: ClusterDirectory, config: ClusterConfig, timeout: float) -> None:
+    """Make the coordinator available without starting store nodes."""
+    if config.coordinator.path:
+        Path(config.coordinator.path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    elif not any(is_member_healthy(config, node) for node in config.etcd_nodes):
+        _control_groups(directory, config, "start", [config.etcd_nodes])
+        wait_until_ready(directory, config, config.etcd_nodes, timeout)
 
 
 def stop_cluster(directory: ClusterDirectory, config: ClusterConfig) -> None:
@@ -41,10 +56,35 @@ def restart_cluster(
     groups += [workers[index::_WORKER_RESTART_GROUPS] for index in range(_WORKER_RESTART_GROUPS)]
     wait_until_ready(directory, config, etcd_nodes + stores, timeout)
     for group in filter(None, groups):
+        if "store" in group[0].roles:
+            asyncio.run(wait_for_recovery(config, report))
         _control_groups(directory, config, "stop", [group])
         _control_groups(directory, config, "start", [group])
         wait_until_ready(directory, config, etcd_nodes + stores + group, timeout)
         report(f"Restarted {', '.join(node.id for node in group)}")
+
+
+def remove_node(
+    directory: ClusterDirectory,
+    config: ClusterConfig,
+    node: NodeConfig,
+    force: bool,
+    report: Callable[[str], None],
+) -> None:
+    """Move a node's data and work to the other nodes, stop it and delete it from the cluster file.
+
+    With `force`, a store node is stopped first, and data that only it holds is given up.
+    """
+    if "etcd" in node.roles or config.store_nodes == [node]:
+        raise InvalidInputError(f"{node.id} cannot be removed: it is an etcd member or the only store node")
+    if force:
+        control_nodes(directory, config.launcher, "stop", [node])  # Its host may be unreachable.
+    if "store" in node.roles:
+        asyncio.run(evacuate_store(config, node.id, force, report))
+    for error in control_nodes(directory, config.launcher, "stop", [node]):
+        report(f"Could not stop {node.id}: {error}")
+    save_cluster(directory, replace(config, nodes=tuple(other for other in config.nodes if other != node)))
+    directory.get_node_file(node.id).unlink(missing_ok=True)
 
 
 def wait_until_ready(

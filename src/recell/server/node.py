@@ -88,7 +88,7 @@ class Node:
             version=get_release(),
             volume=create_data_directory(node.data_dir),
         )
-        self.services.add(ProcessMetrics(self._server, node))
+        self.services.add(ProcessMetrics(self._server, self._config.credential))
         if "store" in node.roles:
             await assembly.add_store_services(self.services, self._config, node, self._get_status)
         if "worker" in node.roles:

@@ -1,19 +1,20 @@
 """The limits and resource usage of a node process."""
 
 import contextlib
+import functools
 import importlib.metadata
 import os
 import resource
-import shutil
 import socket
 import time
 from pathlib import Path
 
 import psutil
 
-from recell.cluster.config import NodeConfig
+from recell.cluster.credentials import get_expiry
 from recell.cluster.deployment.machine import find_network_file_system
 from recell.formats.errors import InvalidInputError
+from recell.rpc.credential import Credential
 from recell.rpc.server import Server
 from recell.server.status import Volume
 
@@ -21,24 +22,20 @@ _DESCRIPTOR_LIMIT = 65_536
 
 
 class ProcessMetrics:
-    def __init__(self, server: Server, node: NodeConfig) -> None:
+    def __init__(self, server: Server, credential: Credential) -> None:
         self._server = server
-        self._node = node
+        self._expiry_time = get_expiry(credential).timestamp()
         self._process = psutil.Process()
         self._start_time = time.monotonic()
 
     def get_metrics(self) -> dict[str, float]:
-        metrics = {
+        return {
             "uptime_seconds": time.monotonic() - self._start_time,
             "cpu_seconds_total": time.process_time(),
             "resident_memory_bytes": self._process.memory_info().rss,
             "open_connections": len(self._server.peers),
+            "certificate_expiry_seconds": self._expiry_time,
         }
-        if "store" in self._node.roles:
-            with contextlib.suppress(OSError):
-                usage = shutil.disk_usage(self._node.data_dir)
-                metrics |= {"disk_size_bytes": usage.total, "disk_free_bytes": usage.free}
-        return metrics
 
 
 def create_data_directory(data_directory: str) -> Volume:
@@ -51,6 +48,7 @@ def create_data_directory(data_directory: str) -> Volume:
     return Volume(device, find_network_file_system(Path(data_directory)))
 
 
+@functools.cache
 def get_release() -> str:
     try:
         return importlib.metadata.version("recell")

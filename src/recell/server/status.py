@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
-import itertools
 import random
 import time
+import weakref
 from collections.abc import Callable
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from recell.cluster.config import ClusterConfig
+from recell.cluster.store_client import StoreClient
+from recell.fingerprint.environment import get_installed_versions
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
 from recell.rpc.method import Method
@@ -51,6 +52,9 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 REPORT_STATUS = Method("node.report_status", NodeStatus, frozenset[str])
 """Returns the revoked serial numbers, which a worker enforces on the connections from its peers."""
 LIST_STATUSES = Method("node.list_statuses", None, list[NodeStatus])
+REPORT_ENVIRONMENT = Method("node.report_environment", dict[str, str], None)
+LIST_ENVIRONMENTS = Method("node.list_environments", None, dict[str, dict[str, str]])
+"""Returns each distinct set of package versions, by the id of one worker that has it."""
 
 
 class StatusService:
@@ -59,11 +63,26 @@ class StatusService:
     def __init__(self, get_status: Callable[[], NodeStatus]) -> None:
         self._get_status = get_status
         self._reports: dict[Connection, tuple[float, NodeStatus]] = {}
+        self._environments: weakref.WeakKeyDictionary[Connection, dict[str, str]] = (
+            weakref.WeakKeyDictionary()
+        )
 
     def register(self, server: Server) -> None:
         self._server = server
         server.register(REPORT_STATUS, self._record_report)
         server.register(LIST_STATUSES, self._list_statuses)
+        server.register(REPORT_ENVIRONMENT, self._record_environment)
+        server.register(LIST_ENVIRONMENTS, self._list_environments)
+
+    def _record_environment(self, versions: dict[str, str], peer: Connection) -> None:
+        self._environments[peer] = versions
+
+    def _list_environments(self, request: None, peer: Connection) -> dict[str, dict[str, str]]:
+        worker_ids = {
+            tuple(self._environments.get(worker, {}).items()): status.id
+            for worker, (_, status) in self._reports.items()
+        }
+        return {worker_id: dict(versions) for versions, worker_id in worker_ids.items()}
 
     def _record_report(self, status: NodeStatus, peer: Connection) -> frozenset[str]:
         if peer not in self._reports:
@@ -82,16 +101,19 @@ class StatusService:
 class StatusReporter:
     """Runs on workers. `run` raises, which stops the node, if the worker's credential is refused."""
 
-    def __init__(self, config: ClusterConfig, get_status: Callable[[], NodeStatus]) -> None:
-        self._addresses = random.sample(config.store_addresses, len(config.store_addresses))
-        self._pool = ConnectionPool(config.credential)
+    def __init__(self, store: StoreClient, get_status: Callable[[], NodeStatus]) -> None:
+        self._store = store
+        self._pool = ConnectionPool(store.config.credential)
         self._get_status = get_status
 
     def register(self, server: Server) -> None:
         self._server = server
 
     async def run(self) -> None:
-        for address in itertools.cycle(self._addresses):
+        while True:
+            address = random.choice(
+                [*self._store.routes.addresses.values()] or self._store.config.store_addresses
+            )
             with contextlib.suppress(ClusterUnavailableError):
                 await self._send_reports(await self._pool.get(address, _REPORT_TIMEOUT))
             self._pool.close()
@@ -103,6 +125,7 @@ class StatusReporter:
     async def _send_reports(self, connection: Connection) -> None:
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
+        connection.notify(REPORT_ENVIRONMENT, get_installed_versions())
         while True:
             status = self._get_status()
             self._server.revoke_serials(await connection.call(REPORT_STATUS, status, _REPORT_TIMEOUT))

@@ -1,7 +1,10 @@
 """`recell cluster`: create, start, inspect and stop clusters."""
 
+import asyncio
+import contextlib
 import shlex
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TextIO
 
 import click
@@ -9,12 +12,14 @@ import click
 from recell.cli.cluster_options import directory_option, print_table
 from recell.cli.options import cluster_option, json_option, print_json
 from recell.cluster.config import load_config
+from recell.cluster.coordinator import open_coordinator
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
 from recell.cluster.deployment.planning import DEFAULT_REMOTE_SHELL, ClusterRequest, configure_cluster
 from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HostSpec, parse_hosts
 from recell.cluster.embedded import find_cluster_directory, resolve_cluster
-from recell.server import launcher
+from recell.formats.errors import InvalidInputError
+from recell.server import coordinator_backup, launcher
 from recell.server.cluster_status import get_cluster_status
 
 _timeout_option = click.option(
@@ -80,7 +85,7 @@ def _add_request_options(function: Callable[..., None]) -> Callable[..., None]:
             "--partitions",
             "partition_count",
             type=click.IntRange(1, 4096),
-            help="Fixed at creation. Default: 8 per store node, at least 64.",
+            help="Fixed at creation. Default: 16 per store node, at least 64.",
         ),
     ]
     for option in reversed(options):
@@ -133,7 +138,6 @@ def stop_cluster(directory: ClusterDirectory) -> None:
 @_timeout_option
 def restart_cluster(directory: ClusterDirectory, timeout: float) -> None:
     """Restart the nodes in turn, while runs continue."""
-    load_config(directory.cluster_file)  # `configure_cluster` would create a missing cluster.
     with hold_lock(directory.lock_file):
         launcher.restart_cluster(
             directory, configure_cluster(directory, ClusterRequest()), timeout, click.echo
@@ -163,3 +167,55 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
     )
     if config.is_single_machine:
         click.echo("One machine holds all copies.")
+
+
+@command.command("drain")
+@click.argument("node_id")
+@directory_option
+@click.option(
+    "--force", is_flag=True, help="Give up the data that only this node holds. Use it for a lost disk."
+)
+def drain_node(node_id: str, directory: ClusterDirectory, force: bool) -> None:
+    """Move a node's data and work elsewhere, then remove it. `up` adds nodes."""
+    with hold_lock(directory.lock_file):
+        config = load_config(directory.cluster_file)
+        launcher.remove_node(directory, config, config.get_node(node_id), force, click.echo)
+    click.echo(f"Removed {node_id}.")
+
+
+@command.command("backup")
+@click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@directory_option
+def save_backup(path: Path, directory: ClusterDirectory) -> None:
+    """Save the notebook refs, imports and audit record to FILE."""
+    config = load_config(directory.cluster_file)
+    with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
+        try:
+            notebook_count = asyncio.run(coordinator_backup.save_backup(coordinator, config.cluster_id, path))
+        except OSError as error:
+            raise InvalidInputError(f"cannot write {path}: {error.strerror}") from None
+    click.echo(f"Wrote {path} (notebooks: {notebook_count}).")
+
+
+@command.command("restore")
+@click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@directory_option
+@_timeout_option
+def restore_backup(path: Path, directory: ClusterDirectory, timeout: float) -> None:
+    """Add the notebooks in the backup FILE that the coordinator lacks."""
+    config = load_config(directory.cluster_file)
+    records = coordinator_backup.load_backup(path, config.cluster_id)
+    with hold_lock(directory.lock_file):
+        launcher.start_coordinator(directory, config, timeout)
+        with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
+            notebook_count = asyncio.run(coordinator_backup.restore_records(coordinator, records))
+    click.echo(f"Notebooks restored: {notebook_count}. Run `recell cluster up`, then `recell fsck`.")
+
+
+@command.command("metrics")
+@cluster_option
+def print_metrics() -> None:
+    """Print every node's metrics in the Prometheus text format."""
+    from recell.server.metrics import render_metrics
+
+    click.echo(render_metrics(get_cluster_status(resolve_cluster())), nl=False)

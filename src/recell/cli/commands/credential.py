@@ -54,7 +54,7 @@ def issue_credential(
 @json_option
 def list_credentials(directory: ClusterDirectory, as_json: bool) -> None:
     """List the issued credentials."""
-    revoked_serials = call_all_stores(load_config(directory.cluster_file), LIST_REVOKED_SERIALS, None)
+    revoked_serials = call_all_stores(load_config(directory.cluster_file), LIST_REVOKED_SERIALS, None)[0]
     records = [(record, record.serial in revoked_serials) for record in ledger.list_credentials(directory)]
     if as_json:
         print_json(

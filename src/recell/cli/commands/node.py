@@ -12,6 +12,7 @@ import uvloop
 from msgspec.structs import replace
 
 from recell.cli.options import cluster_option
+from recell.cli.units import DURATION, SIZE
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import PidFile
@@ -34,6 +35,11 @@ from recell.server.logs import configure_logging
     metavar="IP",
     help="Interface to bind. Default: all, unless the node's address is a loopback address.",
 )
+@click.option("--memory", "memory_limit", type=SIZE, help="Memory limit for all tasks together, such as 64G.")
+@click.option("--owner-only", is_flag=True, help="Run only the tasks of the credential's user.")
+@click.option("--lifetime", type=DURATION, help="Drain and exit after this long, such as 4h.")
+@click.option("--idle-timeout", type=DURATION, help="Exit after this long without a task.")
+@click.option("--name", "worker_id", help="Id of an additional worker. Default: its host name and pid.")
 @click.option("--pid-file", type=click.Path(path_type=Path), help="Lock this file and write the pid to it.")
 @click.option("--embedded-idle-timeout", type=float, hidden=True)
 def command(
@@ -41,6 +47,11 @@ def command(
     data_dir: str | None,
     slots: int | None,
     listen_host: str | None,
+    memory_limit: int | None,
+    owner_only: bool,
+    lifetime: float | None,
+    idle_timeout: float | None,
+    worker_id: str | None,
     pid_file: Path | None,
     embedded_idle_timeout: float | None,
 ) -> None:
@@ -51,9 +62,15 @@ def command(
     signal stops it at once.
     """
     config = resolve_cluster(node_file)
-    node = config.get_node(config.node_id) if config.node_id else _describe_additional_worker(config)
+    node = (
+        config.get_node(config.node_id) if config.node_id else _describe_additional_worker(config, worker_id)
+    )
     node = replace(
-        node, data_dir=os.path.abspath(data_dir) if data_dir else node.data_dir, slots=slots or node.slots
+        node,
+        data_dir=os.path.abspath(data_dir) if data_dir else node.data_dir,
+        slots=slots or node.slots,
+        memory_limit=memory_limit or node.memory_limit,
+        owner=config.credential.user if owner_only else node.owner,
     )
     configure_logging(node.id)
     on_listening = PidFile(pid_file).mark_listening if pid_file else lambda: None
@@ -65,6 +82,7 @@ def command(
         on_listening()
         etcd_member.exec_member(etcd_command)
 
+    from recell.server.batch.worker_lifetime import WorkerLifetime
     from recell.server.embedded_lifetime import EmbeddedLifetime
     from recell.server.node import Node
 
@@ -73,12 +91,16 @@ def command(
         process.services.add(
             EmbeddedLifetime(ClusterDirectory(os.curdir), node.id, embedded_idle_timeout, process.stop)
         )
+    if "worker" in node.roles and (lifetime or idle_timeout):
+        process.services.add(
+            WorkerLifetime(lifetime, idle_timeout, process.services.get_metrics, process.start_drain)
+        )
     uvloop.run(process.serve(listen_host, on_listening))
 
 
-def _describe_additional_worker(config: ClusterConfig) -> NodeConfig:
+def _describe_additional_worker(config: ClusterConfig, worker_id: str | None) -> NodeConfig:
     host = find_local_host(config.store_addresses)
-    node_id = f"worker-{socket.gethostname().partition('.')[0]}-{os.getpid()}"
+    node_id = worker_id or f"worker-{socket.gethostname().partition('.')[0]}-{os.getpid()}"
     data_directory = tempfile.mkdtemp(prefix="recell-worker-")
     atexit.register(shutil.rmtree, data_directory, ignore_errors=True)
     return NodeConfig(

@@ -59,8 +59,9 @@ def create_cluster(
         raise InvalidInputError(
             f"{replicas} replicas need {replicas} store nodes, not {len(config.store_nodes)}"
         )
-    # Eight partitions per store node keep the busiest node within about an eighth of the mean.
-    partition_count = partition_count or max(64, 1 << (8 * len(config.store_nodes) - 1).bit_length())
+    partition_count = partition_count or min(
+        max(64, 1 << (16 * len(config.store_nodes) - 1).bit_length()), 4096
+    )
     write_private_file(directory.authority_file, msgspec.json.encode(authorities).decode())
     return save_cluster(directory, replace(config, partition_count=partition_count), renew=True)
 

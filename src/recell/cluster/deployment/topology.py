@@ -4,6 +4,7 @@ import itertools
 import random
 import socket
 from collections.abc import Sequence
+from typing import Annotated
 
 import msgspec
 
@@ -22,11 +23,11 @@ _LOOPBACK_PORTS = range(
 class HostSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One line of a host list: `HOST [store] [worker[=SLOTS]] [etcd] [data=DIRECTORY]`."""
 
-    host: str
+    host: Annotated[str, msgspec.Meta(pattern=r"\A(\w[\w.-]*|(\w*:){2,}\w*)\Z")]
     store: bool = False
-    worker: int = 0
+    worker: Annotated[int, msgspec.Meta(ge=0)] = 0
     etcd: bool = False
-    data: str = ""
+    data: Annotated[str, msgspec.Meta(pattern="^/")] = ""
 
 
 def parse_hosts(text: str) -> list[HostSpec]:
@@ -43,8 +44,6 @@ def parse_hosts(text: str) -> list[HostSpec]:
             fields["store"] = "1"
         try:
             spec = msgspec.convert({**fields, "host": words[0]}, HostSpec, strict=False)
-            if spec.host.startswith("-") or spec.worker < 0:
-                raise msgspec.ValidationError("a host or slot count starts with '-'")
         except msgspec.ValidationError as error:
             raise InvalidInputError(
                 f"host list line {line_number} ({line.strip()!r}): {error}; "

@@ -1,0 +1,148 @@
+"""Job scripts and job control for SLURM and PBS."""
+
+import getpass
+import os
+import subprocess
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+
+from recell.formats.errors import InvalidInputError, RecellError
+
+_COMMAND_TIMEOUT = 120.0
+
+JobState = Literal["pending", "running"]
+
+
+class SchedulerError(RecellError):
+    """A command of the batch system failed."""
+
+
+class JobResources(msgspec.Struct, frozen=True, kw_only=True):
+    """What one job requests. `time_limit` is in seconds, and `directives` are passed on verbatim."""
+
+    name: str
+    cpu_count: int
+    memory_bytes: int
+    time_limit: int
+    log_directory: str
+    queue: str | None = None
+    account: str | None = None
+    directives: tuple[str, ...] = ()
+
+
+class Scheduler(ABC):
+    directive_prefix: str
+    job_id_variable: str
+
+    def render_script(self, resources: JobResources, commands: Sequence[str]) -> str:
+        directives = [*self._list_directives(resources), *resources.directives]
+        header = [f"{self.directive_prefix} {directive}" for directive in directives if directive]
+        return "\n".join(["#!/bin/bash", *header, "set -e", *commands, ""])
+
+    @abstractmethod
+    def submit_job(self, script: str) -> str:
+        """Return the new job's id."""
+
+    @abstractmethod
+    def list_jobs(self, name: str) -> dict[str, JobState]:
+        """Return this user's unfinished jobs with `name`, by job id, oldest first."""
+
+    @abstractmethod
+    def cancel_jobs(self, job_ids: Sequence[str]) -> None: ...
+
+    @abstractmethod
+    def _list_directives(self, resources: JobResources) -> list[str | None]: ...
+
+
+class Slurm(Scheduler):
+    directive_prefix = "#SBATCH"
+    job_id_variable = "SLURM_JOB_ID"
+
+    def submit_job(self, script: str) -> str:
+        return _run_command(["sbatch", "--parsable"], script).partition(";")[0]
+
+    def list_jobs(self, name: str) -> dict[str, JobState]:
+        options = [
+            f"--user={os.getuid()}",
+            f"--name={name}",
+            "--states=PD,CF,R",
+            "--sort=i",
+            "--format=%i %t",
+        ]
+        rows = map(str.split, _run_command(["squeue", "--noheader", *options]).splitlines())
+        return {job_id: "running" if state == "R" else "pending" for job_id, state in rows}
+
+    def cancel_jobs(self, job_ids: Sequence[str]) -> None:
+        _run_command(["scancel", *job_ids])
+
+    def _list_directives(self, resources: JobResources) -> list[str | None]:
+        return [
+            f"--job-name={resources.name}",
+            "--ntasks=1",
+            f"--cpus-per-task={resources.cpu_count}",
+            f"--mem={resources.memory_bytes >> 20}M",
+            f"--time={_format_time_limit(resources.time_limit)}",
+            f'--output="{resources.log_directory}/%j.log"',
+            resources.queue and f"--partition={resources.queue}",
+            resources.account and f"--account={resources.account}",
+        ]
+
+
+class Pbs(Scheduler):
+    """PBS Professional and OpenPBS."""
+
+    directive_prefix = "#PBS"
+    job_id_variable = "PBS_JOBID"
+
+    def submit_job(self, script: str) -> str:
+        return _run_command(["qsub"], script)
+
+    def list_jobs(self, name: str) -> dict[str, JobState]:
+        # Pending jobs are listed first, so that a job that starts between the two commands is not missed.
+        states: dict[JobState, str] = {"pending": "QHWT", "running": "R"}
+        return {
+            job_id: state
+            for state, letters in states.items()
+            for job_id in _run_command(
+                ["qselect", "-u", getpass.getuser(), "-N", name, "-s", letters]
+            ).split()
+        }
+
+    def cancel_jobs(self, job_ids: Sequence[str]) -> None:
+        _run_command(["qdel", *job_ids])
+
+    def _list_directives(self, resources: JobResources) -> list[str | None]:
+        return [
+            f"-N {resources.name}",
+            "-S /bin/bash",
+            f"-l select=1:ncpus={resources.cpu_count}:mem={resources.memory_bytes >> 20}mb",
+            f"-l walltime={_format_time_limit(resources.time_limit)}",
+            "-j oe",
+            f'-o "{resources.log_directory}/"',
+            resources.queue and f"-q {resources.queue}",
+            resources.account and f"-A {resources.account}",
+        ]
+
+
+SCHEDULERS: dict[str, Scheduler] = {"slurm": Slurm(), "pbs": Pbs()}
+
+
+def _format_time_limit(seconds: int) -> str:
+    return f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}"
+
+
+def _run_command(command: list[str], standard_input: str = "") -> str:
+    try:
+        result = subprocess.run(
+            command, input=standard_input, capture_output=True, text=True, timeout=_COMMAND_TIMEOUT
+        )
+    except FileNotFoundError:
+        raise InvalidInputError(f"{command[0]} is not on PATH; run this command on a login node") from None
+    except subprocess.TimeoutExpired:
+        raise SchedulerError(f"{command[0]} did not finish within {_COMMAND_TIMEOUT:g} s") from None
+    if result.returncode != 0:
+        raise SchedulerError(f"{command[0]} failed: {result.stderr.strip()}")
+    return result.stdout.strip()

@@ -1,0 +1,119 @@
+"""Runs workers as batch jobs, in numbers that follow the task queue."""
+
+import asyncio
+import hashlib
+import os
+import shlex
+import sys
+from collections.abc import Callable
+
+import msgspec
+
+from recell.cluster.config import ClusterConfig
+from recell.cluster.store_client import StoreClient
+from recell.fingerprint.environment import find_differences, refresh_environment
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
+from recell.server.batch.scaling import ScalingPolicy
+from recell.server.batch.schedulers import JobResources, Scheduler, SchedulerError
+from recell.server.queue_status import fetch_queue_status
+
+MAX_FAILED_JOBS = 5
+_WORKER_ID_PREFIX = "job-"
+_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS")
+
+
+class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """Times are in seconds. `drain_time` is how long before the time limit a worker stops taking tasks."""
+
+    cluster_file: str
+    slot_count: int
+    thread_count: int
+    owner_only: bool
+    drain_time: float
+    idle_timeout: float
+    setup_commands: tuple[str, ...]
+
+
+def compute_job_name(config: ClusterConfig) -> str:
+    """Return a name for this cluster and environment, by which a restarted scaler finds its jobs."""
+    return f"recell-{hashlib.sha256(os.fsencode(config.cluster_id + sys.prefix)).hexdigest()[:8]}"
+
+
+def render_worker_script(scheduler: Scheduler, resources: JobResources, settings: WorkerSettings) -> str:
+    if settings.drain_time >= resources.time_limit:
+        raise InvalidInputError(
+            f"--drain-time ({settings.drain_time:g} s) must be less than --time ({resources.time_limit} s)"
+        )
+    command = [
+        *(sys.executable, "-P", "-m", "recell", "node", settings.cluster_file),
+        f"--slots={settings.slot_count}",
+        f"--memory={resources.memory_bytes >> 20}M",
+        f"--lifetime={resources.time_limit - settings.drain_time:.0f}s",
+        f"--idle-timeout={settings.idle_timeout:.0f}s",
+        *(["--owner-only"] if settings.owner_only else []),
+    ]
+    commands = [
+        *settings.setup_commands,
+        *(f"export {name}={settings.thread_count}" for name in _THREAD_VARIABLES),
+        f'exec {shlex.join(command)} --name="{_WORKER_ID_PREFIX}${scheduler.job_id_variable}"',
+    ]
+    return scheduler.render_script(resources, commands)
+
+
+class JobScaler:
+    """Counts only the tasks that its workers can run: those that match this Python environment."""
+
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        resources: JobResources,
+        settings: WorkerSettings,
+        policy: ScalingPolicy,
+        report: Callable[[str], None],
+    ) -> None:
+        self._scheduler = scheduler
+        self._resources = resources
+        self._owner_only = settings.owner_only
+        self._script = render_worker_script(scheduler, resources, settings)
+        self._policy = policy
+        self._report = report
+        self._has_submitted = False
+
+    async def run(self, config: ClusterConfig, interval: float) -> None:
+        """Scale until cancelled. Fails if the first job is rejected, or if jobs keep exiting at start-up."""
+        os.makedirs(self._resources.log_directory, exist_ok=True)
+        store = await StoreClient.connect(config)
+        while True:
+            try:
+                await self._scale_jobs(store)
+            except (ClusterUnavailableError, SchedulerError) as error:
+                if isinstance(error, SchedulerError) and not self._has_submitted:
+                    raise
+                self._report(f"{error}; retrying")
+            await asyncio.sleep(interval)
+
+    async def _scale_jobs(self, store: StoreClient) -> None:
+        jobs = await asyncio.to_thread(self._scheduler.list_jobs, self._resources.name)
+        groups, worker_ids = await fetch_queue_status(store)
+        refresh_environment()
+        queued_count = sum(
+            group.queued_count
+            for group in groups
+            if not find_differences(group.environment)
+            and (group.user == store.config.credential.user or not self._owner_only)
+        )
+        connected_job_ids = {worker_id.removeprefix(_WORKER_ID_PREFIX) for worker_id in worker_ids}
+        submit_count, cancel_job_ids = self._policy.decide_changes(queued_count, jobs, connected_job_ids)
+        if self._policy.failed_job_count >= MAX_FAILED_JOBS:
+            raise RecellError(
+                f"{self._policy.failed_job_count} jobs ended without connecting to the cluster; "
+                f"see their logs in {self._resources.log_directory}"
+            )
+        if cancel_job_ids:
+            await asyncio.to_thread(self._scheduler.cancel_jobs, cancel_job_ids)
+            self._report(f"Cancelled pending jobs {', '.join(cancel_job_ids)}")
+        for _ in range(submit_count):
+            job_id = await asyncio.to_thread(self._scheduler.submit_job, self._script)
+            self._has_submitted = True
+            self._policy.record_submission(job_id)
+            self._report(f"Submitted job {job_id} (queued tasks: {queued_count})")

@@ -33,7 +33,7 @@ def compress_data(data: Buffer) -> tuple[Codec, Buffer]:
     )
     if sample_size > SAMPLE_SIZE * MAX_COMPRESSED_FRACTION:
         return Codec.RAW, data
-    compressed = compressor.compress(_shuffle_bytes(bytes(data), codec))
+    compressed = compressor.compress(_shuffle_bytes(data, codec))
     return (codec, compressed) if len(compressed) < len(data) else (Codec.RAW, data)
 
 
@@ -50,7 +50,10 @@ def decompress_data(codec: Codec, data: Buffer, size: int) -> Buffer:
     return _unshuffle_bytes(shuffled, codec)
 
 
-def _shuffle_bytes(data: bytes, element_size: int) -> bytes:
+def _shuffle_bytes(data: Buffer, element_size: int) -> Buffer:
+    if element_size == 1:
+        return data
+    data = bytearray(data)  # Strided slices of a bytearray are faster than those of bytes.
     return b"".join([data[index::element_size] for index in range(element_size)])
 
 

@@ -16,7 +16,6 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import BinaryIO
 
 import msgspec
-from pyfastcdc import FastCDC
 
 from recell.formats.blob import Node, create_node
 from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload, make_stored_content
@@ -87,13 +86,12 @@ class StreamTree:
             tree = build_tree(Payload([body]))
         else:
             digests, size = [], 0
-            self._stream.seek(-len(body), os.SEEK_CUR)
-            for cut in FastCDC(CHUNK_SIZE).cut_stream(self._stream):
-                body = bytes(cut.data)
+            while body:
                 chunk = create_node(body)
                 yield chunk
                 digests.append(chunk.digest)
                 size += len(body)
+                body = self._stream.read(CHUNK_SIZE) if len(body) == CHUNK_SIZE else b""
             size_table = create_node(_pack_sizes([size]))
             yield size_table
             tree = _build_root([size_table.digest, *digests], 1, size, b"")
@@ -132,14 +130,11 @@ class FrameAssembler:
         self._frame_count = layout.frame_count
         self._first_segment = bytearray()
         self._destinations: Iterator[memoryview] | None = None
-        self._rest = memoryview(b"")
         self.frames: list[Buffer] = []
 
     def add_chunk(self, body: Buffer) -> None:
         if self._destinations is not None:
-            self._rest = self._rest or next(self._destinations)
-            self._rest[: len(body)] = body
-            self._rest = self._rest[len(body) :]
+            next(self._destinations)[:] = body
             return
         self._first_segment += body
         offset = 8 * self._frame_count
@@ -155,7 +150,7 @@ class FrameAssembler:
                 offset += size
             else:
                 self.frames.append(bytearray(size))
-                destinations.append(memoryview(self.frames[-1]))
+                destinations += _split_segment(memoryview(self.frames[-1]))
         self._destinations = iter(destinations)
 
 
@@ -164,7 +159,7 @@ def _pack_sizes(sizes: Sequence[int]) -> bytes:
 
 
 def _split_segment(segment: memoryview) -> list[memoryview]:
-    return [segment[cut.offset : cut.offset + cut.length] for cut in FastCDC(CHUNK_SIZE).cut_buf(segment)]
+    return [segment[offset : offset + CHUNK_SIZE] for offset in range(0, len(segment), CHUNK_SIZE)]
 
 
 def _hash_chunks(bodies: list[memoryview]) -> list[Node]:

@@ -53,7 +53,7 @@ def decompress_data(codec: Codec, data: Buffer, size: int) -> Buffer:
 def _shuffle_bytes(data: Buffer, element_size: int) -> Buffer:
     if element_size == 1:
         return data
-    data = bytearray(data)  # Strided slices of a bytearray are faster than those of bytes.
+    data = bytes(data)
     return b"".join([data[index::element_size] for index in range(element_size)])
 
 

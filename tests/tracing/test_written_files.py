@@ -30,7 +30,8 @@ WRITERS = {
         "int(Path('out/t').read_text())",
     ),
     "temporary directory": (
-        "with tempfile.TemporaryDirectory() as d: Path(d, 't').write_text('3'); shutil.move(d + '/t', 'out/t')",
+        "with tempfile.TemporaryDirectory() as d: "
+        "Path(d, 't').write_text('3'); shutil.move(d + '/t', 'out/t')",
         "int(Path('out/t').read_text())",
     ),
 }
@@ -134,7 +135,8 @@ def test_file_left_open_makes_each_writer_volatile(any_process):
 
 
 def test_task_can_execute_a_script_that_it_wrote(process):
-    source = "Path('t').write_text('#!/bin/sh\\necho 3'); os.chmod('t', 0o755); result = subprocess.check_output('./t')"
+    source = "Path('t').write_text('#!/bin/sh\\necho 3'); os.chmod('t', 0o755); "
+    source += "result = subprocess.check_output('./t')"
     execution = process.execute(source, stage_writes=True)
     assert execution.result == b"3\n"
     assert "which it had written" in execution.trace.volatile_reasons[0]

@@ -12,7 +12,6 @@ from recell.formats.digest import hash_parts
 
 ABSENT = b""
 DIRECTORY = b"d"
-ANY_FILE = b"f"
 TEMPORARY_PREFIX = ".recell-partial-"
 
 pack_signature = struct.Struct("<qqqQ").pack
@@ -39,7 +38,7 @@ def get_probe_state(status: os.stat_result | None) -> bytes:
     """Return existence, type and size. Times, owner and mode are omitted, because copies differ in them."""
     if status is None:
         return ABSENT
-    return DIRECTORY if stat.S_ISDIR(status.st_mode) else b"%b%d" % (ANY_FILE, status.st_size)
+    return DIRECTORY if stat.S_ISDIR(status.st_mode) else b"f%d" % status.st_size
 
 
 def read_link(path: str) -> bytes:

@@ -77,7 +77,7 @@ class OutputSet:
         return path in self._cleared_trees or not self._cleared_trees.isdisjoint(iterate_ancestors(path))
 
     def is_temporary(self, path: str) -> bool:
-        """Return whether `path` is in an entry of the temporary directory that the work created and removed."""
+        """Return whether `path` is in a tree that the work created in TMPDIR and removed again."""
         path = self.resolve_parents(path) if self._outputs else ""
         if not path.startswith(self._temporary_prefix):
             return False

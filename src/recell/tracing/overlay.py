@@ -110,8 +110,10 @@ class Overlay:
 
     def materialize_directory(self, directory: str) -> None:
         """Create `directory` for real if it is staged, for a system call that cannot be redirected."""
+        if not os.path.isdir(self.locate(directory)):
+            return
         for path in reversed([directory, *iterate_ancestors(directory)]):
-            if path in self._paths and os.path.isdir(self.locate(path)):
+            if path in self._paths:
                 os.makedirs(path, stat.S_IMODE(os.stat(self.locate(path)).st_mode), exist_ok=True)
                 self._paths.remove(path)
                 parent, name = os.path.split(path)

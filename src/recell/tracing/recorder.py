@@ -9,7 +9,6 @@ from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.file_states import (
     ABSENT,
-    ANY_FILE,
     DIRECTORY,
     get_probe_state,
     get_signature,
@@ -291,11 +290,11 @@ class Recorder:
             return None
         if item.state == DIRECTORY:
             return None if path in output_parents or self.outputs.is_determined(path) else item
-        if not self.outputs.is_determined(path):
-            return item
-        if item.state != ABSENT:
-            return Observation(item.kind, path, ANY_FILE)
-        if os.path.isdir(self.outputs.locate(path)):
+        if (
+            item.state == ABSENT
+            and self.outputs.is_determined(path)
+            and os.path.isdir(self.outputs.locate(path))
+        ):
             # Had the directory existed, the work might have emptied it first.
             return _observe_listing(path, {}, "*", self.outputs.get_names(path))
         return item

@@ -11,7 +11,6 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests, map_file_operation
 from recell.tracing.file_states import (
     ABSENT,
-    ANY_FILE,
     get_probe_state,
     get_status,
     hash_listing,
@@ -136,8 +135,7 @@ class Validator:
         try:
             match kind:
                 case ObservationKind.PROBE:
-                    state = get_probe_state(get_status(self._mapper.require_path(subject)))
-                    return state[:1] if observation.state == ANY_FILE else state
+                    return get_probe_state(get_status(self._mapper.require_path(subject)))
                 case ObservationKind.LISTING:
                     directory, pattern, excluded_names = split_listing_subject(subject)
                     return hash_listing(

@@ -103,7 +103,7 @@ class Listener:
         return _NOTIFICATION.unpack(buffer)
 
     def send_response(self, notification_id: int, result: int | None) -> None:
-        """Let the kernel run the call if `result` is None, or return `result`, a negative errno on failure."""
+        """Return `result`, a negative errno on failure, or let the kernel run the call if it is None."""
         if result is None:
             response = _RESPONSE.pack(notification_id, 0, 0, _CONTINUE)
         else:

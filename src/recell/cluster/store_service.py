@@ -216,7 +216,7 @@ class StoreService:
             await self._tracker.changed.wait(messages.WATCH_INTERVAL)
         if self._routes.version > version:
             return self._routes
-        if not self._election.has_contact:
+        if self._tracker.is_outdated or not self._election.has_contact:
             raise ClusterUnavailableError(f"{self.node_id} cannot reach the controller or the coordinator")
         return None
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import functools
 from collections.abc import Coroutine
 
 _current_process: contextvars.ContextVar["Process | None"] = contextvars.ContextVar("process", default=None)
@@ -124,3 +125,13 @@ def run_simulation(main: Coroutine):
         if reports:
             raise AssertionError(reports[0]["message"]) from reports[0].get("exception")
         return result
+
+
+def simulated(test):
+    """Decorate an asynchronous test so that it runs in virtual time."""
+
+    @functools.wraps(test)
+    def run_test(*arguments, **fixtures) -> None:
+        run_simulation(test(*arguments, **fixtures))
+
+    return run_test

@@ -38,7 +38,7 @@ async def send_heartbeats(
         listed_member = tracker.placement.members.get(tracker.node_id)
         heartbeat = Heartbeat(
             tracker.node_id,
-            replace(tracker.member, is_up=not generation.is_disk_stalled),
+            replace(tracker.member, is_up=not (generation.is_disk_stalled or tracker.is_outdated)),
             listed_member.boot_id if listed_member else "",
             generation.durable_value,
             tracker.placement.version,

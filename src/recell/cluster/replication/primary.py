@@ -63,8 +63,6 @@ class Primary:
             if _add_entry(entries, entry):
                 changed[key] = entries
         if changed:
-            if unknown_kinds := {key[0] for key in changed} - _ENTRY_KINDS:
-                raise InvalidInputError(f"An index key has the unknown kind {min(unknown_kinds)}")
             self._replicator.check_free_space(operation.indexes)
             self._write_entries(changed)
         await self._confirm_operation(operation)
@@ -117,7 +115,7 @@ class Primary:
 
     async def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
         """Answer a prefix of `digests`. Any node may return a blob, but only its primary reports absence."""
-        _check_name_sizes(StreamKind.BLOBS, digests)
+        _validate_names(StreamKind.BLOBS, digests)
         version = self._tracker.placement.version
         blobs = await read_blob_batch(self._storage, digests)
         if all(blobs):
@@ -169,7 +167,7 @@ class Primary:
     ) -> _Operation:
         """Make the local state of `names` current, unless the operation `is_blind` to it, and stamp them."""
         tracker, guard = self._tracker, self._tracker.guard
-        _check_name_sizes(kind, names)
+        _validate_names(kind, names)
         if gc_epoch > guard.state.epoch:
             await tracker.refresh(lambda: gc_epoch <= guard.state.epoch)
             if gc_epoch > guard.state.epoch:
@@ -227,8 +225,10 @@ def _add_entry(entries: list[Entry], entry: Entry) -> bool:
     return True
 
 
-def _check_name_sizes(kind: StreamKind, names: Sequence[ObjectName]) -> None:
+def _validate_names(kind: StreamKind, names: Sequence[ObjectName]) -> None:
     if invalid_sizes := set(map(len, names)) - {_NAME_SIZES[kind]}:
         raise InvalidInputError(
             f"A key or digest has {min(invalid_sizes)} bytes; expected {_NAME_SIZES[kind]}"
         )
+    if kind == StreamKind.RECORDS and (unknown_kinds := {key[0] for key in names} - _ENTRY_KINDS):
+        raise InvalidInputError(f"An index key has the unknown kind {min(unknown_kinds)}")

@@ -1,7 +1,6 @@
 """A store node's copy of the placement map and GC state."""
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Callable, Collection
 
@@ -20,6 +19,7 @@ from recell.storage.engine import StorageEngine
 PLACEMENT_KEY = "replication/placement"
 
 _METADATA_NAME = "placement"
+_RETRY_DELAY = 0.1
 _RELEASE_DELAY = 0.01
 
 _logger = logging.getLogger(__name__)
@@ -62,6 +62,11 @@ class PlacementTracker:
         self._started_refresh = self._finished_refresh = 0
         self._refresh_error = ""
 
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the last refresh failed. `run` repeats it until it succeeds."""
+        return bool(self._refresh_error)
+
     async def run(self) -> None:
         await run_concurrently([self._refresh_on_request(), self._release_partitions()])
 
@@ -78,6 +83,7 @@ class PlacementTracker:
                     self._refresh_error = ""
                 except ClusterUnavailableError as error:
                     self._refresh_error = f"{self.node_id} cannot read the placement map: {error}"
+                    self.request_refresh()
                 self._finished_refresh = self._started_refresh
             if self._refresh_error:
                 raise ClusterUnavailableError(self._refresh_error)
@@ -144,8 +150,10 @@ class PlacementTracker:
 
     async def _refresh_on_request(self) -> None:
         while True:
-            with contextlib.suppress(ClusterUnavailableError):
+            try:
                 await self.refresh()
+            except ClusterUnavailableError:
+                await asyncio.sleep(_RETRY_DELAY)
             await self._refresh_requested.wait()
             self._refresh_requested.clear()
 

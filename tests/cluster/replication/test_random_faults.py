@@ -1,0 +1,56 @@
+"""Seeded fault simulations, and seeded defects that they must detect."""
+
+import pytest
+
+from recell.cluster.replication import planner, primary, tracker
+from recell.cluster.replication.backup import Backup
+from recell.cluster.replication.replicator import Replicator
+from recell.storage.node_storage import AsyncStorage
+from tests.support.simulation.loop import run_simulation
+from tests.support.simulation.store_workload import simulate_faults
+
+
+async def skip_step(*arguments):
+    pass
+
+
+def overwrite_entries(entries, entry):
+    entries[:] = [entry]
+    return True
+
+
+DEFECTS = {
+    "one copy acknowledged": (Replicator, "_open_batches", lambda *arguments: []),
+    "no fsync": (AsyncStorage, "sync", skip_step),
+    "no fence": (Backup, "_select_unfenced", lambda self, changes, version: changes),
+    "last write wins": (primary, "_add_entry", overwrite_entries),
+    "uncommitted reads": (Replicator, "is_committed", lambda *arguments: True),
+    "no epoch check on reads": (Replicator, "verify_epochs", skip_step),
+    "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
+    "stale records merged": (tracker, "erase_stale_records", skip_step),
+}
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_histories_are_linearizable_and_nothing_saved_is_lost(seed):
+    run_simulation(simulate_faults(seed))
+
+
+def test_seed_determines_the_history():
+    first, second = (run_simulation(simulate_faults(1)).histories for _ in range(2))
+    assert first == second
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
+    monkeypatch.setattr(*DEFECTS[defect])
+    violations = []
+    for seed in range(60):
+        try:
+            run_simulation(simulate_faults(seed))
+        except* AssertionError as group:
+            violations += group.exceptions
+        if violations:
+            print(f"seed {seed}: {violations[0]}")
+            return
+    pytest.fail("no seed detects the defect")

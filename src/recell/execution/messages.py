@@ -35,27 +35,23 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """One call of a group's function: `function(*arguments, **group.shared_keywords)`.
 
     The call is answered from the index if `key` has an entry that is not DIGEST_ONLY and whose
-    variant is not in `rejected_variants`. `force` skips that check, to recompute lost content.
+    variant is not in `rejected_variants`.
     """
 
     key: Key
     arguments: Sequence[Argument]
     rejected_variants: Sequence[bytes] = ()
-    force: bool = False
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """The committed entry list of call `index`. The receiver validates it against its own view.
 
-    `executed` is true for the one call that caused the execution. `computed` is set on that call if
-    the index kept a different entry with the same variant: a lost race, or a forced recomputation.
-    Its contents are stored, so it can replace the indexed entry.
+    `executed` is true for the one call that caused the execution.
     """
 
     index: int
     entries: list[Entry]
     executed: bool = False
-    computed: Entry | None = None
 
 
 class Volatile(msgspec.Struct, array_like=True, gc=False):

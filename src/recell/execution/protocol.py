@@ -117,6 +117,12 @@ class Lease(msgspec.Struct, array_like=True):
     task_ids: list[TaskId]
     calls: list[Call]
 
+    def remove_tasks(self, task_ids: set[TaskId]) -> None:
+        self.calls = [
+            call for id_, call in zip(self.task_ids, self.calls, strict=True) if id_ not in task_ids
+        ]
+        self.task_ids = [task_id for task_id in self.task_ids if task_id not in task_ids]
+
 
 class Grant(msgspec.Struct, array_like=True):
     """The answer to a PullRequest. Unless `has_more`, the queue sends WAKE when it has work again."""
@@ -159,6 +165,23 @@ class Completion(msgspec.Struct, omit_defaults=True):
     volatile: list[VolatileResult] = []
     failures: list[TaskFailure] = []
     missing_inputs: list[MissingInput] = []
+
+
+Attempt: TypeAlias = TaskResult | VolatileResult | TaskFailure | MissingInput
+
+
+def create_completion(group_id: GroupId, gc_epoch: int, attempts: list[Attempt]) -> Completion:
+    completion = Completion(group_id, gc_epoch)
+    for attempt in attempts:
+        if isinstance(attempt, TaskResult):
+            completion.results.append(attempt)
+        elif isinstance(attempt, VolatileResult):
+            completion.volatile.append(attempt)
+        elif isinstance(attempt, TaskFailure):
+            completion.failures.append(attempt)
+        else:
+            completion.missing_inputs.append(attempt)
+    return completion
 
 
 REGISTER_WORKER = Method("queue.register_worker", WorkerInfo, None)

@@ -10,6 +10,8 @@ from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator import open_coordinator
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
+from recell.execution.queue_service import QueueService
+from recell.execution.worker.service import Worker, WorkerOptions
 from recell.formats.errors import ClusterUnavailableError
 from recell.server.coordinator_backup import BackupService
 from recell.server.revocation import RevocationService
@@ -35,7 +37,8 @@ async def add_store_services(
     await _retry_until_available(
         services.add(BackupService(coordinator, config.cluster_id, node.data_dir)).verify_coordinator
     )
-    services.add(StoreService(config, node, coordinator, storage))
+    store = services.add(StoreService(config, node, coordinator, storage))
+    services.add(QueueService(store))
     services.add(CatalogService(coordinator))
     services.add(StatusService(get_status))
 
@@ -45,6 +48,9 @@ async def add_worker_services(
 ) -> None:
     store = services.add(StoreClient(config))
     store.start_watching()
+    services.add(
+        Worker(store, WorkerOptions(node.id, node.slots, node.memory_limit, node.owner, node.address))
+    )
     if "store" not in node.roles:
         services.add(StatusReporter(store, get_status))
 

@@ -33,7 +33,6 @@ MAX_LOST_WORKER_COUNT = 5
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
 ISOLATION_LOST_WORKER_COUNT = 2
 
-_FORCED_SUFFIX = b"f"
 _CHECKING, _QUEUED, _CLAIMED, _FINISHED = TaskState
 
 
@@ -63,24 +62,27 @@ class TaskQueue:
 
     # Clients
 
+    def add_client(self, client: Hashable) -> bool:
+        """Return whether `client` is new."""
+        is_new = client not in self._batches
+        self._batches.setdefault(client, {})
+        return is_new
+
     def submit_batch(
         self, client: Hashable, user: str, group: EncodedGroup, request: CallBatch, gc_epoch: int
     ) -> None:
         """Raises QueueFullError if the queue is full and `user` holds more than 1% of it."""
-        if not request.calls:
+        if not request.calls or request.id in self._batches[client]:
             return
         self._check_capacity(user)
         batch = Batch(client, request.id, self.lanes.open_lane(user, group), gc_epoch)
         batch.lane.batches.add(batch)
-        self._batches.setdefault(client, {})[batch.id] = batch
+        self._batches[client][batch.id] = batch
         self._call_count += len(request.calls)
         self.counters["calls_total"] += len(request.calls)
         tasks, lookups = self.tasks, self._outbox.lookups
         for index, call in zip(request.indexes, request.calls, strict=True):
-            if not group.cache:
-                task_id = self._create_unique_id(call.key)
-            else:
-                task_id = call.key + _FORCED_SUFFIX if call.force else call.key
+            task_id = call.key if group.cache else self._create_unique_id(call.key)
             task = tasks.get(task_id)
             if task is None:
                 task = tasks[task_id] = Task(task_id)
@@ -215,7 +217,7 @@ class TaskQueue:
             if (task := self.tasks.get(result.task_id)) is not None:
                 if task.claimant is not worker:
                     self._revoke_claim(task)
-                self._deliver_entries(task, completion.group_id, result.entry, entries)
+                self._deliver_entries(task, completion.group_id, entries)
         for volatile in completion.volatile:
             if task := self._get_claim(peer, volatile.task_id):
                 if owner := task.owner:
@@ -347,15 +349,12 @@ class TaskQueue:
             self._finish_task(task)
         return bool(task.waiters)
 
-    def _deliver_entries(self, task: Task, group_id: GroupId, computed: Entry, entries: list[Entry]) -> None:
+    def _deliver_entries(self, task: Task, group_id: GroupId, entries: list[Entry]) -> None:
         is_attributed = False
         for waiter in task.waiters:
-            if is_attributed or waiter.batch.lane.group.id != group_id:
-                saved = Saved(waiter.index, entries)
-            else:
-                saved = Saved(waiter.index, entries, True, None if computed in entries else computed)
-                is_attributed = True
-            self._answer(waiter).saved.append(saved)
+            executed = not is_attributed and waiter.batch.lane.group.id == group_id
+            is_attributed |= executed
+            self._answer(waiter).saved.append(Saved(waiter.index, entries, executed))
         self._finish_task(task)
 
     def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:

@@ -1,0 +1,194 @@
+"""The messages between a worker and its fork server and task processes."""
+
+import socket
+from collections.abc import Sequence
+from typing import NamedTuple, TypeAlias
+
+import msgspec
+
+from recell.execution.messages import Failure
+from recell.formats.arguments import Argument
+from recell.formats.blob import Blob
+from recell.formats.content import Content
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry, Key
+from recell.formats.trace import FileEffect, Observation
+from recell.tracing.access_log import AccessLog
+
+HEADER_SIZE = 8
+
+
+def encode_message(message: object) -> bytes:
+    body = msgspec.msgpack.encode(message)
+    return len(body).to_bytes(HEADER_SIZE, "little") + body
+
+
+def receive_exactly(connection: socket.socket, size: int) -> bytearray:
+    """Raises EOFError if the peer closes `connection` first."""
+    data = bytearray(size)
+    remaining = memoryview(data)
+    while remaining:
+        count = connection.recv_into(remaining)
+        if not count:
+            raise EOFError("the worker closed the connection")
+        remaining = remaining[count:]
+    return data
+
+
+def receive_message(connection: socket.socket) -> bytearray:
+    return receive_exactly(connection, int.from_bytes(receive_exactly(connection, HEADER_SIZE), "little"))
+
+
+class _Message(msgspec.Struct, array_like=True, tag=True):
+    pass
+
+
+# The fork server
+
+
+class Descriptors(NamedTuple):
+    """What a task process shares with the worker.
+
+    The process takes one byte from the `tokens` pipe before each task, so the worker revokes unstarted
+    tasks atomically by draining it. It appends each TaskRecord to the `spool` file, which does not wake
+    the worker, but survives a crash and can be read while a later task runs.
+    """
+
+    connection: int
+    tokens: int
+    spool: int
+    stdout: int
+    stderr: int
+
+
+class Fork(_Message):
+    """Sent with the new process's Descriptors."""
+
+    process_number: int
+
+
+class Kill(_Message):
+    process_number: int
+
+
+class Preload(_Message):
+    modules: list[str]
+
+
+class Exited(_Message):
+    """`exit_code` is negative for a signal."""
+
+    process_number: int
+    exit_code: int
+
+
+ForkServerRequest: TypeAlias = Fork | Kill | Preload
+
+
+# Task processes
+
+
+class LocalContent(msgspec.Struct, array_like=True, weakref=True):
+    """A content's `frames`, or the (offset, size) `extents` of its frames in the file at `path`."""
+
+    frames: list[memoryview]
+    path: str = ""
+    extents: list[tuple[int, int]] = []
+
+
+class RunBatch(msgspec.Struct, array_like=True):
+    """`group_data` is an encoded TaskGroup, or empty to repeat the previous one.
+
+    `contents` has every stored content that the group and `argument_lists` reference.
+    """
+
+    group_data: bytes
+    argument_lists: list[Sequence[Argument]]
+    contents: dict[Content, LocalContent]
+
+
+class TaskDetails(msgspec.Struct, omit_defaults=True):
+    """The parts of a TaskRecord that a pure, silent, successful task lacks.
+
+    `observations` and `effects` are those of its nested tasks.
+    """
+
+    log: AccessLog | None = None
+    stdout: str = ""
+    stderr: str = ""
+    failure: Failure | None = None
+    missing_digests: list[Digest] = []
+    observations: list[Observation] = []
+    effects: list[FileEffect] = []
+    volatile_reasons: list[str] = []
+
+
+class TaskRecord(msgspec.Struct, array_like=True, gc=False):
+    """One finished attempt. `blobs` are those of `result` that no UploadBlobs has carried."""
+
+    result: Content
+    blobs: list[Blob]
+    duration: float
+    flags: int
+    details: TaskDetails | None
+
+
+class Started(_Message):
+    process_id: int
+
+
+class BatchFinished(_Message):
+    """If `is_exiting`, the process is not reusable, and `imported_modules` are worth preloading."""
+
+    is_exiting: bool
+    imported_modules: list[str]
+
+
+class SetBlocked(_Message):
+    is_blocked: bool
+
+
+class UploadBlobs(_Message):
+    """Answered once the upload has started, or once all uploads are durable if `wait_until_durable`."""
+
+    blobs: list[Blob]
+    wait_until_durable: bool
+
+
+class GetContents(_Message):
+    contents: list[Content]
+
+
+class PutFile(_Message):
+    path: str
+
+
+class GetFile(_Message):
+    content: Content
+    path: str
+
+
+class FindMissing(_Message):
+    contents: list[Content]
+
+
+class LookupEntries(_Message):
+    keys: list[Key]
+
+
+class PublishEntries(_Message):
+    pairs: list[tuple[Key, Entry]]
+
+
+class StoreResponse(msgspec.Struct, array_like=True):
+    """An encoded `value`, or the message of an `error` and the digests that it reports as missing."""
+
+    value: bytes
+    error: str = ""
+    missing_digests: tuple[Digest, ...] = ()
+
+
+StoreRequest: TypeAlias = (
+    UploadBlobs | GetContents | PutFile | GetFile | FindMissing | LookupEntries | PublishEntries
+)
+ProcessMessage: TypeAlias = Started | BatchFinished | SetBlocked | StoreRequest

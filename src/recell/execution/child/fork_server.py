@@ -1,0 +1,151 @@
+"""A process that imports libraries, runs no user code, and forks task processes on request."""
+
+import contextlib
+import ctypes
+import gc
+import importlib
+import os
+import select
+import shutil
+import signal
+import socket
+import sys
+import traceback
+from collections import Counter
+from typing import NamedTuple, NoReturn
+
+import msgspec
+
+from recell.execution.child import channel
+from recell.execution.child.task_loop import TaskLoop
+from recell.tracing.seccomp.launcher import Supervisor
+from recell.tracing.tracer import install_hooks
+
+_PR_SET_PDEATHSIG = 1
+_REQUEST_DECODER = msgspec.msgpack.Decoder(channel.ForkServerRequest)
+_prctl = getattr(ctypes.CDLL(None), "prctl", None)
+
+
+class _Child(NamedTuple):
+    process_number: int
+    supervisor_index: int
+
+
+class ForkServer:
+    """Its task processes share up to `supervisor_count` tracing supervisors."""
+
+    def __init__(self, connection: socket.socket, supervisor_count: int) -> None:
+        self._connection = connection
+        self._supervisor_count = supervisor_count
+        self._supervisors: dict[int, Supervisor] = {}
+        self._children: dict[int, _Child] = {}
+        self._signal_reader, self._signal_writer = socket.socketpair()
+        self._signal_writer.setblocking(False)
+        signal.set_wakeup_fd(self._signal_writer.fileno(), warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, _ignore_signal)
+        # A batch system signals every process of a job, but a draining worker lets its tasks finish.
+        signal.signal(signal.SIGTERM, _ignore_signal)
+        install_hooks()
+
+    def serve_requests(self) -> None:
+        """Serve until the worker exits, then kill every task process."""
+        try:
+            with contextlib.suppress(EOFError, ConnectionError):
+                while True:
+                    readable = select.select([self._connection, self._signal_reader], [], [])[0]
+                    if self._connection in readable:
+                        self._handle_request()
+                    if self._signal_reader in readable:
+                        self._signal_reader.recv(4096)
+                        self._reap_children()
+        finally:
+            for process_id in self._children:
+                _kill_process_group(process_id)
+
+    def _handle_request(self) -> None:
+        header, descriptors, _, _ = socket.recv_fds(self._connection, 1, len(channel.Descriptors._fields))
+        header += channel.receive_exactly(self._connection, channel.HEADER_SIZE - len(header))
+        body = channel.receive_exactly(self._connection, int.from_bytes(header, "little"))
+        match _REQUEST_DECODER.decode(body):
+            case channel.Fork(process_number):
+                self._fork_child(process_number, channel.Descriptors(*descriptors))
+            case channel.Kill(process_number):
+                for process_id, child in self._children.items():
+                    if child.process_number == process_number:
+                        _kill_process_group(process_id)
+            case channel.Preload(modules):
+                _import_modules(modules)
+
+    def _fork_child(self, process_number: int, descriptors: channel.Descriptors) -> None:
+        loads = Counter(child.supervisor_index for child in self._children.values())
+        index = min(range(self._supervisor_count), key=loads.__getitem__)
+        if _prctl and not (index in self._supervisors and self._supervisors[index].is_running()):
+            self._supervisors[index] = Supervisor.start()
+        gc.freeze()  # A collection in the child would copy every page that holds a preloaded object.
+        process_id = os.fork()
+        if process_id == 0:
+            self._run_child(descriptors, self._supervisors.get(index))
+        with contextlib.suppress(OSError):
+            os.setpgid(process_id, process_id)
+        self._children[process_id] = _Child(process_number, index)
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+    def _run_child(self, descriptors: channel.Descriptors, supervisor: Supervisor | None) -> NoReturn:
+        try:
+            if _prctl:
+                _prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+            for inherited in (self._connection, self._signal_reader, self._signal_writer):
+                inherited.close()
+            for descriptor in descriptors:
+                os.set_inheritable(descriptor, False)
+            with contextlib.suppress(EOFError, ConnectionError):
+                TaskLoop(descriptors, supervisor).serve_batches()
+            os._exit(0)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+
+    def _reap_children(self) -> None:
+        with contextlib.suppress(ChildProcessError):
+            while (result := os.waitpid(-1, os.WNOHANG))[0]:
+                if child := self._children.pop(result[0], None):
+                    _kill_process_group(result[0])
+                    message = channel.Exited(child.process_number, os.waitstatus_to_exitcode(result[1]))
+                    self._connection.sendall(channel.encode_message(message))
+
+
+def _import_modules(modules: list[str]) -> None:
+    for name in modules:
+        # A task that needs the module repeats the import and reports the error.
+        with contextlib.suppress(Exception, SystemExit):
+            importlib.import_module(name)
+    sys.stdout.flush()
+    sys.stderr.flush()
+
+
+def _kill_process_group(process_id: int) -> None:
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        os.killpg(process_id, signal.SIGKILL)
+
+
+def _ignore_signal(*_: object) -> None:
+    """Unlike SIG_IGN, a handler is not inherited by the programs that tasks execute."""
+
+
+def run_fork_server(descriptor: int, supervisor_count: int, scratch_directory: str) -> None:
+    """Remove the worker's `scratch_directory` at exit, because a killed worker cannot."""
+    # Under memory pressure the kernel then kills a task process, which inherits this, before a node.
+    with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
+        file.write("500")
+    ForkServer(socket.socket(fileno=descriptor), supervisor_count).serve_requests()
+    shutil.rmtree(scratch_directory, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    run_fork_server(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
+    os._exit(0)

@@ -1,0 +1,79 @@
+"""Detects the process-wide changes that one task would pass on to the next."""
+
+import _thread
+import posix
+import random
+import sys
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+# For each module, a function that returns its present settings without copying them.
+_SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
+    "os": lambda os: os.environ._data,
+    "decimal": lambda decimal: (decimal.getcontext().prec, decimal.getcontext().rounding),
+    "_locale": lambda locale: locale.setlocale(locale.LC_ALL),
+    "numpy": lambda numpy: [numpy.geterr(), numpy.get_printoptions()],
+    "pandas._config.config": lambda config: config._global_config,
+    "xarray.core.options": lambda options: options.OPTIONS,
+    "dask.config": lambda config: config.config,
+    "sklearn._config": lambda config: config.get_config(),
+    "matplotlib": lambda matplotlib: list(dict.values(matplotlib.rcParams)),
+    "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
+}
+
+
+class ProcessState:
+    """The settings of this process at construction."""
+
+    def __init__(self) -> None:
+        self._module_names = _SETTINGS_READERS.keys() & sys.modules.keys()
+        self._module_count = len(sys.modules)
+        self._readers = []
+        for name in self._module_names:
+            try:
+                _SETTINGS_READERS[name](sys.modules[name])
+            except AttributeError:  # This version of the library keeps its settings elsewhere.
+                continue
+            self._readers.append((_SETTINGS_READERS[name], sys.modules[name]))
+        self._settings = _copy_containers(self._read_settings())
+
+    def has_changed(self) -> bool:
+        if len(sys.modules) != self._module_count:
+            self._module_count = len(sys.modules)
+            if self._module_names != _SETTINGS_READERS.keys() & sys.modules.keys():
+                return True
+        try:
+            return bool(self._read_settings() != self._settings)
+        except Exception:  # A setting now has a value that cannot be compared, such as an array.
+            return True
+
+    def _read_settings(self) -> list[object]:
+        settings = [posix.getcwd(), sys.path, sys.stdout, sys.stderr, warnings.filters, _thread._count()]
+        for read_settings, module in self._readers:
+            settings.append(read_settings(module))
+        return settings
+
+
+def read_random_state() -> tuple[object, object]:
+    """Return a value that changes when `random` or `numpy.random` is seeded or drawn from."""
+    numpy_random = sys.modules.get("numpy.random")
+    if numpy_random is None:
+        return random.getstate(), None
+    state = numpy_random.get_state(legacy=False)["state"]
+    return random.getstate(), [part if isinstance(part, int) else bytes(part) for part in state.values()]
+
+
+def reseed_generators() -> None:
+    """Make the global generators independent of the fork server's and of earlier tasks' seeds."""
+    random.seed()
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed([random.getrandbits(32) for _ in range(4)])
+
+
+def _copy_containers(value: object) -> object:
+    if type(value) is dict:
+        return {key: _copy_containers(item) for key, item in value.items()}
+    if type(value) is list:
+        return [_copy_containers(item) for item in value]
+    return value

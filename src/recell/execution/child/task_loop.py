@@ -1,0 +1,189 @@
+"""The main loop of a task process."""
+
+import os
+import socket
+import sys
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from recell.cluster.process_store import set_process_store_factory
+from recell.execution.child import channel
+from recell.execution.child.channel import TaskDetails, TaskRecord
+from recell.execution.child.failures import describe_failure
+from recell.execution.child.output import OutputCapture
+from recell.execution.child.process_state import ProcessState, read_random_state, reseed_generators
+from recell.execution.child.worker_store import WorkerStore, load_frames
+from recell.execution.messages import TaskGroup
+from recell.execution.task_context import TaskContext, set_task_context
+from recell.fingerprint.files import set_file_resolver
+from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.snapshot import LoadedFunction, load_function
+from recell.fingerprint.values import deserialize, deserialize_inline, serialize_many
+from recell.formats.arguments import Argument, Composite, fill_template
+from recell.formats.blob import encode_blob
+from recell.formats.content import NO_CONTENT, Content, Payload, is_stored
+from recell.formats.digest import Buffer
+from recell.formats.entry import NONDETERMINISTIC
+from recell.formats.errors import ContentMissingError
+from recell.formats.merkle import build_tree
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.seccomp.launcher import Supervisor
+from recell.tracing.tracer import start_tracer
+from recell.tracing.view import apply_view
+
+# Reading the generators' state costs as much as a no-op task. It is read after a group's first task,
+# after every task once one has used them, and after tasks that took at least this many seconds.
+RANDOM_CHECK_DURATION = 0.5e-3
+
+_BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
+_GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
+
+
+class TaskLoop:
+    """Runs batches until a task leaves something behind that could affect a later one."""
+
+    _group: TaskGroup
+    _state: ProcessState
+
+    def __init__(self, descriptors: channel.Descriptors, supervisor: Supervisor | None) -> None:
+        self._descriptors = descriptors
+        self._connection = socket.socket(fileno=descriptors.connection)
+        self._store = WorkerStore(self._connection)
+        self._output = OutputCapture(descriptors.stdout, descriptors.stderr)
+        self._tracer = start_tracer(supervisor)
+        self._library_path = list(sys.path)
+        self._initial_directory = os.getcwd()
+        self._preloaded_module_count = len(sys.modules)
+        self._function: LoadedFunction | None = None
+        self._contents: dict[Content, channel.LocalContent] = {}
+        self._is_reusable = True
+        self._should_check_random = True
+        reseed_generators()
+        self._random_state = read_random_state()
+        set_process_store_factory(lambda: self._store)
+
+    def serve_batches(self) -> None:
+        self._store.send_message(channel.Started(os.getpid()))
+        while self._is_reusable:
+            batch = _BATCH_DECODER.decode(channel.receive_message(self._connection))
+            self._contents = batch.contents
+            if batch.group_data:
+                self._adopt_group(_GROUP_DECODER.decode(batch.group_data))
+            for arguments in batch.argument_lists:
+                if not self._is_reusable or not self._take_token():
+                    break
+                self._write_record(self._run_task(arguments))
+            self._store.send_message(channel.BatchFinished(not self._is_reusable, self._list_new_libraries()))
+
+    def _adopt_group(self, group: TaskGroup) -> None:
+        previous: TaskGroup | None = getattr(self, "_group", None)
+        self._group, self._function, self._should_check_random = group, None, True
+        if previous is None or previous.view != group.view:
+            os.chdir(self._initial_directory)
+            apply_view(group.view)
+            sys.path[:] = [group.view.directory, *self._library_path]
+            set_file_resolver(ViewFileResolver(group.view, FileDigests(self._store)))
+            self._state = ProcessState()
+
+    def _run_task(self, arguments: Sequence[Argument]) -> TaskRecord:
+        group, tracer = self._group, self._tracer
+        record = TaskRecord(NO_CONTENT, [], 0.0, 0, None)
+        details = TaskDetails()
+        context = TaskContext(
+            group.view, self._set_blocked, [], details.observations, details.effects, details.volatile_reasons
+        )
+        set_task_context(context)
+        values: list[Any] = []
+        keywords: dict[str, Any] = {}
+        try:
+            with tracer.observe(group.view, stage_writes=True):
+                if self._function is None:
+                    self._function = load_function(self._get_frames(group.function))
+                function = self._function.prepare_call()
+                values = list(map(self._load_argument, arguments))
+                for name, argument in group.shared_keywords.items():
+                    keywords[name] = self._load_argument(argument)
+                start_time = time.perf_counter()
+                value = function(*values, **keywords)
+                record.duration = time.perf_counter() - start_time
+            self._save_result(serialize_many((value,))[0], record)
+            for finalize in context.finalizers:
+                finalize()
+        except BaseException as error:
+            self._should_check_random = True
+            details.missing_digests = _find_missing_digests(error)
+            if not details.missing_digests:
+                details.failure = describe_failure(error, values, keywords, self._store)
+        details.log = tracer.log
+        details.stdout, details.stderr = self._output.take_output()
+        if details != _NO_DETAILS:
+            record.details = details
+        if self._should_check_random or record.duration > RANDOM_CHECK_DURATION:
+            self._check_random_state(record)
+        if (details.log and details.log.touched_files) or context.finalizers or self._state.has_changed():
+            self._is_reusable = False
+        return record
+
+    def _load_argument(self, argument: Argument) -> Any:
+        if isinstance(argument, Composite):
+            inputs = list(map(self._load_argument, argument.inputs))
+            return fill_template(self._load_argument(argument.template), inputs)
+        if is_stored(argument):
+            return deserialize(load_frames(self._contents[argument]))
+        return deserialize_inline((argument,))[0]
+
+    def _get_frames(self, content: Content) -> list[Buffer]:
+        return load_frames(self._contents[content]) if is_stored(content) else [content[1:]]
+
+    def _save_result(self, serialized: Content | Payload, record: TaskRecord) -> None:
+        if isinstance(serialized, bytes):
+            record.result = serialized
+            return
+        tree = build_tree(serialized)
+        record.result = tree.content
+        if len(tree.nodes) > 1:
+            self._store.upload_nodes(tree.nodes, wait_until_durable=False)
+        else:
+            record.blobs = [encode_blob(node) for node in tree.nodes]
+
+    def _check_random_state(self, record: TaskRecord) -> None:
+        self._should_check_random = read_random_state() != self._random_state
+        if self._should_check_random:
+            record.flags |= NONDETERMINISTIC
+            reseed_generators()
+            self._random_state = read_random_state()
+
+    def _take_token(self) -> bool:
+        try:
+            return bool(os.read(self._descriptors.tokens, 1))
+        except BlockingIOError:
+            return False
+
+    def _write_record(self, record: TaskRecord) -> None:
+        data = channel.encode_message(record)
+        while data:
+            data = data[os.write(self._descriptors.spool, data) :]
+
+    def _set_blocked(self, is_blocked: bool) -> None:
+        self._store.send_message(channel.SetBlocked(is_blocked))
+
+    def _list_new_libraries(self) -> list[str]:
+        if self._is_reusable or len(sys.modules) == self._preloaded_module_count:
+            return []
+        return [
+            name for name in list(sys.modules)[self._preloaded_module_count :] if not is_user_module(name)
+        ]
+
+
+_NO_DETAILS = TaskDetails()
+
+
+def _find_missing_digests(error: BaseException) -> list[bytes]:
+    for candidate in (error, error.__cause__):
+        if isinstance(candidate, ContentMissingError):
+            return list(candidate.digests)
+    return []

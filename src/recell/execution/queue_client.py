@@ -1,0 +1,244 @@
+"""Submits calls to the task queues, and resubmits them until each has an outcome."""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+
+from recell.cluster.pipeline import split_by_size
+from recell.cluster.store_client import StoreClient
+from recell.execution import protocol
+from recell.execution.background import BackgroundTasks
+from recell.execution.messages import Call, Outcomes, TaskGroup
+from recell.execution.submission import RoutedBatch, Submission, encode_group
+from recell.formats.errors import (
+    ClusterError,
+    ClusterUnavailableError,
+    LimitExceededError,
+    RecellError,
+    SessionExpiredError,
+)
+from recell.rpc.connection import Connection
+from recell.rpc.errors import ConnectionLostError, decode_error
+
+# The calls of one submission that the queues hold at once, and the least number sent to refill that window.
+WINDOW_SIZE = 32_768
+REFILL_SIZE = 4096
+# After a failover, workers get this long to reclaim their running tasks before the calls arrive again.
+RESUBMIT_DELAY = 0.25
+# Seconds without a suitable worker until the user is told, and until an environment mismatch is an error.
+BLOCKAGE_NOTICE_DELAY = 1.5
+ENVIRONMENT_TIMEOUT = 30.0
+
+
+class EnvironmentMismatchError(ClusterError):
+    """Workers are connected, but none has the package versions that a task needs."""
+
+
+class QueueClient:
+    """Use it on the event loop of `store`, which can have only one QueueClient."""
+
+    def __init__(self, store: StoreClient, environment_timeout: float = ENVIRONMENT_TIMEOUT) -> None:
+        self._store = store
+        self._environment_timeout = environment_timeout
+        self._batch_ids = itertools.count()
+        self._batches: dict[int, RoutedBatch] = {}
+        self._unsent: dict[str, list[RoutedBatch]] = {}
+        self._connections: set[Connection] = set()
+        self._background = BackgroundTasks()
+        self._last_group: tuple[TaskGroup, protocol.EncodedGroup] | None = None
+        self._primaries = store.routes.primaries
+        store.pool.register(protocol.UPDATE_BATCHES, self._apply_updates)
+        store.add_placement_callback(self._reroute_batches)
+
+    def submit(
+        self,
+        group: TaskGroup,
+        calls: Sequence[Call],
+        on_outcomes: Callable[[Outcomes], object],
+        on_error: Callable[[RecellError], object],
+        on_notice: Callable[[str], object] | None = None,
+    ) -> Submission:
+        """Deliver one outcome per call to `on_outcomes`, unless `on_error` ends the submission first."""
+        if self._last_group is None or self._last_group[0] is not group:
+            self._last_group = (group, encode_group(group))
+        submission = Submission(
+            self._last_group[1], calls, on_outcomes, on_error, on_notice, self._end_submission, len(calls)
+        )
+        self._fill_window(submission)
+        return submission
+
+    async def close(self) -> None:
+        """Withdraw every call. Running tasks finish and are saved."""
+        self._background.cancel_tasks()
+        self._withdraw_batches(list(self._batches.values()), interrupt=False)
+
+    # Sending
+
+    def _fill_window(self, submission: Submission) -> None:
+        call_count = len(submission.calls)
+        limit = call_count - submission.pending_count + WINDOW_SIZE - REFILL_SIZE
+        while submission.pending_count and (start := submission.next_index) < min(call_count, limit + 1):
+            submission.next_index = min(start + REFILL_SIZE, call_count)
+            self._route_calls(submission, range(start, submission.next_index))
+
+    def _route_calls(self, submission: Submission, indexes: Sequence[int]) -> None:
+        addresses = self._store.get_primaries([submission.calls[index].key for index in indexes])
+        routes: dict[str | None, set[int]] = {address: set() for address in dict.fromkeys(addresses)}
+        for index, address in zip(indexes, addresses, strict=True):
+            routes[address].add(index)
+        for address, routed_indexes in routes.items():
+            if address is None:
+                error = ClusterUnavailableError("too few store nodes are up")
+                self._background.start_task(self._resubmit_calls(submission, routed_indexes, error))
+                continue
+            batch = RoutedBatch(next(self._batch_ids), submission, address, routed_indexes)
+            self._batches[batch.id] = submission.batches[batch.id] = batch
+            if address not in self._unsent:
+                self._unsent[address] = []
+                self._background.start_task(self._send_unsent(address))
+            self._unsent[address].append(batch)
+
+    async def _send_unsent(self, address: str) -> None:
+        while unsent := self._unsent[address]:
+            self._unsent[address] = []
+            for batches in split_by_size(unsent, lambda batch: len(batch.indexes), REFILL_SIZE // 4):
+                await self._send_batches(address, batches)
+        del self._unsent[address]
+
+    async def _send_batches(self, address: str, batches: list[RoutedBatch]) -> None:
+        try:
+            connection = await self._store.connections.get_connection(address)
+            if connection not in self._connections:
+                self._connections.add(connection)
+                connection.add_close_callback(lambda: self._handle_disconnect(connection))
+            request = protocol.SubmitRequest(self._store.gc_epoch, [], [])
+            groups = {}
+            for batch in filter(self._is_active, batches):
+                group, calls, indexes = batch.submission.group, batch.submission.calls, sorted(batch.indexes)
+                batch.connection, groups[group.id] = connection, group
+                request.batches.append(
+                    protocol.CallBatch(batch.id, group.id, indexes, [calls[i] for i in indexes])
+                )
+            request.groups = list(groups.values())
+            await connection.call(protocol.SUBMIT, request)
+        except LimitExceededError as error:
+            await self._send_halves(address, list(filter(self._is_active, batches)), error)
+        except RecellError as error:
+            self._retry_batches(batches, error)
+
+    async def _send_halves(self, address: str, batches: list[RoutedBatch], error: RecellError) -> None:
+        """Send `batches`, which exceed the message size limit, in two messages."""
+        if len(batches) == 1 and len(batches[0].indexes) > 1:
+            first = batches[0]
+            second = RoutedBatch(
+                next(self._batch_ids), first.submission, address, set(sorted(first.indexes)[1::2])
+            )
+            first.indexes -= second.indexes
+            self._batches[second.id] = first.submission.batches[second.id] = second
+            batches = [first, second]
+        if len(batches) <= 1:
+            self._retry_batches(batches, error)
+            return
+        await self._send_batches(address, batches[: len(batches) // 2])
+        await self._send_batches(address, batches[len(batches) // 2 :])
+
+    # Receiving
+
+    def _apply_updates(self, updates: list[protocol.BatchUpdate], peer: Connection) -> None:
+        for update in updates:
+            if (batch := self._batches.get(update.batch_id)) is None:
+                continue
+            batch.running_count = update.running_count
+            self._deliver_outcomes(batch, update.outcomes)
+            if update.error:
+                self._retry_batches([batch], decode_error(update.error))
+            elif update.blocked_reason:
+                self._record_blockage(batch.submission, update)
+            else:
+                batch.submission.failure_time = batch.submission.blockage_time = None
+
+    def _deliver_outcomes(self, batch: RoutedBatch, outcomes: Outcomes) -> None:
+        submission = batch.submission
+        columns = (outcomes.saved, outcomes.volatile, outcomes.failed, outcomes.input_missing)
+        if indexes := [outcome.index for column in columns for outcome in column]:
+            batch.indexes.difference_update(indexes)
+            submission.pending_count -= len(indexes)
+            if not batch.indexes:
+                del self._batches[batch.id], submission.batches[batch.id]
+            self._fill_window(submission)
+            submission.on_outcomes(outcomes)
+
+    def _record_blockage(self, submission: Submission, update: protocol.BatchUpdate) -> None:
+        now = asyncio.get_running_loop().time()
+        if submission.blockage_time is None:
+            submission.blockage_time = now
+        elapsed, reason = now - submission.blockage_time, update.blocked_reason
+        if update.has_environment_mismatch and elapsed >= self._environment_timeout:
+            self._fail_submission(submission, EnvironmentMismatchError(reason))
+        elif elapsed >= BLOCKAGE_NOTICE_DELAY and submission.on_notice and reason not in submission.notices:
+            submission.notices.add(reason)
+            submission.on_notice(reason)
+
+    # Failures
+
+    def _handle_disconnect(self, connection: Connection) -> None:
+        self._connections.remove(connection)
+        batches = [batch for batch in self._batches.values() if batch.connection is connection]
+        self._retry_batches(batches, ConnectionLostError(f"{connection.address}: connection lost"))
+
+    def _reroute_batches(self) -> None:
+        if self._primaries == self._store.routes.primaries:
+            return
+        self._primaries = self._store.routes.primaries
+        for batch in list(self._batches.values()):
+            keys = [batch.submission.calls[index].key for index in batch.indexes]
+            if set(self._store.get_primaries(keys)) != {batch.address}:
+                self._retry_batches([batch], ClusterUnavailableError(f"{batch.address} is no longer primary"))
+
+    def _retry_batches(self, batches: Iterable[RoutedBatch], error: RecellError) -> None:
+        batches = list(filter(self._is_active, batches))
+        self._withdraw_batches(batches, interrupt=False)
+        for batch in batches:
+            self._background.start_task(self._resubmit_calls(batch.submission, batch.indexes, error))
+
+    async def _resubmit_calls(self, submission: Submission, indexes: set[int], error: RecellError) -> None:
+        store, now = self._store, asyncio.get_running_loop().time()
+        if submission.failure_time is None or isinstance(error, protocol.QueueFullError):
+            submission.failure_time = now
+        try:
+            if now - submission.failure_time >= store.retry_timeout:
+                raise ClusterUnavailableError(
+                    f"The task queues were unavailable for {store.retry_timeout:g} s ({error}); "
+                    "check them with `recell cluster status`"
+                )
+            if isinstance(error, SessionExpiredError) and store.on_session_expired is not None:
+                await store.on_session_expired()
+            elif not isinstance(error, ClusterUnavailableError | protocol.QueueFullError):
+                raise error
+        except RecellError as final_error:
+            self._fail_submission(submission, final_error)
+            return
+        await asyncio.sleep(RESUBMIT_DELAY)
+        if submission.pending_count:
+            self._route_calls(submission, sorted(indexes))
+
+    def _fail_submission(self, submission: Submission, error: RecellError) -> None:
+        if submission.pending_count:
+            self._end_submission(submission, interrupt=False)
+            submission.on_error(error)
+
+    def _end_submission(self, submission: Submission, *, interrupt: bool = True) -> None:
+        submission.pending_count = 0
+        self._withdraw_batches(list(submission.batches.values()), interrupt=interrupt)
+
+    def _withdraw_batches(self, batches: list[RoutedBatch], *, interrupt: bool) -> None:
+        batch_ids: dict[Connection, list[int]] = {}
+        for batch in batches:
+            del self._batches[batch.id], batch.submission.batches[batch.id]
+            if batch.connection is not None:
+                batch_ids.setdefault(batch.connection, []).append(batch.id)
+        for connection, ids in batch_ids.items():
+            connection.notify(protocol.CANCEL, protocol.CancelRequest(ids, interrupt))
+
+    def _is_active(self, batch: RoutedBatch) -> bool:
+        return batch.id in self._batches

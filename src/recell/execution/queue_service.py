@@ -1,0 +1,163 @@
+"""Connects a store node's task queue to the network, the index and the clock."""
+
+import asyncio
+import itertools
+import random
+from collections.abc import Sequence
+from typing import Protocol, cast
+
+from recell.execution import protocol
+from recell.execution.background import BackgroundTasks
+from recell.execution.queue.records import Task
+from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
+from recell.formats.entry import Entry, Key
+from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.rpc.connection import Connection
+from recell.rpc.errors import ProtocolError, encode_error
+from recell.rpc.handlers import HandlerTable
+
+TICK_INTERVAL = 0.1
+_TICKS_PER_BLOCKAGE_REPORT = 10
+
+
+class LocalIndex(Protocol):
+    async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> list[list[Entry]]: ...
+
+    async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]: ...
+
+
+class QueueService:
+    """The queue ignores placement: `index` refuses foreign keys, and clients and workers reroute."""
+
+    def __init__(
+        self, index: LocalIndex, generator: random.Random | None = None, max_call_count: int = MAX_CALL_COUNT
+    ) -> None:
+        self._index = index
+        self._queue = TaskQueue(generator or random.Random(), max_call_count)
+        self._background = BackgroundTasks()
+        self._is_flush_scheduled = False
+
+    def register(self, server: HandlerTable) -> None:
+        server.register(protocol.SUBMIT, self._submit_batches)
+        server.register(protocol.CANCEL, self._cancel_batches)
+        server.register(protocol.REGISTER_WORKER, self._register_worker)
+        server.register(protocol.HEARTBEAT, lambda _, peer: self._queue.record_heartbeat(peer))
+        server.register(protocol.PULL, self._grant_leases)
+        server.register(protocol.GET_GROUP, self._get_group)
+        server.register(protocol.COMPLETE, self._complete_tasks)
+        server.register(protocol.RELEASE, lambda ids, peer: self._edit_queue().release_claims(peer, ids))
+        server.register(protocol.RECLAIM, lambda ids, peer: self._edit_queue().reclaim_tasks(peer, ids))
+        server.register(protocol.GET_QUEUE_STATUS, lambda *_: self.get_status())
+
+    async def run(self) -> None:
+        try:
+            for tick in itertools.count(1):
+                await asyncio.sleep(TICK_INTERVAL)
+                # Counting ticks instead of reading the clock keeps a pause of this node from expiring claims.
+                self._edit_queue().advance_time(TICK_INTERVAL)
+                if tick % _TICKS_PER_BLOCKAGE_REPORT == 0:
+                    self._edit_queue().report_blockages()
+        finally:
+            self._background.cancel_tasks()
+
+    def get_status(self) -> protocol.QueueStatus:
+        groups = [
+            protocol.GroupStatus(
+                lane.user,
+                lane.group.name,
+                lane.group.environment,
+                len(lane.queued),
+                sum(batch.running_count for batch in lane.batches),
+            )
+            for lane in self._queue.lanes
+        ]
+        workers = [
+            protocol.WorkerStatus(
+                worker.info.node_id, worker.info.slot_count, len(worker.claims), worker.info.owner
+            )
+            for worker in self._queue.workers
+        ]
+        return protocol.QueueStatus(groups, workers, dict(self._queue.counters))
+
+    def get_metrics(self) -> dict[str, float]:
+        queue = self._queue
+        gauges = {
+            "tasks": len(queue.tasks),
+            "claimed_tasks": sum(len(worker.claims) for worker in queue.workers),
+            "worker_slots": queue.workers.slot_count,
+        }
+        return {f"queue_{name}": value for name, value in (gauges | queue.counters).items()}
+
+    def _submit_batches(self, request: protocol.SubmitRequest, peer: Connection) -> None:
+        groups = {group.id: group for group in request.groups}
+        queue = self._edit_queue()
+        if queue.add_client(peer):
+            peer.add_close_callback(lambda: self._edit_queue().remove_client(peer))
+        for batch in request.batches:
+            if batch.group_id not in groups or len(batch.indexes) != len(batch.calls):
+                raise ProtocolError(f"batch {batch.id} names an unknown group or has a wrong index count")
+            queue.submit_batch(peer, peer.identity.user, groups[batch.group_id], batch, request.gc_epoch)
+
+    def _cancel_batches(self, request: protocol.CancelRequest, peer: Connection) -> None:
+        self._edit_queue().cancel_batches(peer, request.batch_ids, interrupt=request.interrupt)
+
+    def _register_worker(self, info: protocol.WorkerInfo, peer: Connection) -> None:
+        self._edit_queue().add_worker(peer, info)
+        peer.add_close_callback(lambda: self._edit_queue().remove_worker(peer))
+
+    def _grant_leases(self, request: protocol.PullRequest, peer: Connection) -> None:
+        if request.lease_count:
+            peer.notify(protocol.GRANT, self._edit_queue().grant_leases(peer, request))
+        else:
+            self._edit_queue().decline_wake(peer)
+
+    def _get_group(self, group_id: protocol.GroupId, peer: Connection) -> bytes:
+        for lane in self._queue.lanes:
+            if lane.group.id == group_id:
+                return lane.group.data
+        raise ClusterUnavailableError(f"no call of task group {group_id.hex()} is waiting on this node")
+
+    async def _complete_tasks(self, completion: protocol.Completion, peer: Connection) -> None:
+        task_ids = [result.task_id for result in completion.results]
+        items = [(protocol.get_task_key(result.task_id), result.entry) for result in completion.results]
+        gc_epoch = completion.gc_epoch
+        entry_lists = await self._index.publish(items, gc_epoch) if items else []
+        # An entry must be stamped with the epoch of every session that receives it.
+        while (waiter_epoch := self._queue.get_gc_epoch(task_ids)) > gc_epoch:
+            gc_epoch = waiter_epoch
+            entry_lists = await self._index.lookup([key for key, _ in items], gc_epoch)
+        self._edit_queue().complete_tasks(peer, completion, entry_lists)
+
+    async def _look_up_tasks(self, tasks: list[Task]) -> None:
+        task_ids = [task.id for task in tasks]
+        gc_epoch = self._queue.get_gc_epoch(task_ids)
+        try:
+            entry_lists = await self._index.lookup(list(map(protocol.get_task_key, task_ids)), gc_epoch)
+        except RecellError as error:
+            self._edit_queue().reject_tasks(tasks, encode_error(error))
+        else:
+            self._edit_queue().finish_lookup(tasks, entry_lists, gc_epoch)
+
+    def _edit_queue(self) -> TaskQueue:
+        """Return the queue, and carry out the instructions of the coming change in the next loop step."""
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            asyncio.get_running_loop().call_soon(self._flush_outbox)
+        return self._queue
+
+    def _flush_outbox(self) -> None:
+        self._is_flush_scheduled = False
+        outbox = self._queue.take_outbox()
+        if outbox.lookups:
+            self._background.start_task(self._look_up_tasks(outbox.lookups))
+        for worker in outbox.wakes:
+            cast(Connection, worker).notify(protocol.WAKE, None)
+        updates: dict[Connection, list[protocol.BatchUpdate]] = {}
+        for batch, update in outbox.updates.items():
+            updates.setdefault(cast(Connection, batch.client), []).append(update)
+        for client, client_updates in updates.items():
+            client.notify(protocol.UPDATE_BATCHES, client_updates)
+        for worker, task_ids in outbox.revocations.items():
+            cast(Connection, worker).notify(protocol.REVOKE, task_ids)
+        for worker in outbox.expired_workers:
+            cast(Connection, worker).close()

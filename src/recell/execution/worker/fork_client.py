@@ -1,0 +1,91 @@
+"""The worker's handle of its fork server."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from recell.execution.child import channel
+
+# Each slot is one core, so numerical libraries default to one thread.
+_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS")
+
+
+class ForkClient:
+    """Starts a fork server. Requests never block the event loop, and take effect in order.
+
+    `modules` are those that processes forked from now on have already imported.
+    """
+
+    def __init__(self, supervisor_count: int, scratch_directory: str, environ: dict[str, str]) -> None:
+        self.modules: set[str] = set()
+        self.is_running = True
+        self._loop = asyncio.get_running_loop()
+        self._process_numbers = itertools.count()
+        self._exit_codes: dict[int, asyncio.Future[int]] = {}
+        self._sender = ThreadPoolExecutor(1, "fork-client")
+        self._connection, remote = socket.socketpair()
+        arguments = [str(remote.fileno()), str(supervisor_count), scratch_directory]
+        with remote:
+            self.process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "recell.execution.child.fork_server", *arguments],
+                stdin=subprocess.DEVNULL,
+                env={**dict.fromkeys(_THREAD_VARIABLES, "1"), **environ, "PYTHONHASHSEED": "0"},
+                pass_fds=[remote.fileno()],
+                start_new_session=True,
+            )
+        self._loop.add_reader(self._connection.fileno(), self._read_exit)
+
+    def preload_modules(self, names: Iterable[str]) -> None:
+        if new_names := [name for name in names if name not in self.modules]:
+            self.modules = self.modules.union(new_names)
+            self._send_request(channel.Preload(new_names))
+
+    def fork_process(self, descriptors: channel.Descriptors) -> tuple[int, asyncio.Future[int]]:
+        """Return the new process's number and its future exit code. Takes ownership of `descriptors`."""
+        process_number = next(self._process_numbers)
+        exit_code = self._exit_codes[process_number] = self._loop.create_future()
+        self._send_request(channel.Fork(process_number), descriptors)
+        return process_number, exit_code
+
+    def kill_process(self, process_number: int) -> None:
+        if process_number in self._exit_codes:
+            self._send_request(channel.Kill(process_number))
+
+    def close(self) -> None:
+        """Make the fork server kill its task processes and exit."""
+        if not self.is_running:
+            return
+        self.is_running = False
+        self._loop.remove_reader(self._connection.fileno())
+        self._sender.submit(self._connection.close)
+        self._sender.shutdown(wait=False)
+        while self._exit_codes:
+            self._exit_codes.popitem()[1].set_result(-signal.SIGKILL)
+
+    def _send_request(self, request: channel.ForkServerRequest, descriptors: Sequence[int] = ()) -> None:
+        def send_data(data: bytes) -> None:
+            with contextlib.suppress(ConnectionError):
+                sent_size = socket.send_fds(self._connection, [data], descriptors) if descriptors else 0
+                self._connection.sendall(data[sent_size:])
+            for descriptor in descriptors:
+                os.close(descriptor)
+
+        if self.is_running:
+            self._sender.submit(send_data, channel.encode_message(request))
+
+    def _read_exit(self) -> None:
+        try:
+            message = msgspec.msgpack.decode(channel.receive_message(self._connection), type=channel.Exited)
+        except (EOFError, ConnectionError):
+            self.close()
+        else:
+            self._exit_codes.pop(message.process_number).set_result(message.exit_code)

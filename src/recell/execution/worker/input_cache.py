@@ -1,0 +1,94 @@
+"""Fetches the contents that tasks need, and keeps recent ones."""
+
+import asyncio
+import contextlib
+import os
+import tempfile
+import weakref
+from collections import OrderedDict
+from collections.abc import Iterable
+
+from recell.cluster.content_client import ContentClient
+from recell.execution.child.channel import LocalContent
+from recell.formats.arguments import Argument, Composite
+from recell.formats.content import STORED_TAG, Content, get_size
+from recell.formats.digest import Buffer
+
+CACHE_SIZE = 256 * 1024 * 1024
+# A larger content reaches task processes as a file that each task maps, not through the socket.
+MAX_MESSAGE_CONTENT_SIZE = 1024 * 1024
+_FRAME_ALIGNMENT = 64
+_ENTRY_OVERHEAD = 512
+
+
+def list_stored_contents(arguments: Iterable[Argument]) -> list[Content]:
+    contents: list[Content] = []
+    for argument in arguments:
+        if isinstance(argument, Composite):
+            contents += list_stored_contents([argument.template, *argument.inputs])
+        elif argument[:1] == STORED_TAG:
+            contents.append(argument)
+    return contents
+
+
+class InputCache:
+    """A content stays available while it is referenced, and then until it is the least recently used."""
+
+    def __init__(self, contents: ContentClient, scratch_directory: str) -> None:
+        self._contents = contents
+        self._scratch_directory = scratch_directory
+        self._available: weakref.WeakValueDictionary[Content, LocalContent] = weakref.WeakValueDictionary()
+        self._fetches: dict[Content, asyncio.Task[dict[Content, LocalContent]]] = {}
+        self._recent: OrderedDict[Content, LocalContent] = OrderedDict()
+        self._recent_size = 0
+
+    async def get_contents(self, contents: Iterable[Content]) -> dict[Content, LocalContent]:
+        """Raises ContentMissingError. Concurrent requests for a content share one download."""
+        contents = list(dict.fromkeys(contents))
+        if fetches := {self._fetches[content] for content in contents if content in self._fetches}:
+            await asyncio.wait(fetches)
+        found = {content: local for content in contents if (local := self._available.get(content))}
+        if absent := [content for content in contents if content not in found]:
+            fetch = asyncio.create_task(self._fetch_contents(absent))
+            self._fetches.update(dict.fromkeys(absent, fetch))
+            found |= await fetch
+        self._record_use(found)
+        return found
+
+    async def _fetch_contents(self, contents: list[Content]) -> dict[Content, LocalContent]:
+        fetched = {}
+        try:
+            for content, frames in zip(contents, await self._contents.get(contents), strict=True):
+                if get_size(content) > MAX_MESSAGE_CONTENT_SIZE:
+                    fetched[content] = await asyncio.to_thread(self._write_file, frames)
+                else:  # Copied, because a frame would keep the whole response that it came in alive.
+                    fetched[content] = LocalContent([memoryview(bytes(frame)) for frame in frames])
+            self._available.update(fetched)
+            return fetched
+        finally:
+            for content in contents:
+                self._fetches.pop(content, None)
+
+    def _record_use(self, used: dict[Content, LocalContent]) -> None:
+        for content, local in used.items():
+            if self._recent.pop(content, None) is None:
+                self._recent_size += get_size(content) + _ENTRY_OVERHEAD
+            self._recent[content] = local
+        # What the latest request used stays whatever its size: the next lease probably shares it.
+        while self._recent_size > CACHE_SIZE and len(self._recent) > len(used):
+            self._recent_size -= get_size(self._recent.popitem(last=False)[0]) + _ENTRY_OVERHEAD
+
+    def _write_file(self, frames: list[Buffer]) -> LocalContent:
+        descriptor, path = tempfile.mkstemp(dir=self._scratch_directory)
+        local = LocalContent([], path, [])
+        weakref.finalize(local, _remove_file, path)
+        with open(descriptor, "wb") as file:
+            for frame in frames:
+                file.write(bytes(-file.tell() % _FRAME_ALIGNMENT))
+                local.extents.append((file.tell(), file.write(frame)))
+        return local
+
+
+def _remove_file(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        os.unlink(path)

@@ -1,0 +1,200 @@
+"""Runs the tasks of one lease."""
+
+import asyncio
+
+import msgspec
+
+from recell.execution.child import channel
+from recell.execution.protocol import Attempt, Lease, MissingInput, TaskFailure, TaskId
+from recell.execution.worker.groups import LEASE_DURATION, GroupCache, KnownGroup
+from recell.execution.worker.input_cache import list_stored_contents
+from recell.execution.worker.process_pool import ProcessPool
+from recell.execution.worker.queue_links import QueueLinks
+from recell.execution.worker.reporter import Report, Reporter, convert_error
+from recell.execution.worker.slots import Slots
+from recell.execution.worker.store_access import StoreAccess
+from recell.execution.worker.task_process import TaskProcess
+from recell.formats.content import Content, get_digest, get_size
+from recell.formats.errors import ContentMissingError
+from recell.rpc.connection import Connection
+
+# A lease that runs this long reports its finished tasks and returns the unstarted ones to their queue.
+OVERRUN_DURATION = 3 * LEASE_DURATION
+LIMIT_CHECK_INTERVAL = 0.16
+MAX_LEASE_INPUT_SIZE = 64 * 1024 * 1024
+
+
+class WorkerResources(msgspec.Struct):
+    """What the leases of one worker share. `memory_limit` is in bytes per task process."""
+
+    store: StoreAccess
+    links: QueueLinks
+    groups: GroupCache
+    slots: Slots
+    processes: ProcessPool
+    reporter: Reporter
+    memory_limit: int | None
+
+
+class LeaseRun:
+    """Every task leaves `lease` exactly once: reported as an attempt, or released."""
+
+    _group: KnownGroup
+
+    def __init__(self, lease: Lease, resources: WorkerResources) -> None:
+        self._lease = lease
+        self._resources = resources
+        self._report = Report(lease.group_id, resources.store.client.gc_epoch)
+        self._process: TaskProcess | None = None
+        self._finished_count = 0
+        self._loop = asyncio.get_running_loop()
+
+    async def run_tasks(self, queue: Connection) -> None:
+        lease, resources = self._lease, self._resources
+        try:
+            self._group = group = await resources.groups.get_group(lease, queue)
+            self._report.group = group.definition
+            contents = await self._fetch_inputs()
+            expected_duration = group.task_cost and group.task_cost * len(lease.calls)
+            if await resources.slots.acquire_slot(self, expected_duration):
+                await self._run_batches(contents)
+        except ContentMissingError as error:
+            self._report_missing_inputs(set(error.digests))
+        except Exception as error:
+            self._add_attempts(convert_error(lease.task_ids, error))
+        finally:
+            resources.links.release_claims(self._take_tasks(len(lease.calls)))
+            resources.slots.remove_lease(self)
+            self._send_report()
+
+    def revoke_tasks(self, task_ids: set[TaskId]) -> None:
+        """Give up `task_ids`, killing the task process if it is running one of them."""
+        if task_ids.isdisjoint(self._lease.task_ids):
+            return
+        if process := self._process:
+            self._release_unstarted(process)
+            self._collect_records(process)
+            if task_ids.isdisjoint(self._lease.task_ids):
+                return
+            process.kill()
+        self._resources.links.release_claims(task_ids.intersection(self._lease.task_ids))
+        self._lease.remove_tasks(task_ids)
+
+    def set_blocked(self, is_blocked: bool) -> None:
+        if is_blocked:
+            self._resources.slots.remove_lease(self)
+        else:
+            self._resources.slots.resume_lease(self)
+
+    async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
+        return await self._resources.store.serve_request(request, self._report.uploads)
+
+    async def _fetch_inputs(self) -> dict[Content, channel.LocalContent]:
+        """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_INPUT_SIZE."""
+        while True:
+            calls = self._lease.calls
+            contents = set(list_stored_contents([argument for call in calls for argument in call.arguments]))
+            if len(calls) <= 1 or sum(map(get_size, contents)) <= MAX_LEASE_INPUT_SIZE:
+                return await self._resources.store.inputs.get_contents(
+                    [*self._list_shared_contents(), *contents]
+                )
+            self._release_last(len(calls) // 2)
+
+    async def _run_batches(self, contents: dict[Content, channel.LocalContent]) -> None:
+        """Use as many processes as necessary: one that is not reusable stops before the end of its batch."""
+        group, processes = self._group, self._resources.processes
+        start_time = None
+        while self._lease.calls and (start_time is None or self._loop.time() < start_time + OVERRUN_DURATION):
+            process = processes.acquire_process(group.id, group.definition.preload_modules)
+            try:
+                await process.idle
+                start_time = start_time or self._loop.time()
+                await self._run_batch(process, contents, start_time + OVERRUN_DURATION)
+            finally:
+                self._process = None
+                processes.release_process(process)
+        if self._finished_count and start_time:
+            self._resources.groups.record_cost(group, (self._loop.time() - start_time) / self._finished_count)
+
+    async def _run_batch(
+        self, process: TaskProcess, contents: dict[Content, channel.LocalContent], overrun_time: float
+    ) -> None:
+        kill_reason = ""
+        if not process.has_died:
+            self._process = process
+            argument_lists = [call.arguments for call in self._lease.calls]
+            process.start_batch(
+                self._group.id, channel.RunBatch(self._group.data, argument_lists, contents), self
+            )
+            kill_reason = await self._supervise_batch(process, overrun_time)
+            process.revoke_unstarted()
+            self._collect_records(process)
+        if process.has_died and self._lease.calls:
+            failure = process.describe_death(self._group.definition.name, kill_reason)
+            self._add_attempts([TaskFailure(self._lease.task_ids[0], failure, crashed=not kill_reason)])
+
+    async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
+        """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""
+        timeout, memory_limit = self._group.definition.timeout, self._resources.memory_limit
+        task_start_time = self._loop.time()
+        while not (await asyncio.wait([process.idle], timeout=LIMIT_CHECK_INTERVAL))[0]:
+            now = self._loop.time()
+            if self._collect_records(process):
+                task_start_time = now
+            reason = ""
+            if timeout and now - task_start_time > timeout:
+                reason = f"exceeded its timeout of {timeout:g} s"
+            elif memory_limit and process.get_memory_usage() > memory_limit:
+                reason = f"exceeded the worker's memory limit of {memory_limit / 2**20:.0f} MiB"
+            if reason or now >= overrun_time:
+                self._release_unstarted(process)
+                has_advanced = self._collect_records(process)
+                self._send_report()
+                if reason and not has_advanced:
+                    process.kill()
+                    await process.idle
+                    return reason
+        return ""
+
+    def _collect_records(self, process: TaskProcess) -> bool:
+        records = process.read_records()
+        self._report.records.update(zip(self._take_tasks(len(records)), records, strict=False))
+        self._finished_count += len(records)
+        return bool(records)
+
+    def _report_missing_inputs(self, missing: set[bytes]) -> None:
+        shared_contents = self._list_shared_contents()
+        attempts: list[Attempt] = []
+        for task_id, call in zip(self._lease.task_ids, self._lease.calls, strict=True):
+            if digests := missing.intersection(
+                map(get_digest, shared_contents + list_stored_contents(call.arguments))
+            ):
+                attempts.append(MissingInput(task_id, sorted(digests)))
+        self._add_attempts(attempts)
+
+    def _add_attempts(self, attempts: list[Attempt]) -> None:
+        self._report.attempts += attempts
+        self._lease.remove_tasks({attempt.task_id for attempt in attempts})
+
+    def _send_report(self) -> None:
+        report = self._report
+        if report.records or report.attempts:
+            self._report = Report(report.group_id, report.gc_epoch, report.group, report.uploads)
+            self._resources.reporter.start_report(report)
+
+    def _list_shared_contents(self) -> list[Content]:
+        definition = self._group.definition
+        return list_stored_contents([definition.function, *definition.shared_keywords.values()])
+
+    def _release_unstarted(self, process: TaskProcess) -> None:
+        if count := process.revoke_unstarted():
+            self._release_last(count)
+
+    def _release_last(self, count: int) -> None:
+        self._resources.links.release_claims(self._lease.task_ids[-count:])
+        del self._lease.task_ids[-count:], self._lease.calls[-count:]
+
+    def _take_tasks(self, count: int) -> list[TaskId]:
+        task_ids = self._lease.task_ids[:count]
+        del self._lease.task_ids[:count], self._lease.calls[:count]
+        return task_ids

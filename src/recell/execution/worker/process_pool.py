@@ -1,0 +1,72 @@
+"""Keeps task processes ready, so that no task waits for a fork."""
+
+import functools
+import logging
+import signal
+from collections import Counter
+
+from recell.execution.protocol import GroupId
+from recell.execution.worker.fork_client import ForkClient
+from recell.execution.worker.task_process import TaskProcess
+
+_logger = logging.getLogger(__name__)
+
+
+class ProcessPool:
+    """A process that a task made unusable is replaced by a fresh fork. Its imports are preloaded first."""
+
+    def __init__(
+        self, slot_count: int, scratch_directory: str, environ: dict[str, str], counters: Counter[str]
+    ) -> None:
+        self._slot_count = slot_count
+        self._start_fork_client = functools.partial(ForkClient, slot_count, scratch_directory, environ)
+        self._counters = counters
+        self._fork_client = self._start_fork_client()
+        self._can_preload = True
+        self._idle = [self._fork_process()]
+
+    def acquire_process(self, group_id: GroupId, modules: list[str]) -> TaskProcess:
+        """Return a process that has imported `modules`. It may still be starting."""
+        self._preload_modules(modules)
+        required = self._fork_client.modules.intersection(modules)
+        while self._idle:
+            process = next((idle for idle in self._idle if idle.group_id == group_id), self._idle[0])
+            self._idle.remove(process)
+            if process.is_reusable and required <= process.preloaded_modules:
+                return process
+            process.close()
+        return self._fork_process()
+
+    def release_process(self, process: TaskProcess) -> None:
+        if process.is_reusable and process.idle.done():
+            self._idle.append(process)
+            return
+        process.close()
+        self._preload_modules(process.imported_modules)
+        for outdated in [
+            idle for idle in self._idle if idle.preloaded_modules is not self._fork_client.modules
+        ]:
+            self._idle.remove(outdated)
+            outdated.close()
+        # One process replaces the closed one, and a second starts while the next task runs.
+        for _ in range(min(2, self._slot_count + 1 - len(self._idle))):
+            self._idle.append(self._fork_process())
+
+    def close(self) -> None:
+        self._fork_client.close()
+
+    def _fork_process(self) -> TaskProcess:
+        self._counters["forks_total"] += 1
+        return TaskProcess(self._fork_client)
+
+    def _preload_modules(self, modules: list[str]) -> None:
+        if not self._fork_client.is_running:
+            exit_code = self._fork_client.process.wait()
+            _logger.warning("the fork server exited with code %d; restarting it", exit_code)
+            # If an import crashed it, task processes import for themselves, and the task fails by name.
+            self._can_preload &= exit_code == -signal.SIGKILL
+            self._fork_client = self._start_fork_client()
+            while self._idle:
+                self._idle.pop().close()
+        if self._can_preload:
+            self._fork_client.preload_modules(modules)

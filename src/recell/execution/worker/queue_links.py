@@ -1,0 +1,204 @@
+"""A worker's connections to every task queue, and the claims that it holds on them."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable, Collection, Iterable
+
+import msgspec
+
+from recell.cluster.node_connections import NodeConnections
+from recell.cluster.store_client import StoreClient
+from recell.execution import protocol
+from recell.execution.background import BackgroundTasks
+from recell.execution.protocol import Attempt, GroupId, Lease, TaskId
+from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.rpc.connection import Connection
+from recell.rpc.pool import ConnectionPool
+
+# A queue that has not answered a pull for this long no longer counts as a source of work.
+PULL_TIMEOUT = 0.25
+# The connections of a starting worker are spread over this many seconds per queue.
+CONNECT_JITTER = 0.02
+
+_logger = logging.getLogger(__name__)
+
+
+class QueueListener(msgspec.Struct):
+    """`on_change` is called when pulling may have become possible."""
+
+    on_lease: Callable[[Lease, Connection], None]
+    on_revocation: Callable[[set[TaskId]], None]
+    on_change: Callable[[], None]
+
+
+class QueueLinks:
+    """Pulls in rotation from the queues that may have work.
+
+    `pool` is separate from that of `store`, so that heartbeats never wait behind uploads.
+    """
+
+    def __init__(
+        self,
+        store: StoreClient,
+        pool: ConnectionPool,
+        info: protocol.WorkerInfo,
+        listener: QueueListener,
+        generator: random.Random,
+    ) -> None:
+        self._store = store
+        self._node_connections = NodeConnections(pool)
+        self._info = info
+        self._listener = listener
+        self._generator = generator
+        self._background = BackgroundTasks()
+        self._maintainers: dict[str, asyncio.Task[None]] = {}
+        self._connections: dict[str | None, Connection] = {}
+        self._with_work: dict[Connection, None] = {}
+        self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
+        self._claims: dict[TaskId, Connection] = {}
+        self._regranted: set[TaskId] = set()
+        pool.register(protocol.WAKE, self._handle_wake)
+        pool.register(protocol.GRANT, self._handle_grant)
+        pool.register(protocol.REVOKE, lambda task_ids, _: listener.on_revocation(set(task_ids)))
+
+    @property
+    def is_connected(self) -> bool:
+        return bool(self._connections) and len(self._connections) == len(self._maintainers)
+
+    @property
+    def claim_count(self) -> int:
+        return len(self._claims)
+
+    async def run(self) -> None:
+        self._store.add_placement_callback(self._follow_placement)
+        self._follow_placement()
+        try:
+            while True:
+                await asyncio.sleep(protocol.HEARTBEAT_INTERVAL)
+                for connection in dict.fromkeys(self._claims.values()):
+                    connection.notify(protocol.HEARTBEAT, None)
+        finally:
+            self._background.cancel_tasks()
+            self._node_connections.close()
+
+    def request_leases(self, lease_count: int, lease_sizes: dict[GroupId, int]) -> None:
+        """Pull until `lease_count` leases are on their way, or every queue is known to be empty."""
+        lease_count -= sum(count for count, _ in self._pulls.values())
+        while lease_count > 0 and self._with_work:
+            connection = next(iter(self._with_work))
+            count = -(-lease_count // len(self._with_work))
+            del self._with_work[connection]
+            self._remove_pull(connection)
+            timer = asyncio.get_running_loop().call_later(PULL_TIMEOUT, self._expire_pull, connection)
+            self._pulls[connection] = (count, timer)
+            connection.notify(protocol.PULL, protocol.PullRequest(count, lease_sizes, len(self._connections)))
+            lease_count -= count
+
+    def release_claims(self, task_ids: Iterable[TaskId]) -> None:
+        """Return tasks to their queues. Tasks that this worker no longer holds are ignored."""
+        released: dict[Connection, list[TaskId]] = {}
+        for task_id in task_ids:
+            if connection := self._claims.pop(task_id, None):
+                released.setdefault(connection, []).append(task_id)
+        for connection, ids in released.items():
+            connection.notify(protocol.RELEASE, ids)
+
+    async def complete_attempts(self, group_id: GroupId, gc_epoch: int, attempts: list[Attempt]) -> None:
+        """Report `attempts` to the present primaries of their keys, which commit the results."""
+
+        async def send_batch(address: str, batch: list[Attempt]) -> list[None]:
+            if (connection := self._connections.get(address)) is None:
+                raise ClusterUnavailableError(f"{address}: this worker is not registered")
+            await connection.call(protocol.COMPLETE, protocol.create_completion(group_id, gc_epoch, batch))
+            # The queue may have leased an unsaved task to this worker again, which `_handle_grant` skipped.
+            regranted = (
+                self._regranted.intersection(item.task_id for item in batch) if self._regranted else set()
+            )
+            self._regranted -= regranted
+            self.release_claims(sorted(regranted))
+            for attempt in batch:
+                self._claims.pop(attempt.task_id, None)
+            return [None] * len(batch)
+
+        keys = [protocol.get_task_key(attempt.task_id) for attempt in attempts]
+        await self._store.route_items(keys, attempts, send_batch)
+
+    def _handle_wake(self, request: None, connection: Connection) -> None:
+        self._with_work = {connection: None, **self._with_work}
+        self._listener.on_change()
+        if connection in self._with_work:
+            connection.notify(protocol.PULL, protocol.PullRequest(lease_count=0))
+
+    def _handle_grant(self, grant: protocol.Grant, connection: Connection) -> None:
+        self._remove_pull(connection)
+        if grant.has_more:
+            self._with_work[connection] = None
+        for lease in grant.leases:
+            held = self._claims.keys() & lease.task_ids
+            self._claims.update(dict.fromkeys(lease.task_ids, connection))
+            if held:
+                self._regranted |= held
+                lease.remove_tasks(held)
+            if lease.task_ids:
+                self._listener.on_lease(lease, connection)
+        self._listener.on_change()
+
+    def _remove_pull(self, connection: Connection) -> None:
+        if pull := self._pulls.pop(connection, None):
+            pull[1].cancel()
+
+    def _expire_pull(self, connection: Connection) -> None:
+        self._remove_pull(connection)
+        self._listener.on_change()
+
+    def _follow_placement(self) -> None:
+        addresses = list(self._store.routes.addresses.values())
+        for address in [address for address in self._maintainers if address not in addresses]:
+            self._maintainers.pop(address).cancel()
+        new_addresses = [address for address in addresses if address not in self._maintainers]
+        for address in new_addresses:
+            delay = self._generator.uniform(0, CONNECT_JITTER * (len(new_addresses) - 1))
+            self._maintainers[address] = self._background.start_task(self._maintain_link(address, delay))
+        self._move_claims(list(self._claims))
+
+    async def _maintain_link(self, address: str, delay: float) -> None:
+        while True:
+            await asyncio.sleep(delay)
+            delay = self._generator.uniform(0.02, 0.2)
+            try:
+                await self._store.connections.get_connection(address)
+                await self._hold_link(address, await self._node_connections.get_connection(address))
+            except ClusterUnavailableError:
+                continue
+            except RecellError as error:
+                _logger.warning("cannot register with %s: %s", address, error)
+                delay = 10.0
+
+    async def _hold_link(self, address: str, connection: Connection) -> None:
+        closed = asyncio.Event()
+        connection.add_close_callback(closed.set)
+        connection.notify(protocol.REGISTER_WORKER, self._info)
+        self._connections[address] = connection
+        try:
+            self._move_claims(list(self._claims))
+            self._with_work[connection] = None
+            self._listener.on_change()
+            await closed.wait()
+        finally:
+            del self._connections[address]
+            self._with_work.pop(connection, None)
+            connection.close()
+
+    def _move_claims(self, task_ids: Collection[TaskId]) -> None:
+        """Claim each task at the present primary of its key, unless it is claimed there already."""
+        moves: dict[Connection, list[TaskId]] = {}
+        addresses = self._store.get_primaries(list(map(protocol.get_task_key, task_ids)))
+        for task_id, address in zip(task_ids, addresses, strict=True):
+            connection = self._connections.get(address)
+            if connection is not None and connection is not self._claims[task_id]:
+                moves.setdefault(connection, []).append(task_id)
+        for connection, moved_ids in moves.items():
+            self.release_claims(moved_ids)
+            self._claims.update(dict.fromkeys(moved_ids, connection))
+            connection.notify(protocol.RECLAIM, moved_ids)

@@ -1,0 +1,82 @@
+"""Saves and reports finished tasks in the background, while their slot runs the next lease."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from recell.execution.background import BackgroundTasks
+from recell.execution.child.channel import TaskRecord
+from recell.execution.messages import Failure, TaskGroup
+from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId
+from recell.execution.worker.queue_links import QueueLinks
+from recell.execution.worker.results import ResultWriter
+from recell.execution.worker.store_access import StoreAccess
+from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError
+
+_logger = logging.getLogger(__name__)
+
+
+class Report(msgspec.Struct):
+    """Tasks of one lease that have `records` to save, or whose `attempts` are ready to report.
+
+    `gc_epoch` is the worker's epoch when the lease began. No upload used a lower one, so a queue that
+    accepts it knows that GC has deleted none of them. `uploads` must finish before any entry is published.
+    """
+
+    group_id: GroupId
+    gc_epoch: int
+    group: TaskGroup | None = None
+    uploads: list[asyncio.Task[None]] = []
+    records: dict[TaskId, TaskRecord] = {}
+    attempts: list[Attempt] = []
+
+
+def convert_error(task_ids: Iterable[TaskId], error: Exception) -> list[Attempt]:
+    """Return the failures that a worker-side `error` causes, or none if the tasks should just run again."""
+    if isinstance(error, ClusterUnavailableError | SessionExpiredError):
+        _logger.warning("releasing tasks: %s", error)
+        return []
+    _logger.error("failing tasks: %s", error, exc_info=None if isinstance(error, RecellError) else error)
+    failure = Failure(f"{type(error).__name__} on the worker: {error}")
+    return [TaskFailure(task_id, failure, can_retry=False) for task_id in task_ids]
+
+
+class Reporter:
+    def __init__(
+        self, store: StoreAccess, links: QueueLinks, counters: Counter[str], on_change: Callable[[], None]
+    ) -> None:
+        self.pending_count = 0
+        self._client = store.client
+        self._writer = ResultWriter(store)
+        self._links = links
+        self._counters = counters
+        self._on_change = on_change
+        self._background = BackgroundTasks()
+
+    def start_report(self, report: Report) -> None:
+        self.pending_count += 1
+        self._counters["tasks_total"] += len(report.records) + len(report.attempts)
+        self._background.start_task(self._send_report(report))
+
+    async def _send_report(self, report: Report) -> None:
+        unreported = {*report.records, *(attempt.task_id for attempt in report.attempts)}
+        try:
+            attempts = report.attempts
+            if report.group and report.records:
+                await asyncio.gather(*report.uploads)
+                attempts += await self._writer.store_results(report.group, report.records)
+            await self._links.complete_attempts(report.group_id, report.gc_epoch, attempts)
+            unreported.clear()
+        except Exception as error:
+            if isinstance(error, SessionExpiredError) and self._client.gc_epoch == report.gc_epoch:
+                self._client.gc_epoch = 0
+            if failures := convert_error(unreported, error):
+                await self._links.complete_attempts(report.group_id, report.gc_epoch, failures)
+                unreported.clear()
+        finally:
+            self._links.release_claims(unreported)
+            self.pending_count -= 1
+            self._on_change()

@@ -1,0 +1,125 @@
+"""Assembles a worker."""
+
+import os
+import random
+import tempfile
+from collections import Counter
+
+import msgspec
+
+from recell.cluster.concurrency import Notifier
+from recell.cluster.config import save_config
+from recell.cluster.store_client import StoreClient
+from recell.execution.background import BackgroundTasks
+from recell.execution.protocol import Lease, TaskId, WorkerInfo
+from recell.execution.worker.groups import GroupCache
+from recell.execution.worker.lease_run import LeaseRun, WorkerResources
+from recell.execution.worker.process_pool import ProcessPool
+from recell.execution.worker.queue_links import QueueLinks, QueueListener
+from recell.execution.worker.reporter import Reporter
+from recell.execution.worker.slots import Slots
+from recell.execution.worker.store_access import StoreAccess
+from recell.fingerprint.environment import get_installed_versions
+from recell.rpc.connection import Connection
+from recell.rpc.pool import ConnectionPool
+
+# A worker stops pulling while this many reports per slot wait for the store.
+MAX_PENDING_REPORTS = 16
+
+
+class WorkerOptions(msgspec.Struct, frozen=True):
+    """`memory_limit` is in bytes, divided equally among the slots.
+
+    `owner`, if set, is the only user whose tasks run. `address` is that of the node's RPC server, at which
+    other workers fetch blobs.
+    """
+
+    node_id: str
+    slot_count: int = 1
+    memory_limit: int | None = None
+    owner: str | None = None
+    address: str = ""
+
+
+class Worker:
+    """A worker holds no saved data, so it may be killed at any time."""
+
+    def __init__(self, client: StoreClient, options: WorkerOptions) -> None:
+        self._client = client
+        self._options = options
+        self._counters: Counter[str] = Counter(tasks_total=0)
+        self._runs: set[LeaseRun] = set()
+        self._background = BackgroundTasks()
+        self._changed = Notifier()
+        self._is_draining = False
+        scratch_directory = tempfile.mkdtemp(prefix="recell-worker-")
+        # Tasks that submit tasks connect with the worker's credential.
+        cluster_file = os.path.join(scratch_directory, "cluster.toml")
+        save_config(client.config, cluster_file)
+        environ = {**os.environ, "RECELL_CLUSTER": cluster_file}
+        processes = ProcessPool(options.slot_count, scratch_directory, environ, self._counters)
+        info = WorkerInfo(
+            options.node_id, options.slot_count, get_installed_versions(), options.owner, options.address
+        )
+        listener = QueueListener(self._start_lease, self._revoke_tasks, self._request_leases)
+        links = QueueLinks(client, ConnectionPool(client.config.credential), info, listener, random.Random())
+        store = StoreAccess(client, client, scratch_directory)
+        self._resources = WorkerResources(
+            store,
+            links,
+            GroupCache(),
+            Slots(options.slot_count, self._request_leases),
+            processes,
+            Reporter(store, links, self._counters, self._request_leases),
+            options.memory_limit and options.memory_limit // options.slot_count,
+        )
+
+    async def run(self) -> None:
+        try:
+            await self._resources.links.run()
+        finally:
+            self._is_draining = True
+            self._background.cancel_tasks()
+
+    async def drain(self) -> None:
+        """Accept no more tasks, and return when the running ones are saved."""
+        self._is_draining = True
+        while self._runs or self._resources.reporter.pending_count:
+            await self._changed.wait()
+
+    def close(self) -> None:
+        self._resources.processes.close()
+
+    def get_metrics(self) -> dict[str, float]:
+        gauges = {
+            "slots": self._options.slot_count,
+            "busy_slots": self._resources.slots.running_count,
+            "claimed_tasks": self._resources.links.claim_count,
+        }
+        metrics = {f"worker_{name}": float(value) for name, value in (gauges | self._counters).items()}
+        return metrics | {"ready": self._resources.links.is_connected}
+
+    def _request_leases(self) -> None:
+        resources = self._resources
+        self._changed.notify_all()
+        has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
+        if not (self._is_draining or has_backlog or resources.store.uploader.is_saturated):
+            resources.links.request_leases(resources.slots.free_count, resources.groups.lease_sizes)
+
+    def _start_lease(self, lease: Lease, queue: Connection) -> None:
+        if self._is_draining:
+            self._resources.links.release_claims(lease.task_ids)
+            return
+        self._client.gc_epoch = max(self._client.gc_epoch, lease.gc_epoch)
+        run = LeaseRun(lease, self._resources)
+        self._runs.add(run)
+        self._resources.slots.add_lease(run)
+        self._background.start_task(run.run_tasks(queue)).add_done_callback(lambda _: self._remove_run(run))
+
+    def _remove_run(self, run: LeaseRun) -> None:
+        self._runs.remove(run)
+        self._changed.notify_all()
+
+    def _revoke_tasks(self, task_ids: set[TaskId]) -> None:
+        for run in self._runs:
+            run.revoke_tasks(task_ids)

@@ -1,0 +1,67 @@
+"""Decides how many leases a worker asks for, and when each may run."""
+
+import asyncio
+from collections.abc import Callable, Hashable
+
+# The next lease is requested this long before the running one is expected to end.
+PREFETCH_LEAD = 0.02
+# A prefetched lease that has no slot after this long goes back to its queue.
+SLOT_TIMEOUT = 0.1
+
+
+class Slots:
+    """A lease counts against the slots from `add_lease` until it is about to end or is removed."""
+
+    def __init__(self, slot_count: int, on_change: Callable[[], None]) -> None:
+        self._slot_count = slot_count
+        self._on_change = on_change
+        self._counted: set[Hashable] = set()
+        self._running: set[Hashable] = set()
+        self._waiting: dict[Hashable, asyncio.Future[None]] = {}
+        self._prefetch_timers: dict[Hashable, asyncio.TimerHandle] = {}
+
+    @property
+    def free_count(self) -> int:
+        return self._slot_count - len(self._counted)
+
+    @property
+    def running_count(self) -> int:
+        return len(self._running)
+
+    def add_lease(self, lease: Hashable) -> None:
+        self._counted.add(lease)
+
+    async def acquire_slot(self, lease: Hashable, expected_duration: float | None) -> bool:
+        """Return False if the running leases take longer than expected."""
+        loop = asyncio.get_running_loop()
+        if len(self._running) < self._slot_count:
+            self._running.add(lease)
+        else:
+            self._waiting[lease] = loop.create_future()
+            await asyncio.wait([self._waiting[lease]], timeout=SLOT_TIMEOUT)
+            if self._waiting.pop(lease, None) is not None:
+                self._counted |= self._running
+                return False
+        if expected_duration is not None:
+            delay = max(0.0, expected_duration - PREFETCH_LEAD)
+            self._prefetch_timers[lease] = loop.call_later(delay, self._discount_lease, lease)
+        return True
+
+    def resume_lease(self, lease: Hashable) -> None:
+        """Count a lease that was blocked as running again, even if that oversubscribes the slots."""
+        self._counted.add(lease)
+        self._running.add(lease)
+
+    def remove_lease(self, lease: Hashable) -> None:
+        if timer := self._prefetch_timers.pop(lease, None):
+            timer.cancel()
+        self._running.discard(lease)
+        while self._waiting and len(self._running) < self._slot_count:
+            successor = next(iter(self._waiting))
+            self._running.add(successor)
+            self._waiting.pop(successor).set_result(None)
+        self._discount_lease(lease)
+
+    def _discount_lease(self, lease: Hashable) -> None:
+        self._counted.discard(lease)
+        self._on_change()

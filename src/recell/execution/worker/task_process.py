@@ -1,0 +1,172 @@
+"""The worker's handle of one task process."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import tempfile
+from typing import Protocol
+
+import msgspec
+import psutil
+
+from recell.execution.child import channel
+from recell.execution.child.output import read_output
+from recell.execution.messages import Failure
+from recell.execution.protocol import MAX_LEASE_SIZE, GroupId
+from recell.execution.worker.fork_client import ForkClient
+
+_MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
+_RECORD_DECODER = msgspec.msgpack.Decoder(channel.TaskRecord)
+_STREAM_BUFFER_SIZE = 8 * 1024 * 1024
+
+
+class BatchListener(Protocol):
+    """Serves the requests that tasks make while they run."""
+
+    def set_blocked(self, is_blocked: bool) -> None: ...
+
+    async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse: ...
+
+
+class TaskProcess:
+    """Forks a process, which then runs one batch at a time.
+
+    `idle` resolves when the process has started, has finished its batch, or has died.
+    """
+
+    def __init__(self, fork_client: ForkClient) -> None:
+        self.preloaded_modules = fork_client.modules
+        self.imported_modules: list[str] = []
+        self.group_id: GroupId = b""
+        self.is_reusable = True
+        self.has_died = False
+        self.idle: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._fork_client = fork_client
+        self._listener: BatchListener | None = None
+        self._process_id = 0
+        self._spool_offset = 0
+        self._token_reader, self._token_writer = os.pipe()
+        os.set_blocking(self._token_reader, False)
+        self._spool, self._stdout, self._stderr = (_create_anonymous_file() for _ in range(3))
+        connection, remote = socket.socketpair()
+        shared = map(os.dup, (self._token_reader, self._spool, self._stdout, self._stderr))
+        self._number, self._exit_code = fork_client.fork_process(
+            channel.Descriptors(remote.detach(), *shared)
+        )
+        self._reader_task = asyncio.create_task(self._read_messages(connection))
+
+    def start_batch(self, group_id: GroupId, batch: channel.RunBatch, listener: BatchListener) -> None:
+        """Requires an idle, reusable process whose records have all been read."""
+        if group_id == self.group_id:
+            batch.group_data = b""
+        self.group_id, self._listener, self._spool_offset = group_id, listener, 0
+        self.idle = asyncio.get_running_loop().create_future()
+        os.ftruncate(self._spool, 0)
+        os.lseek(self._spool, 0, os.SEEK_SET)
+        os.write(self._token_writer, bytes(len(batch.argument_lists)))
+        self._writer.write(channel.encode_message(batch))
+
+    def revoke_unstarted(self) -> int:
+        """Prevent the tasks at the end of the batch from starting, and return their count."""
+        try:
+            return len(os.read(self._token_reader, MAX_LEASE_SIZE))
+        except BlockingIOError:
+            return 0
+
+    def read_records(self) -> list[channel.TaskRecord]:
+        """Return the records of the tasks that finished since the last call, in order."""
+        size = os.fstat(self._spool).st_size - self._spool_offset
+        data = memoryview(os.pread(self._spool, size, self._spool_offset))
+        records, offset = [], 0
+        while (start := offset + channel.HEADER_SIZE) <= len(data):
+            end = start + int.from_bytes(data[offset:start], "little")
+            if end > len(data):
+                break
+            records.append(_RECORD_DECODER.decode(data[start:end]))
+            offset = end
+        self._spool_offset += offset
+        return records
+
+    def get_memory_usage(self) -> int:
+        """Return the resident bytes of the process."""
+        try:
+            return int(psutil.Process(self._process_id).memory_info().rss)
+        except psutil.Error:
+            return 0
+
+    def describe_death(self, task_name: str, kill_reason: str) -> Failure:
+        """Requires `has_died`. `kill_reason` is empty unless the worker killed the process."""
+        code = self._exit_code.result()
+        if kill_reason:
+            cause = kill_reason
+        elif code >= 0:
+            cause = f"ended its process with exit code {code}"
+        else:
+            cause = f"was killed by signal {-code} ({signal.strsignal(-code)})"
+            cause += ", probably for lack of memory" if code == -signal.SIGKILL else ""
+        stdout, stderr = read_output(self._stdout), read_output(self._stderr)
+        return Failure(f"Task {task_name} {cause}", stdout=stdout, stderr=stderr)
+
+    def kill(self) -> None:
+        self.is_reusable = False
+        self._fork_client.kill_process(self._number)
+
+    def close(self) -> None:
+        self.kill()
+        for descriptor in (self._token_reader, self._token_writer, self._spool, self._stdout, self._stderr):
+            os.close(descriptor)
+
+    async def _read_messages(self, connection: socket.socket) -> None:
+        reader, self._writer = await asyncio.open_unix_connection(sock=connection, limit=_STREAM_BUFFER_SIZE)
+        # A process that the task forked may keep the connection open after the task process has died.
+        self._exit_code.add_done_callback(lambda _: _shut_down(connection))
+        try:
+            while True:
+                size = int.from_bytes(await reader.readexactly(channel.HEADER_SIZE), "little")
+                message = _MESSAGE_DECODER.decode(await reader.readexactly(size))
+                await self._handle_message(message)
+                if isinstance(message, channel.BatchFinished) and message.is_exiting:
+                    return
+        except (asyncio.IncompleteReadError, ConnectionError, msgspec.DecodeError):
+            self.kill()
+            await asyncio.shield(self._exit_code)
+            self.has_died = True
+            self._set_idle()
+        finally:
+            self._writer.close()
+
+    async def _handle_message(self, message: channel.ProcessMessage) -> None:
+        if isinstance(message, channel.Started):
+            self._process_id = message.process_id
+            self._set_idle()
+        elif isinstance(message, channel.BatchFinished):
+            self.is_reusable &= not message.is_exiting
+            self.imported_modules = message.imported_modules
+            self._set_idle()
+        elif self._listener is None:
+            raise ConnectionAbortedError("the process sent a request between batches")
+        elif isinstance(message, channel.SetBlocked):
+            self._listener.set_blocked(message.is_blocked)
+        else:
+            response = await self._listener.serve_request(message)
+            if not self._writer.is_closing():
+                self._writer.write(channel.encode_message(response))
+
+    def _set_idle(self) -> None:
+        self._listener = None
+        if not self.idle.done():
+            self.idle.set_result(None)
+
+
+def _shut_down(connection: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RD)
+
+
+def _create_anonymous_file() -> int:
+    if hasattr(os, "memfd_create"):
+        return os.memfd_create("recell-task")
+    with tempfile.TemporaryFile() as file:
+        return os.dup(file.fileno())

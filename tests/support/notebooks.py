@@ -132,7 +132,7 @@ class Project:
         return indexes, Counter(label for label in labels if not label.startswith(_CELL_LABEL))
 
     def run_reference(self) -> list[str]:
-        """Return each cell's text from plain IPython, with tasks as local calls, in a copy of the directory."""
+        """Return the text of each cell from plain IPython, run in a copy of the directory."""
         with tempfile.TemporaryDirectory(dir=self.root) as directory:
             shutil.copytree(
                 self.directory, directory, symlinks=True, dirs_exist_ok=True, ignore=_ignore_caches

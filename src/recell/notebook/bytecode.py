@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from types import CodeType
 
+from recell.fingerprint.code_analysis import iterate_code
+
 _NAME_OPERATIONS = frozenset(
     f"{action}_{scope}" for action in ("LOAD", "STORE", "DELETE") for scope in ("NAME", "GLOBAL")
 )
@@ -27,11 +29,12 @@ class CodeNames:
     attributes: set[str]
     # Modules that the code may import. `from a import b` contributes `a` and `a.b`.
     imports: list[str]
+    outer_imports: list[str]
 
 
 @functools.lru_cache(maxsize=1024)
-def analyze_code(code: CodeType) -> CodeNames:
-    names = CodeNames(set(), set(), set(), set(), [])
+def find_code_names(code: CodeType) -> CodeNames:
+    names = CodeNames(set(), set(), set(), set(), [], [])
     for nested in iterate_code(code):
         module = ""
         for instruction in dis.get_instructions(nested):
@@ -49,14 +52,9 @@ def analyze_code(code: CodeType) -> CodeNames:
                 names.imports.append(module)
             elif operation == "IMPORT_FROM":
                 names.imports.append(f"{module}.{name}")
+        if nested is code:
+            names.outer_imports = list(names.imports)
     return names
-
-
-def iterate_code(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from iterate_code(constant)
 
 
 def iterate_attribute_paths(code: CodeType) -> Iterator[tuple[list[str], bool]]:

@@ -12,6 +12,7 @@ from recell.formats.digest import Digest, hash_parts
 _KEY_VERSION = b"cell-1"
 # Cell magics whose body is Python.
 _PYTHON_CELL_MAGIC = re.compile(r"\s*(%%(?:time|timeit|capture|prun)\b.*)\n?")
+_FORCE_MAGIC = re.compile(r"\A(\s*)%%recell +force *$", re.MULTILINE)
 _ESCAPED_LINE = re.compile(r"(\s*(?:[\w.,\s]+=\s*)?)([%!].*)")
 _MAGIC_PLACEHOLDER = "__recell_magic__"
 _LAYOUT_TOKENS = (tokenize.COMMENT, tokenize.NL, tokenize.NEWLINE, tokenize.ENDMARKER)
@@ -21,10 +22,12 @@ class CellSource:
     """A cell's `text`, and a `digest` that ignores its comments and spacing.
 
     The digest of a cell that does not parse, such as a `%%bash` cell, covers its exact text.
+    `is_forced` says that the cell starts with `%%recell force`, which `text` has as a comment.
     """
 
     def __init__(self, text: str) -> None:
-        self.text = text
+        text, force_count = _FORCE_MAGIC.subn(r"\1# %%recell force", text)
+        self.text, self.is_forced = text, bool(force_count)
         headers, body = [], text
         while match := _PYTHON_CELL_MAGIC.match(body):
             headers.append(match[1].rstrip())

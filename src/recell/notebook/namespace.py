@@ -27,6 +27,9 @@ class NamespaceListener(Protocol):
     def handle_listing(self) -> list[str]:
         """Return every bound name, loaded or not."""
 
+    def resume_observing(self) -> None:
+        """Is called when code obtains the dictionary, and may then access any name."""
+
 
 class Namespace:
     """Owns `globals`, and gives the engine access to it that `listener` does not see."""
@@ -39,6 +42,12 @@ class Namespace:
         # An instance of a heap type owns a reference to that type.
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._observed_type))
         self.set_observed(True)
+
+    def set_listener(self, listener: NamespaceListener) -> NamespaceListener:
+        """Report accesses to `listener` from now on, and return the previous listener."""
+        previous, self.listener = self.listener, listener
+        self.set_observed(True)
+        return previous
 
     def set_observed(self, is_observed: bool) -> None:
         self._type_pointer.value = id(self._observed_type if is_observed else dict)

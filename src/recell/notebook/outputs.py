@@ -1,6 +1,8 @@
 """A cell's outputs as Jupyter messages: recording them, and converting them for a notebook file."""
 
+import json
 import re
+from base64 import b64encode
 from collections.abc import Iterable
 from typing import Any
 
@@ -8,6 +10,7 @@ from recell.notebook.records import Message
 
 WIDGET_MIME_TYPE = "application/vnd.jupyter.widget-view+json"
 
+_PROGRESS_BAR = re.compile(r"\[\d\d:\d\d.*/\w+\]")
 _TIMING_OUTPUT = re.compile(r"^Wall time: |per loop \(mean ", re.MULTILINE)
 
 
@@ -77,6 +80,19 @@ class OutputConverter:
         return outputs
 
 
+def convert_to_json(content: dict[str, Any]) -> dict[str, Any]:
+    """Return a copy of `content` that has only JSON types. Binary data becomes base64."""
+    return dict(json.loads(json.dumps(content, default=_convert_value)))
+
+
+def has_live_widgets(messages: Iterable[Message]) -> bool:
+    """Return whether `messages` show a widget other than a tqdm progress bar."""
+    bundles = [message.content.get("data", {}) for message in messages]
+    return any(
+        WIDGET_MIME_TYPE in data and not _PROGRESS_BAR.search(data.get("text/plain", "")) for data in bundles
+    )
+
+
 def has_mime_type(messages: Iterable[Message], prefix: str) -> bool:
     return any(key.startswith(prefix) for message in messages for key in message.content.get("data", ()))
 
@@ -104,3 +120,12 @@ def _get_display_id(message: Message) -> str | None:
 def _join_stream(message: Message) -> Message:
     text = "".join(message.content["text"]).encode(errors="replace").decode()
     return Message("stream", {"name": message.content["name"], "text": text})
+
+
+def _convert_value(value: Any) -> Any:
+    if isinstance(value, bytes):
+        return b64encode(value).decode()
+    for method in ("tolist", "isoformat"):
+        if hasattr(value, method):
+            return getattr(value, method)()
+    return list(value)

@@ -25,20 +25,24 @@ class Variable(msgspec.Struct, omit_defaults=True):
     error: str = ""
     global_names: list[str] = []
     modules: list[str] = []
-    has_definitions: bool = False
+    has_notebook_code: bool = False
 
 
 class Group(msgspec.Struct, omit_defaults=True):
     """Variables that share mutable objects, and so are saved and loaded together.
 
-    `content` holds the serializable members: the value if there is one, otherwise the list of values.
+    `content` holds the serializable members in order, and `sidecar` the source positions of their code.
     """
 
     variables: dict[str, Variable]
     content: Content = NO_CONTENT
+    sidecar: bytes = b""
 
     def list_stored_names(self) -> list[str]:
         return [name for name, variable in self.variables.items() if not variable.error]
+
+    def has_errors(self) -> bool:
+        return any(variable.error for variable in self.variables.values())
 
     def compute_identity(self) -> Digest:
         members = (name.encode() + variable.digest for name, variable in self.variables.items())
@@ -52,12 +56,10 @@ class ReadKind(enum.IntEnum):
     PRESENCE = 2  # Whether `name` is bound.
     ALIASES = 3  # The variables that share objects with `name`, which the cell may have mutated.
     SHARING = 4  # Which of the space-separated variables in `name` share objects.
-    NAMES = 5  # The set of bound names.
-    DEFINITIONS = 6  # Every variable that holds a notebook class or function.
-    SETTING = 7  # The process setting `name`.
-    LOCAL_MODULE = 8  # The source of the local module `name`.
-    IMPORT = 9  # Whether an earlier cell imported the module `name`.
-    LOCATION = 10  # The absolute path of the notebook's directory.
+    NAMES = 5  # The set of bound names, or of the external variables of the module `name`.
+    SETTING = 6  # The process setting `name`.
+    LOCAL_MODULE = 7  # The source of the local module `name`.
+    IMPORT = 8  # Whether an earlier cell imported the module `name`.
 
 
 class Read(NamedTuple):
@@ -76,12 +78,14 @@ class Dependency(msgspec.Struct, array_like=True, frozen=True):
 class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
     """A change to the process that is restored by repeating it: an import or a configuration statement.
 
-    `arguments` is the packed dictionary of the variables that `statement` uses.
+    `arguments` has the packed variables that `statement` uses. `global_names` are the globals of the
+    notebook functions that it hands to a library.
     """
 
     module: str = ""
     statement: str = ""
     arguments: bytes = b""
+    global_names: tuple[str, ...] = ()
 
 
 class Message(msgspec.Struct, array_like=True):
@@ -95,7 +99,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     """What a cell read and how it changed the kernel. It is the `result` of a CELL entry.
 
     `code` is the digest of the normalized source. `outputs` is a record of type list[Message].
-    An empty value in `settings` resets that setting to its default.
+    An empty value in `settings` resets that setting to its default. `task_components` has the parts of
+    the identity of each task function, for explanations.
     """
 
     code: Digest
@@ -106,6 +111,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     setup: list[SetupAction] = []
     outputs: Content = NO_CONTENT
     task_count: int = 0
+    task_components: dict[str, dict[str, Digest]] = {}
     volatile_reasons: list[str] = []
     has_widgets: bool = False
 
@@ -134,6 +140,6 @@ def compute_cell_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -
     return hash_parts(code, msgspec.msgpack.encode([(item.read, item.state) for item in dependencies]))
 
 
-def is_external(name: str) -> bool:
-    """Return whether the variable `name` lives outside the notebook's namespace, as `module:attribute`."""
-    return ":" in name
+def get_owner_module(name: str) -> str:
+    """Return the module of the external variable `module:attribute`, or "" for a notebook variable."""
+    return name.rpartition(":")[0]

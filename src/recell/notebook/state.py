@@ -1,10 +1,10 @@
 """The kernel's state as digests. Restoring a cell derives a new state and loads no value."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 
 from recell.formats.digest import hash_parts
-from recell.notebook.records import CellRecord, Group, SetupAction, Variable, is_external
+from recell.notebook.records import CellRecord, Group, SetupAction, Variable, get_owner_module
 
 
 @dataclass(eq=False)
@@ -14,6 +14,8 @@ class Origin:
     index: int
     source: str
     state: "State"
+    # While the cell's tasks run, its variables have provisional digests. This waits for the final ones.
+    wait_until_saved: Callable[[], None] | None = None
 
 
 @dataclass(eq=False)
@@ -32,9 +34,8 @@ class State:
     settings: dict[str, bytes] = field(default_factory=dict)
     setup: tuple[SetupAction, ...] = ()
 
-    def apply_record(self, record: CellRecord, index: int, source: str = "") -> "State":
-        """Return the state after the cell at `index`, whose changes `record` describes."""
-        origin = Origin(index, source, self)
+    def apply_record(self, record: CellRecord, origin: Origin) -> "State":
+        """Return the state after the cell `origin`, whose changes `record` describes."""
         bindings = dict(self.bindings)
         for name in record.deleted_names:
             bindings.pop(name, None)
@@ -43,27 +44,39 @@ class State:
         settings = {name: value for name, value in (self.settings | record.settings).items() if value}
         return State(bindings, settings, self.setup + tuple(record.setup))
 
+    def wait_until_saved(self, names: Iterable[str]) -> None:
+        """Wait for the tasks whose Refs the variables `names` hold."""
+        for name in names:
+            binding = self.bindings.get(name)
+            if binding and binding.group.has_errors() and (wait := binding.origin.wait_until_saved):
+                wait()
+
     def get_variable(self, name: str) -> Variable | None:
         binding = self.bindings.get(name)
         return binding.group.variables[name] if binding else None
 
+    def list_names(self, owner_module: str = "") -> list[str]:
+        """Return the notebook's variables, or the external variables of `owner_module`."""
+        return [name for name in self.bindings if get_owner_module(name) == owner_module]
+
     def get_variables(self) -> dict[str, Variable]:
-        """Return the variables of the notebook's namespace."""
-        return {
-            name: binding.group.variables[name]
-            for name, binding in self.bindings.items()
-            if not is_external(name)
-        }
+        return {name: self.bindings[name].group.variables[name] for name in self.list_names()}
 
     def list_members(self, binding: Binding) -> list[str]:
         """Return the variables of `binding` that no later cell rebound or deleted."""
         return [name for name in binding.group.variables if self.bindings.get(name) is binding]
 
-    def list_definition_holders(self) -> list[str]:
-        """Return the variables that reference a notebook class or function."""
-        return sorted(
-            name for name, binding in self.bindings.items() if binding.group.variables[name].has_definitions
-        )
+    def find_global_closure(self, names: Iterable[str], excluded_names: Container[str] = ()) -> set[str]:
+        """Return `names` and, transitively, the globals that their notebook functions use."""
+        closure: set[str] = set()
+        pending = list(names)
+        while pending:
+            name = pending.pop()
+            if name not in closure and name not in excluded_names:
+                closure.add(name)
+                if variable := self.get_variable(name):
+                    pending += variable.global_names
+        return closure
 
     def hash_aliases(self, name: str) -> bytes:
         """Return the identity of the group of `name`, or b"" if it shares no object with another variable."""
@@ -80,11 +93,3 @@ class State:
             if name in self.bindings:
                 members.setdefault(self.bindings[name], []).append(name)
         return "; ".join(", ".join(subset) for subset in members.values() if len(subset) > 1)
-
-
-def fold_records(records: Iterable[CellRecord]) -> State:
-    """Return the state after the cells of `records`, starting from an empty kernel."""
-    state = State()
-    for index, record in enumerate(records, 1):
-        state = state.apply_record(record, index)
-    return state

@@ -1,0 +1,47 @@
+"""`recell diff`"""
+
+import click
+
+from recell.cli.options import cluster_option, json_option, print_json
+from recell.client.session import get_session
+from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.comparison import CellDifference, compare_checkpoints
+
+MAX_LISTED_ITEMS = 40
+
+
+@click.command()
+@click.argument("old")
+@click.argument("new")
+@json_option
+@cluster_option
+def command(old: str, new: str, as_json: bool) -> None:
+    """Show the cells, variables, inputs and written files that differ between two checkpoints.
+
+    OLD and NEW are notebook names, optionally followed by ~N or @DIGEST as in `recell log`.
+    """
+    session = get_session()
+    differences = compare_checkpoints(
+        session.store, find_checkpoint(session, old), find_checkpoint(session, new)
+    )
+    if as_json:
+        print_json(differences)
+        return
+    lines = [line for cell in differences.cells for line in _describe_cell(cell)]
+    for kind, changes in (
+        ("variable", differences.variables),
+        ("input", differences.inputs),
+        ("file", differences.files),
+    ):
+        lines += [f"{kind} {name}: {change}" for name, change in list(changes.items())[:MAX_LISTED_ITEMS]]
+        if len(changes) > MAX_LISTED_ITEMS:
+            lines.append(f"... and {len(changes) - MAX_LISTED_ITEMS:,} more {kind}s; --json lists all")
+    click.echo("\n".join(lines) or "No differences")
+
+
+def _describe_cell(cell: CellDifference) -> list[str]:
+    if cell.old_index is None or cell.new_index is None:
+        change = "added" if cell.new_index else "removed"
+    else:
+        change = " and ".join(["source"] * bool(cell.source) + ["outputs"] * cell.outputs_differ) + " changed"
+    return [f"cell {cell.new_index or cell.old_index}: {change}", *(f"    {line}" for line in cell.source)]

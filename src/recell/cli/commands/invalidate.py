@@ -1,0 +1,26 @@
+"""`recell invalidate`"""
+
+import click
+
+from recell.cli.options import cluster_option
+from recell.client.session import get_session
+from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.invalidation import invalidate_cell
+
+
+@click.command()
+@click.argument("name")
+@click.option("--cell", "index", type=int, required=True, help="Index of the code cell, counting from 1.")
+@cluster_option
+def command(name: str, index: int) -> None:
+    """Discard the saved results of one cell of NAME and of its tasks.
+
+    The next run recomputes them, and every result that depends on a value that then differs.
+    """
+    session = get_session()
+    checkpoint = find_checkpoint(session, name)
+    checkpoint.check_cell_index(index)
+    session.store.run(session.catalog.check_writable(checkpoint.run.name))
+    session.use_namespace(checkpoint.run.namespace)
+    task_count = invalidate_cell(session, checkpoint.cells[index - 1])
+    click.echo(f"Discarded cell {index} of {checkpoint.run.name} and {task_count:,} task results")

@@ -1,0 +1,48 @@
+"""`recell log`"""
+
+import click
+
+from recell.cli.cluster_options import print_table
+from recell.cli.notebook_options import describe_run
+from recell.cli.options import cluster_option, json_option, print_json
+from recell.client.session import get_session
+from recell.formats.checkpoint import Checkpoint
+from recell.notebook.cell_index import load_records
+from recell.notebook.checkpoints import find_checkpoint
+
+
+@click.command()
+@click.argument("name")
+@json_option
+@cluster_option
+def command(name: str, as_json: bool) -> None:
+    """List the last checkpoint of each run of NAME, newest first.
+
+    Other commands accept NAME~N for the Nth earlier one, and NAME@DIGEST.
+    """
+    session = get_session()
+    name = find_checkpoint(session, name).run.name
+    runs = session.store.run(session.catalog.get_log(name))
+    manifests = load_records(session.store, [run.checkpoint for run in runs], Checkpoint)
+    items = [
+        {
+            **describe_run(run),
+            "revision": f"{name}~{age}" if age else name,
+            "cell_count": len(manifests[age].cells),
+        }
+        for age, run in enumerate(runs)
+    ]
+    if as_json:
+        print_json({"name": name, "checkpoints": items})
+    else:
+        rows = [
+            (
+                item["revision"],
+                item["checkpoint"][:12],
+                item["cell_count"],
+                item["user"],
+                item["committed_at"],
+            )
+            for item in items
+        ]
+        print_table(["REVISION", "CHECKPOINT", "CELLS", "USER", "COMMITTED"], rows)

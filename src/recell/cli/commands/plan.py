@@ -1,0 +1,28 @@
+"""`recell plan`"""
+
+import click
+
+from recell.cli.notebook_options import name_option, open_notebook, parameters_option
+from recell.cli.options import cluster_option, json_option, print_json
+from recell.notebook.engine import Engine
+from recell.notebook.planner import plan_cells
+
+
+@click.command()
+@click.argument("notebook")
+@name_option
+@parameters_option
+@json_option
+@cluster_option
+def command(notebook: str, name: str | None, parameters: tuple[tuple[str, str], ...], as_json: bool) -> None:
+    """Say which cells of NOTEBOOK would execute, and why. Executes nothing.
+
+    An uncertain cell executes only if an earlier cell produces a different value.
+    """
+    session, document, name = open_notebook(notebook, name, parameters)
+    cells = plan_cells(Engine(session, name, document.namespace, session.on_notice), document.sources)
+    if as_json:
+        print_json({"name": name, "cells": cells})
+        return
+    for cell in cells:
+        click.echo(f"{cell.index:>3}  {cell.status:<9}  {cell.reason}".rstrip())

@@ -1,0 +1,78 @@
+"""`recell run`"""
+
+import os
+import time
+
+import click
+import msgspec
+
+from recell.cli.notebook_options import name_option, open_notebook, parameters_option
+from recell.cli.options import cluster_option
+from recell.formats.errors import InvalidInputError
+from recell.notebook.document import write_file_atomically
+from recell.notebook.report import RunReport, format_duration
+from recell.notebook.runner import NotebookRunner
+from recell.notebook.terminal import TerminalObserver
+
+
+def _resolve_output_path(context: click.Context, parameter: click.Parameter, path: str | None) -> str | None:
+    """Make `path` absolute, and fail before the run if it cannot be written."""
+    if path is None:
+        return None
+    path = os.path.abspath(path)
+    try:
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+    except OSError as error:
+        raise InvalidInputError(f"Cannot create the directory of {path}: {error.strerror}") from error
+    if os.path.isdir(path) or not os.access(path if os.path.exists(path) else os.path.dirname(path), os.W_OK):
+        raise InvalidInputError(f"Cannot write {path}: it is a directory or is not writable")
+    return path
+
+
+@click.command()
+@click.argument("notebook")
+@click.option(
+    "-o",
+    "--output",
+    metavar="FILE",
+    callback=_resolve_output_path,
+    help="Write the notebook with its outputs.",
+)
+@name_option
+@parameters_option
+@click.option(
+    "--report", metavar="FILE", callback=_resolve_output_path, help="Write each cell's status as JSON."
+)
+@click.option("-q", "--quiet", is_flag=True, help="Do not print the outputs of cells.")
+@cluster_option
+def command(
+    notebook: str,
+    output: str | None,
+    name: str | None,
+    parameters: tuple[tuple[str, str], ...],
+    report: str | None,
+    quiet: bool,
+) -> None:
+    """Bring every cell of NOTEBOOK up to date and commit a checkpoint."""
+    start_time = time.monotonic()
+    session, document, name = open_notebook(notebook, name, parameters)
+    observer = TerminalObserver(len(document.code_cells), shows_outputs=not quiet)
+    runner = NotebookRunner(session, document, notebook, name, observer)
+    try:
+        runner.run_cells()
+    finally:
+        runner.report.wall_s = time.monotonic() - start_time
+        if output:
+            write_file_atomically(output, document.encode())
+        if report:
+            write_file_atomically(report, msgspec.json.format(msgspec.json.encode(runner.report)) + b"\n")
+    observer.write_line(_summarize_run(runner.report))
+    if runner.report.count_cells("failed"):
+        raise click.exceptions.Exit(1)
+
+
+def _summarize_run(report: RunReport) -> str:
+    statuses = ["executed", "restored", *filter(report.count_cells, ("failed", "skipped"))]
+    counts = ", ".join(f"{report.count_cells(status)} {status}" for status in statuses)
+    checkpoint = f"; checkpoint {report.checkpoint[:12]}" if report.checkpoint else ""
+    return f"{report.name}: {counts} in {format_duration(report.wall_s)}{checkpoint}"

@@ -1,0 +1,52 @@
+"""`recell show`"""
+
+import click
+
+from recell.cli.cluster_options import print_table
+from recell.cli.notebook_options import describe_run
+from recell.cli.options import cluster_option, json_option, print_json
+from recell.client.session import get_session
+from recell.notebook.cell_description import describe_cell
+from recell.notebook.checkpoints import find_checkpoint
+
+
+@click.command()
+@click.argument("name")
+@click.option(
+    "--cell", type=int, help="Show the state after this code cell, and what the cell read and wrote."
+)
+@json_option
+@cluster_option
+def command(name: str, cell: int | None, as_json: bool) -> None:
+    """Show the variables of the checkpoint NAME, without loading them."""
+    session = get_session()
+    checkpoint = find_checkpoint(session, name)
+    state = checkpoint.build_state(cell)
+    variables = {
+        variable_name: {
+            "digest": variable.digest.hex(),
+            "type": variable.type_name,
+            "size": variable.size,
+            "cell": state.bindings[variable_name].origin.index,
+            "preview": variable.preview,
+            "error": variable.error,
+        }
+        for variable_name, variable in state.get_variables().items()
+    }
+    if as_json:
+        print_json({**describe_run(checkpoint.run), "variables": variables})
+        return
+    click.echo(f"{checkpoint.run.name}@{checkpoint.hex_digest[:12]}, cell {cell or len(checkpoint.cells)}")
+    if cell is not None:
+        click.echo("\n".join(describe_cell(session.store, checkpoint.cells[cell - 1])))
+    rows = [
+        (
+            key,
+            item["type"],
+            f"{item['size']:,}",
+            item["cell"],
+            f"not saved: {item['error']}" if item["error"] else item["preview"],
+        )
+        for key, item in variables.items()
+    ]
+    print_table(["VARIABLE", "TYPE", "BYTES", "CELL", "VALUE"], rows)

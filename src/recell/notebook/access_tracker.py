@@ -1,0 +1,131 @@
+"""Recording which variables running code reads and writes.
+
+Accesses are observed one by one until a statement exhausts its budget, as a hot loop does. The tracker
+then counts every global that the cell's code names as read, and lets the namespace run at native speed.
+Observation resumes when code inspects a frame or executes new code.
+"""
+
+import sys
+from collections.abc import Iterable
+from types import CodeType
+
+from recell.notebook.bytecode import find_code_names
+from recell.notebook.live_variables import LiveVariables, is_tracked_name
+from recell.notebook.namespace import Namespace
+
+STATEMENT_ACCESS_BUDGET = 2000
+RESUMED_ACCESS_BUDGET = 200
+
+# Code that uses these can reach any variable without an event that would resume observation.
+_INTROSPECTION_NAMES = frozenset({"globals", "locals", "vars", "dir"})
+_INTROSPECTION_ATTRIBUTES = frozenset({"__globals__", "f_globals", "f_locals", "user_ns"})
+
+
+class PassiveListener:
+    """Presents the namespace as a plain dictionary, to IPython's own bookkeeping."""
+
+    namespace: Namespace
+
+    def handle_read(self, name: str) -> None:
+        pass
+
+    def handle_write(self, name: str) -> None:
+        pass
+
+    def handle_probe(self, name: str) -> bool:
+        return name in self.namespace
+
+    def handle_listing(self) -> list[str]:
+        return list(self.namespace.copy_values())
+
+    def resume_observing(self) -> None:
+        pass
+
+
+class AccessTracker:
+    """The namespace's listener during one cell. It loads each variable at its first read.
+
+    `reads` and `probes` have the names whose earlier value or presence was used, unbound ones included.
+    `attributes` and `imports` have what the executed code names; `outer_imports` omits function bodies.
+    """
+
+    def __init__(self, variables: LiveVariables) -> None:
+        self.reads: set[str] = set()
+        self.probes: set[str] = set()
+        self.writes: set[str] = set()
+        self.lists_names = False
+        self.attributes: set[str] = set()
+        self.imports: set[str] = set()
+        self.outer_imports: dict[str, None] = {}
+        self._variables = variables
+        self._namespace = variables.namespace
+        self._accessed: set[str] = set()
+        self._deferred_names = {name for action in variables.state.setup for name in action.global_names}
+        self._needs_observation = False
+        self._budget = STATEMENT_ACCESS_BUDGET
+
+    def handle_read(self, name: str) -> None:
+        if name not in self._accessed:
+            self.read_variables([name])
+            return
+        self._budget -= 1
+        if self._budget < 0:
+            self._stop_observing()
+
+    def handle_write(self, name: str) -> None:
+        if name not in self.writes:
+            self.writes.add(name)
+            self._accessed.add(name)
+        else:
+            self.handle_read(name)
+
+    def handle_probe(self, name: str) -> bool:
+        if name in self._accessed:
+            return name in self._namespace
+        self.probes.add(name)
+        return name in self._namespace or name in self._variables.state.bindings
+
+    def handle_listing(self) -> list[str]:
+        self.lists_names = True
+        present = self._namespace.copy_values()
+        inherited = [name for name in self._variables.state.list_names() if self.handle_probe(name)]
+        shell_names = [name for name in present if not is_tracked_name(name)]
+        return list(dict.fromkeys([*shell_names, *inherited, *present]))
+
+    def read_variables(self, names: Iterable[str]) -> None:
+        """Record and load `names`, and the globals of the notebook functions that they hold."""
+        closure = self._variables.state.find_global_closure(names, self._accessed)
+        self._variables.state.wait_until_saved(closure)
+        self._variables.load_variables(closure, self.writes)
+        self.reads |= closure
+        self._accessed |= closure
+        self._needs_observation |= not _INTROSPECTION_NAMES.isdisjoint(closure)
+
+    def handle_code(self, code: CodeType, has_separate_locals: bool) -> None:
+        """Account for `code`, which is about to execute."""
+        names = find_code_names(code)
+        self.attributes |= names.attributes
+        self.imports.update(names.imports)
+        self.outer_imports |= dict.fromkeys(names.outer_imports)
+        self._deferred_names |= names.accessed
+        self._needs_observation |= not _INTROSPECTION_ATTRIBUTES.isdisjoint(names.attributes)
+        self._needs_observation |= any(name.endswith(".*") for name in names.imports)
+        self.resume_observing(STATEMENT_ACCESS_BUDGET)
+        self.read_variables(
+            names.unobservable | names.outer_loads if has_separate_locals else names.unobservable
+        )
+
+    def resume_observing(self, budget: int = RESUMED_ACCESS_BUDGET) -> None:
+        if self._budget < budget:
+            self._budget = budget
+        self._namespace.set_observed(True)
+
+    def _stop_observing(self) -> None:
+        names, self._deferred_names = self._deferred_names, set()
+        if names:
+            self.read_variables(names)
+        if self._needs_observation:
+            self._budget = sys.maxsize
+        else:
+            self._budget = -1
+            self._namespace.set_observed(False)

@@ -1,0 +1,235 @@
+"""Observing one execution of a cell, and turning what it read and changed into a cell record."""
+
+import ast
+import os
+import sys
+import threading
+from dataclasses import dataclass, field
+
+from recell.fingerprint.environment import get_environment
+from recell.fingerprint.modules import is_local_module
+from recell.formats.digest import hash_parts
+from recell.formats.errors import SerializationError
+from recell.formats.trace import FileEffect, Observation, ObservationKind, View
+from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.cell_source import CellSource
+from recell.notebook.dependencies import resolve_reads
+from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
+from recell.notebook.library_options import LIBRARIES, get_options_setting
+from recell.notebook.live_variables import is_tracked_name
+from recell.notebook.local_modules import find_import_closure
+from recell.notebook.module_state import find_accessor_modules, get_import_setting
+from recell.notebook.outputs import has_mime_type
+from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY
+from recell.notebook.records import CellRecord, Message, Read, ReadKind, get_owner_module
+from recell.notebook.runtime import Runtime
+from recell.notebook.setup_recorder import SetupRecorder
+from recell.notebook.setup_statements import SetupScope
+from recell.notebook.state import State
+from recell.notebook.variable_capture import VariableChanges, capture_variables
+from recell.tracing.access_log import AccessLog
+from recell.tracing.environment_variables import get_variable_state
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.paths import NOTEBOOK_ROOT
+from recell.tracing.resolution import Trace, resolve_trace
+
+# Methods through which pandas and xarray use matplotlib without a variable that references it.
+_PLOT_ATTRIBUTES = frozenset({"plot", "hist", "boxplot", "savefig"})
+
+
+@dataclass
+class CellCapture:
+    """An executed cell before it is saved. `record` lacks its outputs, and `trace` its tasks."""
+
+    record: CellRecord
+    variables: VariableChanges
+    trace: Trace
+    messages: list[Message]
+    effects: list[FileEffect] = field(default_factory=list)
+
+
+class CellExecution:
+    """Starts observing a process that is synchronized with `state`, until `stop_observing`."""
+
+    def __init__(self, runtime: Runtime, state: State, source: CellSource) -> None:
+        self._runtime, self._state, self._source = runtime, state, source
+        loaded_names, bound_names = source.predict_names()
+        predicted_names = state.find_global_closure(loaded_names - bound_names, bound_names)
+        state.wait_until_saved(predicted_names)
+        runtime.variables.load_variables(predicted_names)
+        runtime.process_settings.take_snapshot()
+        runtime.assigned_environment.clear()
+        runtime.modules.record_initial_data()
+        runtime.modules.loaded_names.clear()
+        runtime.modules.reloaded_names.clear()
+        self.tracker = AccessTracker(runtime.variables)
+        self._setup = SetupRecorder(runtime.variables, self.tracker)
+        self._initial_threads = set(threading.enumerate())
+        self._reads: set[Read] = set()
+        runtime.shell.namespace.set_listener(self.tracker)
+
+    def handle_statement(self, statement: ast.stmt) -> None:
+        self._runtime.modules.record_initial_data()
+        self._setup.record_imports(self.tracker.outer_imports)
+        self._setup.record_statement(statement)
+
+    def stop_observing(self) -> None:
+        self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
+
+    def has_accessed_state(self) -> bool:
+        variables = self._runtime.variables
+        loaded = {
+            (name, id(value))
+            for name, value in variables.get_loaded_values().items()
+            if not get_owner_module(name)
+        }
+        return (
+            any(map(is_tracked_name, self.tracker.reads | self.tracker.writes))
+            or bool(self._runtime.modules.reloaded_names)
+            or loaded != {(name, id(value)) for name, value in variables.collect_namespace_values().items()}
+        )
+
+    def capture_cell(
+        self, messages: list[Message], log: AccessLog | None, view: View, digests: FileDigests
+    ) -> CellCapture:
+        """Describe the cell, which produced `messages` and made the accesses in `log` under `view`."""
+        runtime, tracker = self._runtime, self.tracker
+        record = CellRecord(self._source.digest, volatile_reasons=self._find_volatile_reasons())
+        runtime.modules.record_initial_data()
+        self._setup.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
+        read_names = set(filter(is_tracked_name, tracker.reads))
+        modules, imported_modules = self._find_used_modules(read_names)
+        local_modules = {name for name in modules | imported_modules if is_local_module(name)}
+        uses_plots = has_mime_type(messages, "image/") or not _PLOT_ATTRIBUTES.isdisjoint(tracker.attributes)
+        if uses_plots and "matplotlib" in sys.modules:
+            modules.add("matplotlib")
+
+        variables = self._capture_variables(
+            read_names, local_modules, "matplotlib" in get_environment(modules)
+        )
+        for group in variables.groups:
+            modules.update(*(variable.modules for variable in group.variables.values()))
+        environment = get_environment(modules)
+        record.settings = self._capture_settings({*environment, *modules}, imported_modules, record)
+        record.groups, record.deleted_names = variables.groups, variables.deleted_names
+        record.setup = self._setup.actions
+        record.dependencies = resolve_reads(self._state, sorted(self._reads))
+
+        printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]
+        outputs = [*map(bytes, variables.pickles), *record.settings.values(), *printed]
+        trace = resolve_trace(log, view, digests, outputs)
+        values = runtime.variables.get_loaded_values() | variables.values
+        observations, reasons = runtime.modules.inherit_cached_inputs(
+            local_modules, values.values(), trace.observations, trace.volatile_reasons
+        )
+        trace.observations = [*observations, *self._observe_process(environment, outputs, view)]
+        record.volatile_reasons += sorted(reasons)
+        return CellCapture(record, variables, trace, messages)
+
+    def _find_volatile_reasons(self) -> list[str]:
+        reasons = list(self._setup.volatile_reasons)
+        if reloaded_names := self._runtime.modules.reloaded_names:
+            reasons.append(f"reloaded module {', '.join(reloaded_names)}")
+            variables = self._state.get_variables()
+            names = {
+                name for name in variables if not set(reloaded_names).isdisjoint(variables[name].modules)
+            }
+            self.tracker.read_variables(names)
+            self.tracker.writes |= names
+        for thread in set(threading.enumerate()) - self._initial_threads:
+            code_owners = (thread, getattr(thread, "_target", None), getattr(thread, "function", None))
+            if any(getattr(owner, "__module__", None) == "__main__" for owner in code_owners):
+                reasons.append(f"left the thread {thread.name} running")
+        return reasons
+
+    def _find_used_modules(self, read_names: set[str]) -> tuple[set[str], set[str]]:
+        """Return the modules that the cell could use, and the local modules that it could have imported."""
+        tracker = self.tracker
+        accessor_modules = find_accessor_modules(tracker.attributes)
+        accessor_packages = {name.partition(".")[0] for name in accessor_modules} - LIBRARIES.keys()
+        for action in self._state.setup:
+            package, _, submodule = action.module.partition(".")
+            if package in accessor_packages or submodule.rpartition(".")[2] in tracker.attributes:
+                self._reads.add(Read(ReadKind.IMPORT, action.module))
+        imported = {*tracker.imports, *self._runtime.modules.loaded_names, *accessor_modules}
+        modules = set(imported)
+        for variable in filter(None, map(self._state.get_variable, read_names)):
+            modules.update(variable.modules)
+            if variable.has_notebook_code:
+                imported.update(variable.modules)
+        closure = find_import_closure(imported)
+        self._reads.update(Read(ReadKind.LOCAL_MODULE, name) for name in closure)
+        return modules, closure
+
+    def _capture_variables(
+        self, read_names: set[str], local_modules: set[str], uses_plots: bool
+    ) -> VariableChanges:
+        state, runtime, tracker = self._state, self._runtime, self.tracker
+        external_values = collect_external_values(local_modules)
+        owner_modules = {name for name in local_modules if name in sys.modules}
+        if uses_plots:
+            owner_modules.add(PYPLOT)
+            if get_open_figures() or OPEN_FIGURES in state.bindings:
+                external_values[OPEN_FIGURES] = get_open_figures()
+        read_names = read_names | {name for name in state.bindings if get_owner_module(name) in owner_modules}
+        changes = capture_variables(
+            runtime.variables, read_names, tracker.writes, external_values, runtime.modules.initial_digests
+        )
+        bound_names = sorted(read_names & state.bindings.keys())
+        self._reads.update(
+            (Read(ReadKind.VALUE, name) for name in read_names),
+            (Read(ReadKind.PRESENCE, name) for name in tracker.probes - read_names if is_tracked_name(name)),
+            (Read(ReadKind.NAMES, name) for name in [*owner_modules, *[""] * tracker.lists_names]),
+            (
+                Read(ReadKind.ALIASES, name)
+                for name in bound_names
+                if state.bindings[name] in changes.replaced_bindings
+            ),
+            [Read(ReadKind.SHARING, " ".join(bound_names))] * (len(bound_names) > 1),
+        )
+        return changes
+
+    def _capture_settings(
+        self, libraries: set[str], imported_modules: set[str], record: CellRecord
+    ) -> dict[str, bytes]:
+        runtime = self._runtime
+        settings = runtime.process_settings.capture_changes(self._source.text, runtime.assigned_environment)
+        read_settings = {WORKING_DIRECTORY, SetupScope.PROCESS.value}
+        cumulative_settings = dict(self._setup.settings)
+        try:
+            cumulative_settings |= runtime.library_options.capture_changes()
+        except SerializationError as error:
+            record.volatile_reasons.append(f"set a library option that cannot be saved ({error})")
+        read_settings.update(cumulative_settings, map(get_options_setting, libraries & LIBRARIES.keys()))
+        if "result" in self.tracker.attributes:
+            # The results of tasks are values of libraries that no variable of the cell references.
+            read_settings.update(map(get_options_setting, LIBRARIES.keys() - {"matplotlib"}))
+        if "matplotlib" in libraries:
+            read_settings.add(SetupScope.PLOTS.value)
+        if MODULE_PATH in settings or ("sys" in libraries and "path" in self.tracker.attributes):
+            read_settings.add(MODULE_PATH)
+        for random_state in runtime.random_states:
+            changes, is_read = random_state.capture_changes()
+            settings |= changes
+            read_settings.update([random_state.setting] * is_read)
+        for name in imported_modules & runtime.modules.import_digests.keys():
+            read_settings.add(get_import_setting(name))
+            settings[get_import_setting(name)] = runtime.modules.import_digests[name]
+        self._reads.update(Read(ReadKind.SETTING, name) for name in read_settings)
+        return dict(sorted((settings | cumulative_settings).items()))
+
+    def _observe_process(
+        self, environment: dict[str, str], outputs: list[bytes], view: View
+    ) -> list[Observation]:
+        """Return the inputs that the cell used without a traced access."""
+        observations = [
+            Observation(ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ))
+        ]
+        observations += [
+            Observation(ObservationKind.DISTRIBUTION, name, version.encode())
+            for name, version in environment.items()
+        ]
+        directory = os.fsencode(view.directory)
+        if view.directory not in self._source.text and any(directory in output for output in outputs):
+            observations.append(Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, hash_parts(directory)))
+        return observations

@@ -1,0 +1,212 @@
+"""The two-phase lookup of cells.
+
+The CELL_READS key of a cell's source lists the sets of reads that its executions made. Evaluating a
+set against the present state gives a CELL key, whose entries differ only in their observed inputs.
+The cost of a lookup is therefore independent of how many values an upstream variable has had.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import msgspec
+
+from recell.client.session import Session
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.content import Content, ContentStore
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.formats.errors import ContentMissingError
+from recell.formats.merkle import ContentTree, build_tree
+from recell.formats.records import decode_record, encode_record
+from recell.formats.trace import Observation
+from recell.notebook.dependencies import resolve_reads
+from recell.notebook.records import CellRecord, Dependency, compute_cell_fingerprint
+from recell.notebook.state import State
+
+T = TypeVar("T")
+
+
+@dataclass
+class SavedCell:
+    """A cell record with its entry. `index_entries` find it, and are empty for a volatile cell.
+
+    `unsaved_trees` must be stored before a checkpoint references the entry.
+    """
+
+    record: CellRecord
+    entry: Entry
+    index_entries: list[IndexedEntry] = field(default_factory=list)
+    unsaved_trees: list[ContentTree] = field(default_factory=list)
+
+
+@dataclass
+class Miss:
+    """`examples` are the dependencies of earlier executions of the same source.
+
+    `changed_inputs` is not empty if one of them had the same dependencies.
+    """
+
+    examples: list[list[Dependency]] = field(default_factory=list)
+    changed_inputs: list[Observation] = field(default_factory=list)
+    reason: str = ""
+
+
+LOST_RESULTS = "saved results were lost or invalidated"
+
+
+def create_unindexed_cell(record: CellRecord) -> SavedCell:
+    """Return a cell with no inputs and no effects, whose `record` is not stored yet."""
+    tree = build_tree(record.encode())
+    return SavedCell(record, Entry(b"", tree.content), unsaved_trees=[tree])
+
+
+def load_records(store: ContentStore, contents: Sequence[Content], record_type: type[T]) -> list[T]:
+    return [decode_record(frames, record_type) for frames in store.get(contents)]
+
+
+def load_record(store: ContentStore, content: Content, record_type: type[T]) -> T:
+    """Return the record in `content`, or an empty one if there is no content."""
+    return load_records(store, [content], record_type)[0] if content else record_type()
+
+
+class CellIndex:
+    """Consults the session's namespace before the shared one, and publishes to the former.
+
+    Changes to the paths in `pending_paths` are not counted, for a caller that does not install effects.
+    """
+
+    def __init__(self, session: Session) -> None:
+        self.pending_paths: set[str] = set()
+        self.used_assumptions: set[Observation] = set()
+        self._session = session
+        self._prefetched: dict[Digest, list[tuple[Entry, list[Dependency]]]] = {}
+
+    def prefetch_read_sets(self, codes: Sequence[Digest]) -> None:
+        """Do the first phase for several cells in one batch."""
+        self._prefetched = dict(zip(codes, self._fetch_read_sets(codes), strict=True))
+
+    def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
+        """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""
+        prefetched = self._prefetched.pop(code, [])
+        outcome = self._match_read_sets(code, state, prefetched)
+        # Another kernel may have executed the cell since the prefetch.
+        if isinstance(outcome, Miss) and (read_sets := self._fetch_read_sets([code])[0]) != prefetched:
+            return self._match_read_sets(code, state, read_sets)
+        return outcome
+
+    def publish_cell(self, record: CellRecord, entry: Entry) -> SavedCell:
+        """Index `entry`, whose contents are saved. Return the winner if another kernel was first."""
+        store, namespace = self._session.store, self._session.namespace
+        reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
+        reads_entry = Entry(reads_variant, store.put([encode_record(record.dependencies)])[0])
+        fingerprint = compute_cell_fingerprint(record.code, record.dependencies)
+        read_sets, entries = store.publish(
+            [
+                (make_key(EntryKind.CELL_READS, record.code, namespace), reads_entry),
+                (make_key(EntryKind.CELL, fingerprint, namespace), entry),
+            ]
+        )
+        reads_entry = next(item for item in read_sets if item.variant == reads_variant)
+        for winner in entries:
+            index_entries = _list_index_entries(record.code, reads_entry, fingerprint, winner)
+            if winner == entry:
+                return SavedCell(record, entry, index_entries)
+            try:
+                if winner.variant == entry.variant or not self._find_changed_inputs(winner):
+                    self._require_current_tasks(winner)
+                    return SavedCell(load_record(store, winner.result, CellRecord), winner, index_entries)
+            except ContentMissingError:
+                self.discard_entries(index_entries[1:])
+                break
+        return self.publish_cell(record, entry)
+
+    def discard_cell(self, cell: SavedCell) -> None:
+        self.discard_entries(item for item in cell.index_entries if item.kind is EntryKind.CELL)
+
+    def discard_entries(self, entries: Iterable[IndexedEntry]) -> None:
+        store = self._session.store
+        pairs = [
+            (make_key(item.kind, item.fingerprint, namespace), item.entry)
+            for item in entries
+            for namespace in self._list_namespaces()
+        ]
+        store.run(store.client.discard(pairs))
+
+    def _match_read_sets(
+        self, code: Digest, state: State, read_sets: list[tuple[Entry, list[Dependency]]]
+    ) -> SavedCell | Miss:
+        miss = Miss([example for _, example in read_sets])
+        fingerprints = [
+            compute_cell_fingerprint(code, resolve_reads(state, (item.read for item in example)))
+            for example in miss.examples
+        ]
+        candidates = zip(
+            read_sets, fingerprints, self._lookup_entries(EntryKind.CELL, fingerprints), strict=True
+        )
+        for (reads_entry, _), fingerprint, entries in candidates:
+            for entry in entries:
+                index_entries = _list_index_entries(code, reads_entry, fingerprint, entry)
+                try:
+                    if changes := self._find_changed_inputs(entry):
+                        miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
+                        continue
+                    self._require_current_tasks(entry)
+                    return SavedCell(
+                        load_record(self._session.store, entry.result, CellRecord), entry, index_entries
+                    )
+                except ContentMissingError:
+                    self.discard_entries(index_entries[1:])
+                    miss.reason = LOST_RESULTS
+        return miss
+
+    def _require_current_tasks(self, entry: Entry) -> None:
+        if self._session.is_superseded(entry.tasks):
+            raise ContentMissingError("A task result that the cell used is no longer the saved one")
+
+    def _find_changed_inputs(self, entry: Entry) -> list[Observation]:
+        validator = self._session.create_validator()
+        changes = validator.find_changes(
+            load_record(self._session.store, entry.observations, list[Observation])
+        )
+        if not changes:
+            self.used_assumptions |= validator.used_assumptions
+        return [item for item in changes if item.subject not in self.pending_paths]
+
+    def _fetch_read_sets(self, codes: Sequence[Digest]) -> list[list[tuple[Entry, list[Dependency]]]]:
+        store = self._session.store
+        entry_lists = self._lookup_entries(EntryKind.CELL_READS, codes)
+        contents = [entry.result for entries in entry_lists for entry in entries]
+        try:
+            examples = iter(load_records(store, contents, list[Dependency]))
+        except ContentMissingError:
+            missing = set(store.find_missing(contents))
+            if not missing:
+                raise
+            self.discard_entries(
+                IndexedEntry(EntryKind.CELL_READS, code, entry)
+                for code, entries in zip(codes, entry_lists, strict=True)
+                for entry in entries
+                if entry.result in missing
+            )
+            return self._fetch_read_sets(codes)
+        return [[(entry, next(examples)) for entry in entries] for entries in entry_lists]
+
+    def _lookup_entries(self, kind: EntryKind, fingerprints: Sequence[Digest]) -> list[list[Entry]]:
+        keys = [
+            make_key(kind, item, namespace) for namespace in self._list_namespaces() for item in fingerprints
+        ]
+        lists, count = self._session.store.lookup(keys) if keys else [], len(fingerprints)
+        return [[entry for entries in lists[index::count] for entry in entries] for index in range(count)]
+
+    def _list_namespaces(self) -> list[str]:
+        return list(dict.fromkeys([self._session.namespace, SHARED_NAMESPACE]))
+
+
+def _list_index_entries(
+    code: Digest, reads_entry: Entry, fingerprint: Digest, entry: Entry
+) -> list[IndexedEntry]:
+    return [
+        IndexedEntry(EntryKind.CELL_READS, code, reads_entry),
+        IndexedEntry(EntryKind.CELL, fingerprint, entry),
+    ]

@@ -1,0 +1,63 @@
+"""`recell.load_checkpoint`: the variables of a checkpoint as a lazily loaded mapping."""
+
+import builtins
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from recell.client.session import get_session
+from recell.formats.content import ContentStore
+from recell.formats.errors import SerializationError
+from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
+from recell.notebook.group_values import deserialize_group
+from recell.tracing.scope import mark_volatile
+
+
+class CheckpointMapping(Mapping[str, Any]):
+    """Read-only. Reading a function also loads the variables that it uses."""
+
+    def __init__(self, checkpoint: StoredCheckpoint, last_index: int | None, store: ContentStore) -> None:
+        self._checkpoint = checkpoint
+        self._state = checkpoint.build_state(last_index)
+        self._variables = self._state.get_variables()
+        self._store = store
+        self._namespace: dict[str, Any] = {"__name__": "__main__", "__builtins__": builtins}
+
+    def __getitem__(self, name: str) -> Any:
+        if error := self._variables[name].error:
+            index = self._state.bindings[name].origin.index
+            raise SerializationError(f"The variable {name!r} of cell {index} was not saved: {error}")
+        for required_name in sorted(self._state.find_global_closure([name]) & self._variables.keys()):
+            if required_name not in self._namespace and not self._variables[required_name].error:
+                binding = self._state.bindings[required_name]
+                frames = self._store.get([binding.group.content])[0]
+                values = deserialize_group(binding.group, frames, self._namespace)
+                self._namespace |= {
+                    key: values[key] for key in self._state.list_members(binding) if key in values
+                }
+        return self._namespace[name]
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._variables
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._variables)
+
+    def __len__(self) -> int:
+        return len(self._variables)
+
+    def __repr__(self) -> str:
+        return (
+            f"<checkpoint {self._checkpoint.run.name}@{self._checkpoint.hex_digest[:12]}: {', '.join(self)}>"
+        )
+
+
+def load_checkpoint(name: str, cell: int | None = None) -> Mapping[str, Any]:
+    """Return the variables of the notebook `name` after code cell `cell`, by default its last committed one.
+
+    `name` may end in `~N` (N runs earlier) or `@DIGEST`. Values load on first access, which runs code
+    of the checkpoint's author. Accessing a variable that could not be saved raises SerializationError.
+    """
+    session = get_session()
+    mark_volatile(f"loaded the checkpoint {name}")
+    checkpoint = find_checkpoint(session, name)
+    return CheckpointMapping(checkpoint, cell, session.store)

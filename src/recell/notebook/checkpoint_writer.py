@@ -1,0 +1,75 @@
+"""Committing checkpoints behind the running cells."""
+
+import os
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from recell.client.session import Session
+from recell.formats.checkpoint import Checkpoint, encode_checkpoint
+from recell.formats.content import Content
+from recell.formats.merkle import build_tree
+from recell.formats.records import encode_record
+from recell.notebook.cell_index import SavedCell
+from recell.notebook.engine import Step
+from recell.notebook.records import NotebookSource, ReadKind
+from recell.tracing.scope import suspend_thread
+
+MAX_REASON_LENGTH = 200
+
+
+class CheckpointWriter:
+    """Commits the checkpoints of one run in order. One that has not started is superseded by the next."""
+
+    def __init__(self, session: Session, name: str) -> None:
+        self.name = name
+        self._session = session
+        self._run_id = os.urandom(16).hex()
+        self._executor = ThreadPoolExecutor(1, "recell-commit", suspend_thread)
+        self._latest: Future[Content] | None = None
+
+    def commit_steps(self, steps: Sequence[Step], file_name: str, notebook: bytes) -> Future[Content]:
+        """Start committing `steps`, with the `notebook` file and the local modules that they imported."""
+        cells = [step.cell for step in steps]
+        modules = _collect_local_modules(cells, self._session.directory)
+        source = NotebookSource(file_name, notebook, [step.origin.source for step in steps], modules)
+        outcomes = tuple(
+            ("executed" if step.reason else "restored", step.reason[:MAX_REASON_LENGTH]) for step in steps
+        )
+        if self._latest is not None:
+            self._latest.cancel()
+        self._latest = self._executor.submit(self._commit_checkpoint, cells, source, outcomes)
+        return self._latest
+
+    def _commit_checkpoint(
+        self, cells: list[SavedCell], source: NotebookSource, outcomes: tuple[tuple[str, str], ...]
+    ) -> Content:
+        source_tree = build_tree(encode_record(source))
+        index_entries = list(dict.fromkeys(item for cell in cells for item in cell.index_entries))
+        checkpoint = Checkpoint([cell.entry for cell in cells], index_entries, source_tree.content)
+        tree = build_tree(encode_checkpoint(checkpoint))
+        self._session.store.put_trees(
+            [*(item for cell in cells for item in cell.unsaved_trees), source_tree, tree]
+        )
+        self._session.store.run(self._session.commit(self.name, tree.content, self._run_id))
+        return tree.content
+
+
+def _collect_local_modules(cells: Sequence[SavedCell], directory: str) -> dict[str, bytes]:
+    """Return module sources by relative path. A module outside `directory` gets the path of its name."""
+    names = {
+        item.read.name
+        for cell in cells
+        for item in cell.record.dependencies
+        if item.read.kind is ReadKind.LOCAL_MODULE and item.state
+    }
+    sources = {}
+    for name in sorted(names):
+        from recell.notebook.local_modules import find_source_path, read_source
+
+        if path := find_source_path(name):
+            relative_path = os.path.relpath(path, directory)
+            if relative_path.startswith(".."):
+                depth = name.count(".") + 1 + path.endswith("__init__.py")
+                relative_path = "/".join(path.split("/")[-depth:])
+            sources[relative_path] = read_source(path)
+    return sources

@@ -1,0 +1,100 @@
+"""Finding and reading committed checkpoints. Nothing here loads a value."""
+
+import functools
+import os
+import re
+
+from recell.client.session import Session
+from recell.cluster.catalog_messages import NotebookNotFoundError, Run
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.content import ContentStore, get_digest
+from recell.formats.entry import EntryKind
+from recell.formats.errors import InvalidInputError
+from recell.notebook.cell_index import SavedCell, load_record, load_records
+from recell.notebook.records import CellRecord, NotebookSource
+from recell.notebook.state import Origin, State
+
+_REVISION = re.compile(r"(.+?)(?:~(\d+)|@([0-9a-f]{4,64}))")
+
+
+class StoredCheckpoint:
+    """The checkpoint of `run`. Its parts are fetched on first use."""
+
+    def __init__(self, store: ContentStore, run: Run) -> None:
+        self.run = run
+        self.hex_digest = get_digest(run.checkpoint).hex()
+        self._store = store
+
+    @functools.cached_property
+    def manifest(self) -> Checkpoint:
+        return load_record(self._store, self.run.checkpoint, Checkpoint)
+
+    @functools.cached_property
+    def cells(self) -> list[SavedCell]:
+        entries = self.manifest.cells
+        records = load_records(self._store, [entry.result for entry in entries], CellRecord)
+        return [
+            SavedCell(
+                record,
+                entry,
+                [
+                    item
+                    for item in self.manifest.index_entries
+                    if (
+                        item.entry == entry
+                        if item.kind is EntryKind.CELL
+                        else item.fingerprint == record.code
+                    )
+                ],
+            )
+            for record, entry in zip(records, entries, strict=True)
+        ]
+
+    @functools.cached_property
+    def sources(self) -> list[str]:
+        if not self.manifest.source:
+            return [""] * len(self.manifest.cells)
+        return load_record(self._store, self.manifest.source, NotebookSource).cells
+
+    def check_cell_index(self, index: int) -> None:
+        if not 1 <= index <= len(self.manifest.cells):
+            count = len(self.manifest.cells)
+            raise InvalidInputError(
+                f"{self.run.name} has no cell {index}; its checkpoint has {count} code cells"
+            )
+
+    def build_state(self, last_index: int | None = None) -> State:
+        """Return the state after the cell at `last_index`, by default the last one."""
+        if last_index is not None:
+            self.check_cell_index(last_index)
+        state = State()
+        for index, cell in enumerate(self.cells[:last_index], 1):
+            state = state.apply_record(cell.record, Origin(index, "", state))
+        return state
+
+
+def get_default_name(session: Session, notebook_path: str) -> str:
+    return f"{session.user}/{os.path.splitext(os.path.basename(notebook_path))[0]}"
+
+
+def find_checkpoint(session: Session, revision: str) -> StoredCheckpoint:
+    """Return the checkpoint `NAME`, `NAME~N` (N runs before the last) or `NAME@DIGEST_PREFIX`.
+
+    A NAME that does not exist is also tried as `<user>/NAME`. Raises NotebookNotFoundError.
+    """
+    candidates = [(revision, "", "")]
+    if match := _REVISION.fullmatch(revision):
+        candidates.append((match[1], match[2] or "", match[3] or ""))
+    for name, offset, prefix in [
+        *candidates,
+        *((f"{session.user}/{name}", *rest) for name, *rest in candidates),
+    ]:
+        head = session.store.run(session.catalog.get_head(name))
+        if head is None:
+            continue
+        runs = session.store.run(session.catalog.get_log(name)) if offset or prefix else [head]
+        for run in runs[int(offset or 0) :]:
+            if get_digest(run.checkpoint).hex().startswith(prefix):
+                return StoredCheckpoint(session.store, run)
+        raise NotebookNotFoundError(f"There is no checkpoint {revision!r}; see `recell log {name}`")
+    raise NotebookNotFoundError(f"There is no notebook named {revision!r}; see `recell list`")

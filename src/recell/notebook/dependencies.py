@@ -1,0 +1,85 @@
+"""Evaluating what a cell read against a state, and saying what differs."""
+
+from collections.abc import Iterable, Sequence
+
+from recell.formats.digest import hash_parts
+from recell.notebook.records import Dependency, Read, ReadKind
+from recell.notebook.state import State
+
+MAX_LISTED_CHANGES = 3
+
+_PRESENT = b"\x01"
+
+
+def resolve_reads(state: State, reads: Iterable[Read]) -> list[Dependency]:
+    return [_resolve_read(state, read) for read in reads]
+
+
+def describe_changes(state: State, dependencies: Iterable[Dependency]) -> list[str]:
+    """Return a phrase for each of `dependencies` that does not hold in `state`."""
+    phrases: dict[str, str] = {}
+    for previous in dependencies:
+        present = _resolve_read(state, previous.read)
+        if present.state != previous.state:
+            phrases.setdefault(previous.read.name, _describe_change(previous, present))
+    return list(phrases.values())
+
+
+def describe_value_change(name: str, previous_preview: str, present_preview: str) -> str:
+    if previous_preview and present_preview and previous_preview != present_preview:
+        return f"{name}: {previous_preview} -> {present_preview}"
+    return f"{name} changed"
+
+
+def join_phrases(phrases: Sequence[str], total_count: int = 0, limit: int = MAX_LISTED_CHANGES) -> str:
+    """Join the first `limit` of `phrases`, which may be a sample of `total_count` items."""
+    omitted_count = max(total_count, len(phrases)) - limit
+    return ", ".join(phrases[:limit]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
+
+
+def _resolve_read(state: State, read: Read) -> Dependency:
+    match read.kind:
+        case ReadKind.VALUE:
+            state.wait_until_saved([read.name])
+            variable = state.get_variable(read.name)
+            return Dependency(read, variable.digest, variable.preview) if variable else Dependency(read, b"")
+        case ReadKind.PRESENCE:
+            return Dependency(read, _PRESENT if read.name in state.bindings else b"")
+        case ReadKind.ALIASES:
+            return Dependency(read, state.hash_aliases(read.name))
+        case ReadKind.SHARING:
+            return Dependency(read, state.describe_sharing(read.name.split()).encode())
+        case ReadKind.NAMES:
+            return Dependency(read, hash_parts(*sorted(map(str.encode, state.list_names(read.name)))))
+        case ReadKind.SETTING:
+            value = state.settings.get(read.name)
+            return Dependency(read, hash_parts(value) if value else b"")
+        case ReadKind.IMPORT:
+            return Dependency(
+                read, _PRESENT if any(item.module == read.name for item in state.setup) else b""
+            )
+        case ReadKind.LOCAL_MODULE:
+            from recell.notebook.local_modules import hash_local_module
+
+            return Dependency(read, hash_local_module(read.name))
+
+
+def _describe_change(previous: Dependency, present: Dependency) -> str:
+    name = previous.read.name.replace(":", ".")
+    match previous.read.kind:
+        case ReadKind.VALUE | ReadKind.PRESENCE:
+            if previous.state and present.state:
+                return describe_value_change(name, previous.preview, present.preview)
+            return f"{name} is {'now' if present.state else 'no longer'} defined"
+        case ReadKind.ALIASES:
+            return f"a variable that shares objects with {name} changed"
+        case ReadKind.SHARING:
+            return f"sharing between {(present.state or previous.state).decode()} changed"
+        case ReadKind.NAMES:
+            return f"state of module {name} changed" if name else "the set of variables changed"
+        case ReadKind.SETTING:
+            return f"{name} changed"
+        case ReadKind.IMPORT:
+            return f"import of {name} {'added' if present.state else 'removed'}"
+        case ReadKind.LOCAL_MODULE:
+            return f"module {name} changed"

@@ -1,0 +1,165 @@
+"""The sequence of cells in one kernel: restoring them from the index, and explaining why not.
+
+Nothing here imports IPython, the serializer or a user's library. executor.py adds execution.
+"""
+
+import os
+import sys
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from recell.client.session import Session
+from recell.formats.entry import EntryKind, make_key
+from recell.formats.errors import ContentMissingError
+from recell.formats.trace import Effects
+from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Miss, SavedCell, load_record
+from recell.notebook.cell_source import CellSource
+from recell.notebook.checkpoints import StoredCheckpoint
+from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
+from recell.notebook.invalidation import invalidate_cell
+from recell.notebook.process_settings import ProcessSettings
+from recell.notebook.records import CellRecord, Message
+from recell.notebook.state import Origin, State
+
+INLINE_BACKEND = "module://matplotlib_inline.backend_inline"
+
+
+@dataclass
+class Step:
+    """One restored or executed cell and the state after it. `reason` says why it executed."""
+
+    origin: Origin
+    cell: SavedCell
+    state: State
+    messages: list[Message]
+    reason: str = ""
+    cell_id: str = ""
+
+
+class Engine:
+    """Advances `state` one cell at a time for the notebook `name`.
+
+    Construction makes the session's directory the working directory and a source of imports.
+    """
+
+    def __init__(self, session: Session, name: str, namespace: str, on_notice: Callable[[str], None]) -> None:
+        self.session = session
+        self.on_notice = on_notice
+        self.index = CellIndex(session)
+        self.steps: list[Step] = []
+        head = session.store.run(session.catalog.get_head(name))
+        self._previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
+        if namespace := namespace or (head.namespace if head else ""):
+            session.use_namespace(namespace)
+        os.chdir(session.directory)
+        os.environ["MPLBACKEND"] = os.environ.get("MPLBACKEND") or INLINE_BACKEND
+        _add_working_directory_to_path()
+        self.process_settings = ProcessSettings(session.directory)
+
+    @property
+    def state(self) -> State:
+        return self.steps[-1].state if self.steps else State()
+
+    def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
+        """Append the saved execution of `source` that matches the state, if there is one."""
+        cell = self.index.find_cell(source.digest, self.state)
+        if isinstance(cell, Miss):
+            return cell
+        if source.is_forced:
+            invalidate_cell(self.session, cell)
+            return Miss(reason="forced")
+        if is_interactive and cell.record.has_widgets:
+            return Miss(reason="shows a live widget")
+        try:
+            return self.adopt_cell(index, source.text, cell)
+        except ContentMissingError:
+            self.index.discard_cell(cell)
+            return Miss(reason=LOST_RESULTS)
+
+    def adopt_cell(self, index: int, source: str, cell: SavedCell) -> Step:
+        """Append `cell`, which executed elsewhere, and put back the files that it wrote."""
+        messages = load_record(self.session.store, cell.record.outputs, list[Message])
+        self.install_effects([cell])
+        return self.append_step(index, source, cell, messages)
+
+    def append_step(self, index: int, source: str, cell: SavedCell, messages: list[Message]) -> Step:
+        origin = Origin(index, source, self.state)
+        self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
+        self.process_settings.apply_settings(self.state.settings)
+        return self.steps[-1]
+
+    def truncate_steps(self, count: int) -> None:
+        """Return to the state after the first `count` steps. Files stay as they are."""
+        del self.steps[count:]
+        self.process_settings.apply_settings(self.state.settings)
+
+    def install_effects(self, cells: Iterable[SavedCell]) -> None:
+        store = self.session.store
+        if files := [
+            item for cell in cells for item in load_record(store, cell.entry.effects, Effects).files
+        ]:
+            self.session.install_effects(files)
+
+    def discard_lost_steps(self) -> int | None:
+        """Discard the entries of the steps whose values are lost. Return the position of the first."""
+        missing = set(self.session.store.find_missing([step.cell.entry.result for step in self.steps]))
+        positions = [
+            position for position, step in enumerate(self.steps) if step.cell.entry.result in missing
+        ]
+        for position in positions:
+            self.index.discard_cell(self.steps[position].cell)
+        return min(positions, default=None)
+
+    def list_previous_cells(self) -> list[SavedCell]:
+        """Return the cells of the notebook's last checkpoint before this kernel started."""
+        try:
+            return self._previous_checkpoint.cells if self._previous_checkpoint else []
+        except ContentMissingError:
+            return []
+
+    def list_earlier_records(self) -> list[CellRecord]:
+        return [cell.record for cell in (*self.list_previous_cells(), *(step.cell for step in self.steps))]
+
+    def explain_miss(self, source: CellSource, miss: Miss) -> str:
+        """Return what changed since the most relevant earlier execution of `source`."""
+        if miss.reason:
+            return miss.reason
+        records = self.list_earlier_records()
+        previous = next((record for record in reversed(records) if record.code == source.digest), None)
+        if previous and not miss.changed_inputs:
+            if phrases := describe_changes(self.state, previous.dependencies):
+                return join_phrases(phrases)
+            return describe_volatility(previous.volatile_reasons) or "saved results were discarded"
+        if miss.changed_inputs:
+            describe_change = self.session.create_validator().describe_change
+            changes = list({item.subject: item for item in reversed(miss.changed_inputs)}.values())[::-1]
+            return join_phrases(
+                [describe_change(item) for item in changes[:MAX_LISTED_CHANGES]], len(changes)
+            )
+        if miss.examples:
+            phrases = min((describe_changes(self.state, example) for example in miss.examples), key=len)
+            return join_phrases(phrases) or "saved results were discarded"
+        return "new or edited source" if self.list_previous_cells() else "first run of this source"
+
+    def suggest_import(self, source: CellSource) -> None:
+        """Tell the user if an imported bundle, whose results this run does not use, has `source`."""
+        session = self.session
+        imports = [] if session.namespace else session.store.run(session.catalog.list_imports())
+        keys = [make_key(EntryKind.CELL_READS, source.digest, record.namespace) for record in imports]
+        for record, entries in zip(imports, session.store.lookup(keys), strict=True):
+            if entries:
+                self.on_notice(
+                    f"This notebook has cells of the imported bundle {record.name!r}. "
+                    f"To reuse its results, run with --name {record.name}"
+                )
+
+
+def describe_volatility(reasons: list[str]) -> str:
+    return f"runs every time: {join_phrases(reasons)}" if reasons else ""
+
+
+def _add_working_directory_to_path() -> None:
+    """Insert "" before the installed packages and after the standard library, as ipykernel does."""
+    if "" not in sys.path:
+        positions = [index for index, path in enumerate(sys.path) if path.endswith("-packages")]
+        sys.path.insert(min(positions, default=0), "")

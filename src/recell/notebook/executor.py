@@ -1,0 +1,216 @@
+"""Executing cells under observation and saving them."""
+
+import contextlib
+import sys
+import time
+from dataclasses import dataclass, field
+
+from recell.client.dask import integration
+from recell.client.task_log import TaskLog
+from recell.formats.content import NO_CONTENT, Content, Payload
+from recell.formats.entry import Entry
+from recell.formats.merkle import ContentTree, build_tree
+from recell.formats.records import encode_record
+from recell.formats.trace import Effects, FileEffect, View, compute_variant
+from recell.notebook.cell_execution import CellCapture, CellExecution
+from recell.notebook.cell_index import SavedCell, create_unindexed_cell
+from recell.notebook.cell_source import CellSource
+from recell.notebook.engine import Engine, Step
+from recell.notebook.output_history import provide_output_history
+from recell.notebook.outputs import has_live_widgets
+from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
+from recell.notebook.runtime import Runtime
+from recell.notebook.shell import TrackedShell
+from recell.notebook.state import Origin
+from recell.notebook.task_explanations import explain_task_groups
+from recell.notebook.value_description import is_widget
+from recell.notebook.variable_capture import retry_serialization
+from recell.tracing.effects import save_effects
+from recell.tracing.scope import mark_volatile
+from recell.tracing.tracer import start_tracer
+from recell.tracing.view import capture_view
+
+
+@dataclass(eq=False)
+class RunningCell:
+    index: int
+    source: CellSource
+    execution: CellExecution
+    view: View
+    tasks: TaskLog
+    scopes: contextlib.ExitStack
+    start_time: float = field(default_factory=time.monotonic)
+    task_groups: list[TaskGroupReport] = field(default_factory=list)
+
+    def report_tasks(self, report: CellReport) -> None:
+        counts = self.tasks.get_counts()
+        report.tasks = TaskReport(counts.submitted, counts.executed, counts.reused)
+        report.task_groups = self.task_groups
+
+
+class Executor:
+    """The stages of a cell's execution, around the shell's own: begin, stop, capture, save, append.
+
+    `rebuilds` collects the earlier cells that were executed again, with the reason.
+    """
+
+    def __init__(self, engine: Engine, shell: TrackedShell) -> None:
+        self.rebuilds: dict[int, str] = {}
+        self._engine = engine
+        self._session = session = engine.session
+        self._shell = shell
+        shell.is_bound = lambda name: name in engine.state.bindings
+        integration.install()
+        self._tracer = start_tracer()
+        self.runtime = Runtime(
+            shell, session.store, session.directory, engine.process_settings, self._handle_rebuild
+        )
+
+    def begin_cell(self, index: int, source: CellSource) -> RunningCell:
+        """Prepare the process for `source`, and start observing it."""
+        self.runtime.synchronize_process(self._engine.state)
+        history_names = provide_output_history(self.runtime, self._engine.steps, source)
+        execution = CellExecution(self.runtime, self._engine.state, source)
+        view = capture_view(self._session.directory)
+        with contextlib.ExitStack() as scopes:
+            scopes.callback(execution.stop_observing)
+            tasks = scopes.enter_context(self._session.record_tasks())
+            scopes.enter_context(self._tracer.observe(view))
+            if history_names:
+                mark_volatile(f"read the history variable {', '.join(history_names)}")
+            return RunningCell(index, source, execution, view, tasks, scopes.pop_all())
+
+    def stop_cell(self, cell: RunningCell, timeout: float | None = None) -> bool:
+        """Stop observing, and return whether the cell's tasks finished within `timeout`."""
+        cell.scopes.close()
+        if isinstance(self._shell.cell_error, KeyboardInterrupt):
+            cell.tasks.cancel()
+        try:
+            is_finished = cell.tasks.wait(timeout)
+        except KeyboardInterrupt:
+            cell.tasks.cancel()
+            self._shell.cell_error, is_finished = KeyboardInterrupt(), cell.tasks.wait()
+        self._session.print_task_output()
+        self._shell.flush_outputs()
+        return is_finished
+
+    def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:
+        """Describe the stopped `cell`, which raised `error` if one is given, and save its written files."""
+        messages = self._shell.output_recorder.get_messages()
+        capture = cell.execution.capture_cell(messages, self._tracer.log, cell.view, self._session.digests)
+        capture.record.has_widgets = has_live_widgets(messages) or any(
+            map(is_widget, capture.variables.values.values())
+        )
+        if error is not None or any(message.type == "error" for message in messages):
+            capture.record.volatile_reasons.insert(0, "raised an exception")
+        capture.effects = save_effects(capture.trace.writes, self._session.store)
+        return capture
+
+    def save_cell(self, capture: CellCapture, cell: RunningCell | None, can_adopt: bool = True) -> SavedCell:
+        """Store `capture` once the tasks of `cell` have finished, and index it unless it is volatile.
+
+        If `can_adopt`, the result is another kernel's record if that kernel saved the same cell first.
+        """
+        record, trees = capture.record, list(capture.variables.trees)
+        observations, effects, task_tree = set(capture.trace.observations), capture.effects, NO_CONTENT
+        if cell is not None and cell.tasks.batches:
+            summary = cell.tasks.summarize()
+            observations.update(summary.observations)
+            effects, task_tree = [*summary.effects, *effects], summary.tree
+            record.volatile_reasons += summary.volatile_reasons
+            record.task_count = cell.tasks.get_counts().submitted
+            describe_change = self._session.create_validator().describe_change
+            cell.task_groups = explain_task_groups(
+                summary.groups, self._engine.list_earlier_records(), describe_change
+            )
+            record.task_components = {group.name: group.components for group in summary.groups}
+        if capture.messages:
+            record.outputs = _add_tree(trees, encode_record(capture.messages))
+        entry = Entry(
+            variant=compute_variant(observations),
+            observations=_add_tree(trees, encode_record(sorted(observations))),
+            effects=_add_tree(trees, _encode_effects(effects)) if effects else NO_CONTENT,
+            result=_add_tree(trees, record.encode()),
+            duration=time.monotonic() - cell.start_time if cell else 0.0,
+            tasks=task_tree,
+        )
+        self._session.store.put_trees(trees)
+        own = SavedCell(record, entry)
+        winner = own if record.volatile_reasons else self._engine.index.publish_cell(record, entry)
+        return winner if winner.record is record or (can_adopt and not record.has_widgets) else own
+
+    def save_values(self, capture: CellCapture) -> SavedCell:
+        """Store the values that are ready, and return a provisional cell for `complete_cell` to replace."""
+        self._session.store.put_trees(capture.variables.trees)
+        capture.variables.trees = []
+        return create_unindexed_cell(capture.record)
+
+    def complete_cell(self, capture: CellCapture, cell: RunningCell) -> SavedCell:
+        """Wait for the tasks of `cell`, and save it. Later cells may have used its values already."""
+        cell.tasks.wait()
+        retry_serialization(capture.variables, self._shell.namespace.globals)
+        return self.save_cell(capture, cell, can_adopt=False)
+
+    def abandon_cell(self, capture: CellCapture) -> SavedCell:
+        """Return a cell for a `capture` that could not be stored. Its values count as unserializable."""
+        for group in capture.record.groups:
+            group.content = NO_CONTENT
+            for variable in group.variables.values():
+                variable.error = "its cell could not be saved"
+        capture.record.outputs = NO_CONTENT
+        return create_unindexed_cell(capture.record)
+
+    def begin_idle_period(self) -> CellExecution:
+        """Start observing the code that runs between cells. Its file accesses are not traced."""
+        self.runtime.synchronize_process(self._engine.state)
+        execution = CellExecution(self.runtime, self._engine.state, CellSource(""))
+        execution.tracker.resume_observing(sys.maxsize)
+        return execution
+
+    def capture_idle_changes(self, execution: CellExecution) -> CellCapture | None:
+        """End an idle period, and describe it if it changed a variable."""
+        execution.stop_observing()
+        if not execution.has_accessed_state():
+            return None
+        capture = execution.capture_cell(
+            [], None, capture_view(self._session.directory), self._session.digests
+        )
+        capture.record.volatile_reasons.append("ran between cells")
+        return capture if capture.record.list_written_names() or capture.record.settings else None
+
+    def append_cell(self, index: int, source: str, capture: CellCapture, saved: SavedCell) -> Step:
+        """Make `saved` the next step, keeping those live values of `capture` that equal its groups."""
+        if saved.record is capture.record:
+            step = self._engine.append_step(index, source, saved, capture.messages)
+        else:
+            step = self._engine.adopt_cell(index, source, saved)
+        own_groups = {(group.content, *group.variables) for group in capture.record.groups}
+        values = {
+            binding: capture.variables.values
+            for binding in step.state.bindings.values()
+            if binding.origin is step.origin
+            and (binding.group.content, *binding.group.variables) in own_groups
+        }
+        self.runtime.variables.discard_values(capture.variables.mutated_bindings)
+        self.runtime.adopt_values(step.state, values, capture.record.setup)
+        return step
+
+    def _handle_rebuild(self, origin: Origin, cause: str) -> None:
+        self.rebuilds[origin.index] = f"rebuilds {cause}"
+        self._engine.on_notice(
+            f"Cell {origin.index} was executed again to rebuild {cause}. "
+            "A value that is not saved cannot be restored exactly if its cell is nondeterministic."
+        )
+        steps = self._engine.steps
+        position = next((position for position, step in enumerate(steps) if step.origin is origin), None)
+        if position is not None and steps[position].cell.entry.effects:
+            self._engine.install_effects(step.cell for step in steps[position:])
+
+
+def _add_tree(trees: list[ContentTree], payload: Payload) -> Content:
+    trees.append(build_tree(payload))
+    return trees[-1].content
+
+
+def _encode_effects(effects: list[FileEffect]) -> Payload:
+    return encode_record(Effects(effects), (effect.content for effect in effects))

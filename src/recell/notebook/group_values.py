@@ -1,0 +1,17 @@
+"""Conversion between the values of a group and its content. Names are not part of the content."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from recell.fingerprint.variables import SerializedVariables, deserialize_variables, serialize_variables
+from recell.formats.digest import Buffer
+from recell.notebook.records import Group
+
+
+def serialize_group(values: Iterable[object], namespace: dict[str, Any]) -> SerializedVariables:
+    return serialize_variables({str(index): value for index, value in enumerate(values)}, namespace)
+
+
+def deserialize_group(group: Group, frames: Sequence[Buffer], namespace: dict[str, Any]) -> dict[str, Any]:
+    values = deserialize_variables(frames, namespace, group.sidecar).values()
+    return dict(zip(group.list_stored_names(), values, strict=True))

@@ -1,0 +1,1 @@
+"""The `recell` Jupyter kernel."""

@@ -1,0 +1,207 @@
+"""Restoring or executing the cells that a front end sends, in whatever order it sends them."""
+
+import itertools
+import os
+import threading
+import time
+from dataclasses import dataclass, field
+
+from recell.client.results import forbid_waiting
+from recell.client.session import start_session
+from recell.formats.errors import ContentMissingError, RecellError
+from recell.notebook.cell_execution import CellCapture, CellExecution
+from recell.notebook.cell_index import Miss
+from recell.notebook.cell_source import CellSource
+from recell.notebook.checkpoints import get_default_name
+from recell.notebook.engine import Engine, Step, describe_volatility
+from recell.notebook.executor import Executor, RunningCell
+from recell.notebook.jupyter.execution_order import describe_order_hazards
+from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
+from recell.notebook.jupyter.saved_notebook import SavedNotebook
+from recell.notebook.jupyter.shell import KernelShell
+from recell.notebook.jupyter.status_line import StatusLine
+from recell.notebook.outputs import has_timings
+from recell.notebook.records import Message
+from recell.notebook.report import CellReport
+from recell.tracing.scope import suspend_thread
+
+# A cell waits this many seconds for its tasks, which is enough for saved ones, before it returns.
+TASK_GRACE_PERIOD = 0.2
+
+
+@dataclass
+class CellRequest:
+    """One cell on its way through the kernel. `step` is set if it was restored, `running` if it executes."""
+
+    source: CellSource
+    cell_id: str
+    report: CellReport
+    status_line: StatusLine
+    step: Step | None = None
+    running: RunningCell | None = None
+    start_time: float = field(default_factory=time.monotonic)
+
+
+class InteractiveEngine:
+    """`begin_request` and `finish_request` surround the shell's execution of each cell.
+
+    A cell whose tasks are unfinished returns at once and is saved in the background. Changes made
+    between cells, by widget callbacks or threads, become steps of their own.
+    """
+
+    def __init__(self, shell: KernelShell, directory: str) -> None:
+        session = start_session(directory)
+        session.on_notice = self._add_notice
+        self.notebook = SavedNotebook(directory)
+        self.name = os.environ.get("RECELL_NAME") or get_default_name(session, self.notebook.path)
+        document = self.notebook.load_document()
+        self.engine = Engine(session, self.name, document.namespace if document else "", self._add_notice)
+        self.executor = Executor(self.engine, shell)
+        self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
+        self.background_cells: list[RunningCell] = []
+        self._shell = shell
+        self._request: CellRequest | None = None
+        self._idle_execution: CellExecution | None = None
+        self._notices: list[str] = []
+        self._commit_lock = threading.Lock()
+
+    def begin_request(self, request: CellRequest) -> CellExecution | None:
+        """Restore the cell and return None, or start observing its execution."""
+        engine, report, self._request = self.engine, request.report, request
+        self.leave_idle_state()
+        step = engine.restore_cell(report.index, request.source, is_interactive=True)
+        if not isinstance(step, Miss):
+            request.step = step
+            self._shell.replay_messages(step.messages, report.index)
+            return None
+        if not any(step.reason for step in engine.steps):
+            engine.suggest_import(request.source)
+        report.reason = engine.explain_miss(request.source, step)
+        request.running = self.executor.begin_cell(report.index, request.source)
+        request.status_line.follow_tasks(request.running.tasks)
+        return request.running.execution
+
+    def finish_request(self, request: CellRequest, error: BaseException | None) -> None:
+        """Save the cell if it executed, also if it raised `error`, since the kernel keeps its changes."""
+        try:
+            if request.running is not None:
+                self._save_execution(request, request.running, error)
+            elif request.step is not None:
+                request.report.status, request.report.saved_s = "restored", request.step.cell.entry.duration
+            if (
+                isinstance(error, ContentMissingError)
+                and (position := self.engine.discard_lost_steps()) is not None
+            ):
+                index = self.engine.steps[position].origin.index
+                self._add_notice(
+                    f"Saved results of cell [{index}] were lost. Run it again, or use %recell update."
+                )
+            if request.step is not None:
+                request.step.cell_id = request.cell_id
+                self._notices += describe_order_hazards(self.engine.steps, self.notebook.list_cell_ids())
+        finally:
+            self._request = None
+            if request.running not in self.background_cells:
+                self._show_status(request)
+            self.enter_idle_state()
+
+    def leave_idle_state(self) -> None:
+        """Turn what changed since the last cell into a step."""
+        self.checkpoints.resume_session()
+        execution, self._idle_execution = self._idle_execution, None
+        if execution is not None and (capture := self.executor.capture_idle_changes(execution)):
+            self._append_capture(self._shell.execution_count - 1, "", capture, None)
+
+    def enter_idle_state(self) -> None:
+        self._commit_saved_steps()
+        if self._idle_execution is None:
+            self._idle_execution = self.executor.begin_idle_period()
+
+    def _save_execution(self, request: CellRequest, cell: RunningCell, error: BaseException | None) -> None:
+        is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
+        with forbid_waiting():
+            capture = self.executor.capture_cell(cell, error)
+        request.report.status = "executed" if error is None else "failed"
+        if not is_finished:
+            request.step = self._defer_saving(request, cell, capture)
+            return
+        request.step = step = self._append_capture(cell.index, cell.source.text, capture, cell)
+        if step.messages != capture.messages:
+            self._shell.replay_messages(
+                [Message("clear_output", {"wait": False}), *step.messages], cell.index
+            )
+
+    def _append_capture(
+        self, index: int, source: str, capture: CellCapture, cell: RunningCell | None
+    ) -> Step:
+        try:
+            return self.executor.append_cell(index, source, capture, self.executor.save_cell(capture, cell))
+        except (RecellError, KeyboardInterrupt) as error:
+            self._add_notice(
+                f"The cell was not saved: {error or 'interrupted'}. Its values exist only in this kernel."
+            )
+            return self.executor.append_cell(index, source, capture, self.executor.abandon_cell(capture))
+
+    def _defer_saving(self, request: CellRequest, cell: RunningCell, capture: CellCapture) -> Step:
+        step = self.executor.append_cell(
+            cell.index, cell.source.text, capture, self.executor.save_values(capture)
+        )
+        is_saved = threading.Event()
+
+        def wait_until_saved() -> None:
+            try:
+                is_saved.wait()
+            except KeyboardInterrupt:
+                cell.tasks.cancel()
+                raise
+
+        def save_when_finished() -> None:
+            suspend_thread()
+            try:
+                step.cell = self.executor.complete_cell(capture, cell)
+            except RecellError as error:
+                self._add_notice(f"Cell [{cell.index}] was not saved: {error}")
+                step.cell = self.executor.abandon_cell(capture)
+            finally:
+                step.origin.wait_until_saved = None
+                is_saved.set()
+                self.background_cells.remove(cell)
+            self._show_status(request)
+            self._commit_saved_steps()
+
+        step.origin.wait_until_saved, request.step = wait_until_saved, step
+        self.background_cells.append(cell)
+        request.status_line.show_progress(cell.tasks, time.monotonic() - cell.start_time)
+        threading.Thread(target=save_when_finished, daemon=True).start()
+        return step
+
+    def _show_status(self, request: CellRequest) -> None:
+        report, step = request.report, request.step
+        report.wall_s = time.monotonic() - request.start_time
+        if request.running is not None and step is not None:
+            request.running.report_tasks(report)
+            step.reason = report.reason = (
+                describe_volatility(step.cell.record.volatile_reasons) or report.reason
+            )
+        if error := self.checkpoints.get_commit_error():
+            self._add_notice(f"The last checkpoint was not committed: {error}")
+        notices, self._notices = self._notices, []
+        request.status_line.notices += notices
+        text = report.describe() if report.status in ("restored", "executed") else ""
+        if report.status == "restored" and step is not None and has_timings(step.messages):
+            text += " (timings replayed from the saved run)"
+        request.status_line.finish(text, report)
+
+    def _commit_saved_steps(self) -> None:
+        with self._commit_lock:
+            steps = list(
+                itertools.takewhile(lambda step: not step.origin.wait_until_saved, self.engine.steps)
+            )
+            if steps:
+                self.checkpoints.commit_steps(
+                    steps, is_idle=not self.background_cells and self._request is None
+                )
+
+    def _add_notice(self, text: str) -> None:
+        if text not in self._notices:
+            self._notices.append(text)

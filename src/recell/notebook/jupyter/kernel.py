@@ -1,0 +1,117 @@
+"""The kernel class: ipykernel, with each cell restored or executed by an InteractiveEngine."""
+
+import contextlib
+import os
+import re
+from collections.abc import Iterator
+from typing import Any
+
+from ipykernel.ipkernel import IPythonKernel
+from traitlets import Type
+
+from recell.notebook.cell_execution import CellExecution
+from recell.notebook.cell_source import CellSource
+from recell.notebook.jupyter.interactive_engine import CellRequest, InteractiveEngine
+from recell.notebook.jupyter.magics import RecellMagic, is_magic_cell
+from recell.notebook.jupyter.shell import KernelShell
+from recell.notebook.jupyter.status_line import StatusLine
+from recell.notebook.outputs import OutputRecorder
+from recell.notebook.report import CellReport
+from recell.tracing.scope import mark_volatile
+
+_IDENTIFIER = re.compile(r"(?<![\w.])[^\W\d]\w*")
+
+
+class RecellKernel(IPythonKernel):
+    """Connects to the cluster at the first cell, so that a connection error appears under that cell."""
+
+    implementation = "recell"
+    shell_class = Type(KernelShell)
+    shell: KernelShell
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)  # type: ignore[no-untyped-call]
+        self.shows_status = os.environ.get("RECELL_STATUS") != "off"
+        self._directory = os.getcwd()
+        self._interactive: InteractiveEngine | None = None
+        self.shell.register_magic_function(RecellMagic(self).run_command, "line", "recell")
+        self.shell.Completer.custom_matchers.append(self._match_unloaded_names)
+
+    def get_interactive_engine(self) -> InteractiveEngine:
+        if self._interactive is None:
+            self._interactive = InteractiveEngine(self.shell, self._directory)
+        return self._interactive
+
+    @contextlib.contextmanager
+    def track_cell(
+        self, source: CellSource, index: int, cell_id: str, shows_status: bool
+    ) -> Iterator[CellReport]:
+        """Restore or record the cell that the shell runs inside this context."""
+        shell = self.shell
+        request = CellRequest(source, cell_id, CellReport(index), StatusLine(shell, shows_status))
+
+        def begin_cell() -> CellExecution | None:
+            return self.get_interactive_engine().begin_request(request)
+
+        shell.output_recorder, shell.begin_cell = OutputRecorder(), begin_cell
+        shell.recorded_request_id = shell.parent_header.get("header", {}).get("msg_id")
+        try:
+            yield request.report
+        finally:
+            has_begun, shell.begin_cell = shell.begin_cell is None, None
+            if has_begun and self._interactive is not None:
+                self._interactive.finish_request(request, shell.cell_error)
+
+    async def do_execute(
+        self,
+        code: str,
+        silent: bool,
+        store_history: bool = True,
+        *arguments: Any,
+        cell_id: str | None = None,
+        **options: Any,
+    ) -> Any:
+        source, tracking = CellSource(code), contextlib.ExitStack()
+        with tracking:
+            if not (silent or source.is_empty or is_magic_cell(code)):
+                tracking.enter_context(
+                    self.track_cell(source, self.shell.execution_count, cell_id or "", self.shows_status)
+                )
+            reply = await super().do_execute(  # type: ignore[no-untyped-call]
+                source.text, silent, store_history, *arguments, cell_id=cell_id, **options
+            )
+            if reply["payload"]:
+                mark_volatile("sent a request to the front end")
+        return reply
+
+    def do_complete(self, code: str, cursor_pos: int) -> Any:
+        self._load_named_variables(code[:cursor_pos].rpartition("\n")[2])
+        with self.shell.use_listener(self.shell.passive_listener):
+            return super().do_complete(code, cursor_pos)  # type: ignore[no-untyped-call]
+
+    def do_inspect(self, code: str, cursor_pos: int, *arguments: Any, **options: Any) -> Any:
+        self._load_named_variables(code)
+        with self.shell.use_listener(self.shell.passive_listener):
+            return super().do_inspect(code, cursor_pos, *arguments, **options)  # type: ignore[no-untyped-call]
+
+    def do_shutdown(self, restart: bool) -> Any:
+        if self._interactive is not None:
+            self._interactive.checkpoints.close()
+        self.shell.namespace.set_listener(self.shell.passive_listener)
+        return super().do_shutdown(restart)  # type: ignore[no-untyped-call]
+
+    def _input_request(self, *arguments: Any, **options: Any) -> Any:
+        mark_volatile("read keyboard input")
+        return super()._input_request(*arguments, **options)
+
+    def _load_named_variables(self, code: str) -> None:
+        """Load the saved variables that `code` names. One that would need a cell to execute is left out."""
+        if self._interactive is not None:
+            variables = self._interactive.executor.runtime.variables
+            bindings = variables.state.bindings
+            names = bindings.keys() & _IDENTIFIER.findall(code)
+            variables.load_variables(name for name in names if not bindings[name].group.has_errors())
+
+    def _match_unloaded_names(self, text: str) -> list[str]:
+        names = self._interactive.engine.state.list_names() if self._interactive and text else []
+        return [name for name in names if name.startswith(text) and name not in self.shell.namespace]

@@ -1,0 +1,129 @@
+"""The `%recell` magic. `%%recell force` is part of a cell's source; see cell_source.py."""
+
+import inspect
+import re
+import shlex
+from typing import TYPE_CHECKING
+
+from IPython.core.error import UsageError
+
+from recell.formats.errors import InvalidInputError
+from recell.notebook.cell_description import describe_cell
+from recell.notebook.cell_source import CellSource
+from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.document import read_document
+from recell.notebook.jupyter.interactive_engine import InteractiveEngine
+
+if TYPE_CHECKING:
+    from recell.notebook.jupyter.kernel import RecellKernel
+
+_MAGIC_LINE = re.compile(r"\s*%recell\b")
+
+
+def is_magic_cell(code: str) -> bool:
+    """Return whether `code` has only `%recell` lines, which act on the kernel's steps and are not one."""
+    lines = [line for line in code.splitlines() if line.strip() and not line.lstrip().startswith("#")]
+    return bool(lines) and all(map(_MAGIC_LINE.match, lines))
+
+
+class RecellMagic:
+    def __init__(self, kernel: "RecellKernel") -> None:
+        self._kernel = kernel
+
+    def run_command(self, line: str) -> None:
+        """Control recell, in a cell of its own.
+
+        %recell restore NAME [N]  Replace the kernel's state with a checkpoint, up to its code cell N.
+        %recell update            Bring the kernel up to date with the saved notebook, top to bottom.
+        %recell undo              Return to the state before the last cell.
+        %recell explain [N]       Say what cell [N], by default the last one, read and wrote, and why it ran.
+        %recell cancel            Cancel the tasks of the cells that have already returned.
+        %recell status on|off     Show or hide the line under each cell.
+        %%recell force            As a cell's first line: discard its saved results and execute it.
+        """
+        if self._kernel.shell.is_tracking_cell:
+            raise UsageError("%recell must be in a cell of its own")
+        interactive = self._kernel.get_interactive_engine()
+        interactive.leave_idle_state()
+        try:
+            self._dispatch_command(interactive, shlex.split(line))
+        except InvalidInputError as error:
+            raise UsageError(str(error)) from None
+        finally:
+            interactive.enter_idle_state()
+
+    def _dispatch_command(self, interactive: InteractiveEngine, words: list[str]) -> None:
+        match words:
+            case ["restore", name]:
+                _restore_checkpoint(interactive, name, None)
+            case ["restore", name, index] | ["restore", name, "--cell", index] if index.isdecimal():
+                _restore_checkpoint(interactive, name, int(index))
+            case ["update"]:
+                self._run_saved_notebook(interactive)
+            case ["undo"]:
+                _undo_cell(interactive)
+            case ["explain"]:
+                _explain_cell(interactive, None)
+            case ["explain", index] if index.isdecimal():
+                _explain_cell(interactive, int(index))
+            case ["cancel"]:
+                for cell in list(interactive.background_cells):
+                    cell.tasks.cancel()
+            case ["status", "on" | "off" as choice]:
+                self._kernel.shows_status = choice == "on"
+            case _:
+                raise UsageError(inspect.getdoc(self.run_command))
+
+    def _run_saved_notebook(self, interactive: InteractiveEngine) -> None:
+        shell, cells = self._kernel.shell, read_document(interactive.notebook.path).code_cells
+        interactive.engine.truncate_steps(0)
+        for index, cell in enumerate(cells, 1):
+            source = CellSource(cell["source"])
+            if source.is_empty or is_magic_cell(source.text):
+                continue
+            with (
+                shell.hide_outputs(source.text),
+                self._kernel.track_cell(source, index, cell.get("id", ""), False) as report,
+            ):
+                result = shell.run_cell(source.text)  # type: ignore[no-untyped-call]
+            if not result.success:
+                raise UsageError(f"Code cell {index} of the saved notebook failed")
+            print(f"[{index}/{len(cells)}] {report.describe()}", flush=True)
+
+
+def _restore_checkpoint(interactive: InteractiveEngine, name: str, last_index: int | None) -> None:
+    engine = interactive.engine
+    checkpoint = find_checkpoint(engine.session, name)
+    variable_count = len(checkpoint.build_state(last_index).list_names())
+    if checkpoint.run.namespace:
+        engine.session.use_namespace(checkpoint.run.namespace)
+    cells = checkpoint.cells[:last_index]
+    # Confirming the contents protects them from GC if their owner deletes the notebook now.
+    engine.session.store.find_missing([checkpoint.run.checkpoint])
+    engine.truncate_steps(0)
+    for index, cell in enumerate(cells, 1):
+        engine.adopt_cell(index, checkpoint.sources[index - 1], cell)
+    print(f"Restored {len(cells)} cells and {variable_count} variables of {checkpoint.run.name}")
+
+
+def _undo_cell(interactive: InteractiveEngine) -> None:
+    steps = interactive.engine.steps
+    if not steps:
+        raise UsageError("There is no cell to undo")
+    step = steps[-1]
+    interactive.engine.truncate_steps(len(steps) - 1)
+    names = ", ".join(step.cell.record.list_written_names()) or "no variable"
+    print(f"Undid cell [{step.origin.index}], which changed {names}")
+
+
+def _explain_cell(interactive: InteractiveEngine, index: int | None) -> None:
+    steps = [
+        step for step in interactive.engine.steps if step.origin.source and index in (None, step.origin.index)
+    ]
+    if not steps:
+        raise UsageError(
+            "No cell has run yet" if index is None else f"Cell [{index}] is not part of the kernel's state"
+        )
+    step = steps[-1]
+    print(f"Cell [{step.origin.index}] " + (f"executed: {step.reason}" if step.reason else "was restored"))
+    print("\n".join(describe_cell(interactive.engine.session.store, step.cell)))

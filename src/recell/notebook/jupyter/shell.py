@@ -1,0 +1,78 @@
+"""The kernel's shell, which records the output messages that ipykernel sends."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from ipykernel.zmqshell import ZMQInteractiveShell
+
+from recell.notebook.outputs import WIDGET_MIME_TYPE, convert_to_json
+from recell.notebook.records import Message
+from recell.notebook.shell import TrackedShell
+
+_OUTPUT_TYPES = {"stream", "display_data", "update_display_data", "execute_result", "error", "clear_output"}
+
+
+class KernelShell(TrackedShell, ZMQInteractiveShell):
+    """Records the outputs whose parent is the request `recorded_request_id`."""
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)
+        self.recorded_request_id: str | None = None
+        self._hides_outputs = False
+        self._send_message = self.kernel.session.send
+        self.kernel.session.send = self._intercept_message
+
+    @contextlib.contextmanager
+    def hide_outputs(self, source: str) -> Iterator[None]:
+        """Record the outputs of the nested cell `source` as if it ran by itself, and show only errors."""
+        history: Any = self.history_manager
+        # The display hook looks for a trailing semicolon in the last input.
+        history.input_hist_parsed.append(source)
+        self._hides_outputs = True
+        try:
+            yield
+        finally:
+            self._hides_outputs = False
+            history.input_hist_parsed.pop()
+
+    def publish_message(self, message: Message, parent: dict[str, Any]) -> None:
+        """Send `message` as an output of the request `parent`, without recording it."""
+        self._send_message(self.kernel.iopub_socket, message.type, message.content, parent)
+
+    def replay_messages(self, messages: Iterable[Message], execution_count: int) -> None:
+        """Send saved outputs. A saved widget has no model in this kernel, so it is shown as its text."""
+        for message in () if self._hides_outputs else messages:
+            content = dict(message.content)
+            if "data" in content:
+                content["data"] = {
+                    key: value for key, value in content["data"].items() if key != WIDGET_MIME_TYPE
+                }
+            if message.type == "execute_result":
+                content["execution_count"] = execution_count
+                if self.history_manager and "text/plain" in content["data"]:
+                    self.history_manager.output_hist_reprs[execution_count] = content["data"]["text/plain"]
+            self.publish_message(Message(message.type, content), self.parent_header)
+
+    def _intercept_message(
+        self,
+        stream: Any,
+        msg_or_type: Any,
+        content: Any = None,
+        parent: Any = None,
+        *arguments: Any,
+        **options: Any,
+    ) -> Any:
+        if isinstance(msg_or_type, str):
+            fields = msg_or_type, content, parent or {}
+        else:
+            fields = msg_or_type["header"]["msg_type"], msg_or_type["content"], msg_or_type["parent_header"]
+        message_type, message_content, request = fields
+        if (
+            message_type in _OUTPUT_TYPES
+            and request.get("header", request).get("msg_id", "") == self.recorded_request_id
+        ):
+            self.record_message(message_type, convert_to_json(message_content))
+            if self.is_muted or (self._hides_outputs and message_type != "error"):
+                return None
+        return self._send_message(stream, msg_or_type, content, parent, *arguments, **options)

@@ -1,0 +1,152 @@
+"""The values of a state that exist in this process, loaded on first use."""
+
+import re
+import threading
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from recell.formats.content import ContentStore
+from recell.formats.errors import SerializationError
+from recell.notebook.external_variables import install_external_value
+from recell.notebook.group_values import deserialize_group
+from recell.notebook.namespace import Namespace
+from recell.notebook.records import get_owner_module
+from recell.notebook.state import Binding, State
+from recell.notebook.value_description import hash_live_value
+from recell.tracing.scope import suspend_tracing
+
+# A smaller value is hashed again when loaded, so that an unstable encoding is not taken for a mutation.
+MAX_REHASHED_SIZE = 2**20
+
+_INTERPRETER_NAMES = re.compile(
+    r"__(annotations|builtins?|doc|file|loader|name|package|session|spec|vsc_ipynb_file|warningregistry)__"
+    r"|__pd_eval_local_.*|_i+|_i?\d+|_[iod]h"
+)
+_MISSING = object()
+
+
+def is_tracked_name(name: object) -> bool:
+    """Return whether `name` can be a notebook variable. Python, IPython and pandas own the others."""
+    return isinstance(name, str) and not (name.startswith("_") and _INTERPRETER_NAMES.fullmatch(name))
+
+
+class LiveVariables:
+    """Keeps `namespace` equal to the loaded part of `state`.
+
+    `shell_values` are the bindings that IPython adds to the namespace. `rebuild(binding, cause)` returns
+    the values of a group that cannot be loaded.
+    """
+
+    def __init__(
+        self,
+        namespace: Namespace,
+        shell_values: dict[str, Any],
+        store: ContentStore,
+        rebuild: Callable[[Binding, str], dict[str, Any]],
+    ) -> None:
+        self.namespace = namespace
+        self.state = State()
+        self._shell_values = shell_values
+        self._store = store
+        self._rebuild = rebuild
+        self._values: dict[Binding, dict[str, Any]] = {}
+        self._digests: dict[Binding, dict[str, bytes]] = {}
+        self._lock = threading.RLock()
+
+    def activate_state(self, state: State, values: dict[Binding, dict[str, Any]] | None = None) -> None:
+        """Switch to `state`. Loaded groups that it shares are kept, and `values` adds further ones."""
+        with self._lock:
+            candidates = self._values | (values or {})
+            self._values = {}
+            for binding, members in candidates.items():
+                names = state.list_members(binding)
+                if names and all(name in members for name in names):
+                    self._values[binding] = {name: members[name] for name in names}
+            self._digests = {key: value for key, value in self._digests.items() if key in self._values}
+            self.state = state
+            loaded = self.get_loaded_values()
+            for name in self.collect_namespace_values().keys() - loaded.keys():
+                self.namespace.discard(name)
+            self.namespace.update(
+                {name: value for name, value in loaded.items() if not get_owner_module(name)}
+            )
+
+    def discard_values(self, bindings: Iterable[Binding]) -> None:
+        """Drop the objects of `bindings`, which a cell may have mutated."""
+        for binding in bindings:
+            self._values.pop(binding, None)
+
+    def is_loaded(self, binding: Binding) -> bool:
+        return binding in self._values
+
+    def get_loaded_values(self) -> dict[str, Any]:
+        """Return the loaded variables of `state`, whatever a running cell has rebound since."""
+        return {name: value for members in list(self._values.values()) for name, value in members.items()}
+
+    def get_live_digest(self, name: str) -> bytes:
+        """Return the digest that the loaded variable `name` has while it is unmodified."""
+        binding = self.state.bindings[name]
+        return self._digests.get(binding, {}).get(name) or binding.group.variables[name].digest
+
+    def collect_namespace_values(self) -> dict[str, Any]:
+        """Return the notebook variables that are in the namespace now."""
+        return {
+            name: value
+            for name, value in self.namespace.copy_values().items()
+            if is_tracked_name(name) and self._shell_values.get(name, _MISSING) is not value
+        }
+
+    def load_variables(self, names: Iterable[str], overwritten_names: Iterable[str] = ()) -> None:
+        """Load the groups of `names` into the namespace, except the members in `overwritten_names`."""
+        bindings = dict.fromkeys(self.state.bindings[name] for name in names if name in self.state.bindings)
+        if all(map(self.is_loaded, bindings)):
+            return
+        with self._lock, suspend_tracing():
+            # Rebuilding comes first: it also provides the classes of the rebuilt objects.
+            for binding in bindings:
+                if not self.is_loaded(binding) and (cause := self._find_serialization_error(binding)):
+                    self.install_values(binding, self._rebuild(binding, cause), overwritten_names)
+            stored = [binding for binding in bindings if not self.is_loaded(binding)]
+            payloads = self._store.get([binding.group.content for binding in stored])
+            for binding, frames in zip(stored, payloads, strict=True):
+                try:
+                    values = deserialize_group(binding.group, frames, self.namespace.globals)
+                except SerializationError as error:
+                    values = self._rebuild(binding, f"{', '.join(binding.group.variables)} ({error})")
+                self.install_values(binding, values, overwritten_names)
+
+    def install_values(
+        self, binding: Binding, values: dict[str, Any], overwritten_names: Iterable[str] = ()
+    ) -> None:
+        """Make `values` the objects of `binding`, unless it has some."""
+        if self.is_loaded(binding):
+            return
+        values = {name: values[name] for name in self.state.list_members(binding)}
+        is_single_object = len(set(map(id, values.values()))) == 1
+        for name in filter(get_owner_module, list(values)):
+            installed = install_external_value(name, values[name], is_single_object)
+            if is_single_object:
+                values = dict.fromkeys(values, installed)
+        self._values[binding] = values
+        self._digests[binding] = {
+            name: hash_live_value(values[name], self.namespace.globals)
+            for name, variable in binding.group.variables.items()
+            if name in values
+            and variable.modules
+            and not variable.error
+            and variable.size <= MAX_REHASHED_SIZE
+        }
+        skipped = {*overwritten_names, *self.collect_namespace_values()}
+        self.namespace.update(
+            {
+                name: value
+                for name, value in values.items()
+                if name not in skipped and not get_owner_module(name)
+            }
+        )
+
+    def _find_serialization_error(self, binding: Binding) -> str:
+        for name in self.state.list_members(binding):
+            if error := binding.group.variables[name].error:
+                return f"{name} ({error})"
+        return ""

@@ -1,0 +1,123 @@
+"""Source files of local modules: finding and hashing them without importing them."""
+
+import ast
+import functools
+import importlib.machinery
+import importlib.util
+import sys
+import warnings
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from recell.fingerprint.environment import is_library_path
+from recell.fingerprint.modules import is_local_module
+from recell.formats.digest import hash_parts
+from recell.tracing.scope import suspend_tracing
+
+# Path -> the bytes that this process executed, which a later edit on disk does not change.
+_executed_sources: dict[str, bytes] = {}
+
+
+def install_source_loader(on_load: Callable[[str, bool], None]) -> None:
+    """Compile local modules from source, and call `on_load(name, is_reload)` before each one executes.
+
+    The bytecode cache is keyed by size and whole seconds, so it can hide an edit.
+    """
+
+    original = importlib.machinery.SourceFileLoader.get_code
+
+    def load_code(loader: Any, name: str) -> Any:
+        if is_library_path(loader.path) or name.partition(".")[0] == "recell":
+            return original(loader, name)
+        on_load(name, loader.path in _executed_sources)
+        with suspend_tracing():
+            source = _executed_sources[loader.path] = loader.get_data(loader.path)
+            return loader.source_to_code(source, loader.path)
+
+    importlib.machinery.SourceFileLoader.get_code = load_code  # type: ignore[method-assign,assignment]
+
+
+def read_source(path: str) -> bytes:
+    """Return the source of the module file at `path` that is or will be in effect."""
+    if path in _executed_sources:
+        return _executed_sources[path]
+    try:
+        with open(path, "rb") as file:
+            return file.read()
+    except OSError:
+        return b""
+
+
+def find_source_path(name: str) -> str | None:
+    """Return the file of the local module `name`, or None if there is none."""
+    spec = _find_spec(name) if is_local_module(name) else None
+    return spec.origin if spec is not None and spec.has_location else None
+
+
+def hash_local_module(name: str) -> bytes:
+    """Return a digest of the module's source without comments, or b"" if it is not a local file."""
+    path = find_source_path(name)
+    return _analyze_source(read_source(path))[0] if path else b""
+
+
+def find_import_closure(names: Iterable[str]) -> set[str]:
+    """Return the local modules that importing `names` may execute, and the packages that do not exist."""
+    closure: set[str] = set()
+    pending, visited = list(names), set()
+    while pending:
+        name = pending.pop()
+        if name in visited or not all(part.isidentifier() for part in name.split(".")):
+            continue
+        visited.add(name)
+        parent = name.rpartition(".")[0]
+        pending.append(parent)
+        if path := find_source_path(name):
+            closure.add(name)
+            package = name if path.endswith("__init__.py") else parent
+            pending += _resolve_imports(_analyze_source(read_source(path))[1], package)
+        elif not parent and name not in sys.modules and _find_spec(name) is None:
+            closure.add(name)
+    return closure
+
+
+def _find_spec(name: str) -> importlib.machinery.ModuleSpec | None:
+    if name in sys.modules:
+        spec: importlib.machinery.ModuleSpec | None = getattr(sys.modules[name], "__spec__", None)
+        return spec
+    parent, _, child = name.rpartition(".")
+    if not parent:
+        return importlib.util.find_spec(name)
+    parent_spec = _find_spec(parent)
+    if parent_spec is None or parent_spec.submodule_search_locations is None:
+        return None
+    # A namespace package's path would recompute itself from `sys.path` when iterated.
+    locations = parent_spec.submodule_search_locations
+    return importlib.machinery.PathFinder.find_spec(child, getattr(locations, "_path", locations))
+
+
+def _resolve_imports(imports: Iterable[str], package: str) -> list[str]:
+    names = []
+    for name in imports:
+        try:
+            names.append(importlib.util.resolve_name(name, package))
+        except ImportError:
+            continue
+    return names
+
+
+@functools.lru_cache(maxsize=4096)
+def _analyze_source(source: bytes) -> tuple[bytes, list[str]]:
+    """Return the digest of `source` and the possibly relative module names that it imports."""
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            tree = ast.parse(source)
+    except (SyntaxError, ValueError):
+        return hash_parts(source), []
+    imports = []
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            imports += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            base = "." * node.level + (node.module or "")
+            imports += [base, *(base + ("." if node.module else "") + alias.name for alias in node.names)]
+    return hash_parts(ast.dump(tree).encode()), imports

@@ -1,0 +1,103 @@
+"""What a cell depends on through imported modules: their source, their data and their caches."""
+
+import functools
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+from recell.formats.digest import hash_parts
+from recell.formats.trace import Observation
+from recell.notebook.external_variables import collect_external_values
+from recell.notebook.local_modules import install_source_loader
+from recell.notebook.value_description import describe_value
+
+_ACCESSOR_OWNERS = {"pandas": ("DataFrame", "Series", "Index"), "xarray": ("DataArray", "Dataset")}
+_CACHED_FUNCTION_TYPE = type(functools.cache(len))
+
+
+def get_import_setting(module_name: str) -> str:
+    """Return the setting that identifies the data that importing a local module produced."""
+    return f"data of module {module_name}"
+
+
+class ModuleState:
+    """Follows the local modules of this process.
+
+    `initial_digests` has the digest that each external variable had after its module's import.
+    `loaded_names` and `reloaded_names` list the modules that executed since they were last cleared.
+    """
+
+    def __init__(self, namespace: dict[str, Any], directory: str) -> None:
+        self.initial_digests: dict[str, bytes] = {}
+        self.import_digests: dict[str, bytes] = {}
+        self.loaded_names: list[str] = []
+        self.reloaded_names: list[str] = []
+        self._namespace = namespace
+        self._directory = directory.encode(errors="replace")
+        self._unrecorded_names: list[str] = []
+        self._cache_usage: dict[Any, tuple[int, int]] = {}
+        self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
+        install_source_loader(self._handle_load)
+
+    def record_initial_data(self) -> None:
+        """Hash the data of the modules that were imported since the last call."""
+        while self._unrecorded_names:
+            module_name = self._unrecorded_names.pop()
+            portable_digests = []
+            for name, value in collect_external_values([module_name]).items():
+                description = describe_value(value, self._namespace)
+                self.initial_digests[name] = description.variable.digest
+                if not description.variable.error and self._directory not in bytes(description.pickle):
+                    portable_digests.append(description.variable.digest)
+            self.import_digests[module_name] = hash_parts(*portable_digests)
+
+    def inherit_cached_inputs(
+        self,
+        module_names: Iterable[str],
+        values: Iterable[object],
+        observations: Iterable[Observation],
+        volatile_reasons: Iterable[str],
+    ) -> tuple[set[Observation], set[str]]:
+        """Return a cell's observations and volatile reasons, with those hidden by `functools` caches.
+
+        A cell that hits such a cache, among `values` or in `module_names`, opens no file. It inherits
+        the inputs of the cells that filled the cache.
+        """
+        own_observations, own_reasons = set(observations), set(volatile_reasons)
+        all_observations, all_reasons = set(own_observations), set(own_reasons)
+        for function in _find_cached_functions(module_names, values):
+            hit_count, miss_count = function.cache_info()[:2]
+            previous_hit_count, previous_miss_count = self._cache_usage.get(function, (0, 0))
+            self._cache_usage[function] = hit_count, miss_count
+            cached_observations, cached_reasons = self._cached_inputs.setdefault(function, (set(), set()))
+            if hit_count != previous_hit_count:
+                all_observations |= cached_observations
+                all_reasons |= cached_reasons
+            if miss_count != previous_miss_count:
+                cached_observations |= own_observations
+                cached_reasons |= own_reasons
+        return all_observations, all_reasons
+
+    def _handle_load(self, name: str, is_reload: bool) -> None:
+        self._unrecorded_names.append(name)
+        (self.reloaded_names if is_reload else self.loaded_names).append(name)
+
+
+def find_accessor_modules(attributes: set[str]) -> set[str]:
+    """Return the modules that define the pandas and xarray accessors in `attributes`, such as `rio`."""
+    owners = [
+        getattr(sys.modules.get(package), name, object)
+        for package, names in _ACCESSOR_OWNERS.items()
+        for name in names
+    ]
+    descriptors = [vars(owner)[name] for owner in owners for name in attributes.intersection(vars(owner))]
+    accessors = [getattr(descriptor, "_accessor", None) for descriptor in descriptors]
+    return {accessor.__module__ for accessor in accessors if accessor is not None} - {"__main__"}
+
+
+def _find_cached_functions(module_names: Iterable[str], values: Iterable[object]) -> set[Any]:
+    candidates = list(values)
+    for name in module_names:
+        candidates += getattr(sys.modules.get(name), "__dict__", {}).values()
+    candidates += [item for cls in candidates if issubclass(type(cls), type) for item in vars(cls).values()]
+    return {item for item in candidates if type(item) is _CACHED_FUNCTION_TYPE}

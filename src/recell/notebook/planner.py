@@ -1,0 +1,98 @@
+"""Predicting which cells a run would execute, without executing a cell or writing a file."""
+
+import contextlib
+from typing import Literal
+
+import msgspec
+
+from recell.formats.trace import Effects, Observation
+from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell, load_record
+from recell.notebook.cell_source import CellSource
+from recell.notebook.dependencies import describe_changes, join_phrases
+from recell.notebook.engine import Engine
+from recell.notebook.records import CellRecord
+from recell.tracing.paths import format_subject
+
+
+class PlannedCell(msgspec.Struct):
+    """A cell is `uncertain` if it executes only when an earlier cell produces a different value."""
+
+    index: int
+    status: Literal["restore", "execute", "uncertain"]
+    reason: str = ""
+
+
+def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
+    """Return the plan for the code cells `texts`.
+
+    A cell that will execute is assumed to bind what it bound in the last checkpoint, and what its
+    source assigns. The cells that read any of that are uncertain.
+    """
+    sources = [CellSource(text) for text in texts]
+    engine.index.prefetch_read_sets([source.digest for source in sources])
+    previous_cells = engine.list_previous_cells()
+    writers: dict[str, int] = {}
+    plan = []
+    for index, source in enumerate(sources, 1):
+        cell = create_unindexed_cell(CellRecord(source.digest))
+        outcome = cell if source.is_empty else engine.index.find_cell(source.digest, engine.state)
+        written_names: set[str] = set()
+        if isinstance(outcome, Miss):
+            planned = _plan_miss(engine, index, source, outcome, writers)
+            cell = _guess_previous_cell(previous_cells, sources, index) or cell
+            written_names = source.predict_names()[1]
+        else:
+            cell = outcome
+            reason = _describe_uncertainty(_list_inputs(engine, cell, bool(writers)), writers)
+            planned = PlannedCell(index, "uncertain" if reason else "restore", reason)
+        paths = {item.path for item in load_record(engine.session.store, cell.entry.effects, Effects).files}
+        engine.index.pending_paths |= paths
+        for name in {*written_names, *cell.record.list_written_names(), *cell.record.settings, *paths}:
+            if planned.status == "restore":
+                writers.pop(name, None)
+            else:
+                writers[name] = index
+        with contextlib.suppress(FileNotFoundError):  # The cell may enter a directory that it creates.
+            engine.append_step(index, source.text, cell, [])
+        plan.append(planned)
+    return plan
+
+
+def _plan_miss(
+    engine: Engine, index: int, source: CellSource, miss: Miss, writers: dict[str, int]
+) -> PlannedCell:
+    for example in [] if miss.changed_inputs else miss.examples:
+        reason = _describe_uncertainty([item.read.name for item in example], writers)
+        certain_dependencies = [item for item in example if item.read.name not in writers]
+        if reason and not describe_changes(engine.state, certain_dependencies):
+            return PlannedCell(index, "uncertain", reason)
+    return PlannedCell(index, "execute", engine.explain_miss(source, miss))
+
+
+def _guess_previous_cell(
+    previous_cells: list[SavedCell], sources: list[CellSource], index: int
+) -> SavedCell | None:
+    """Return the previous execution of the cell at `index`: by source, or by position if it was edited."""
+    codes = {source.digest for source in sources}
+    same_source = [cell for cell in previous_cells if cell.record.code == sources[index - 1].digest]
+    same_position = [cell for cell in previous_cells[index - 1 : index] if cell.record.code not in codes]
+    return next(iter(same_source + same_position), None)
+
+
+def _list_inputs(engine: Engine, cell: SavedCell, includes_files: bool) -> list[str]:
+    names = [item.read.name for item in cell.record.dependencies]
+    if includes_files:
+        names += [
+            item.subject
+            for item in load_record(engine.session.store, cell.entry.observations, list[Observation])
+        ]
+    return names
+
+
+def _describe_uncertainty(input_names: list[str], writers: dict[str, int]) -> str:
+    phrases = [
+        f"{format_subject(name)} of cell {writers[name]}"
+        for name in dict.fromkeys(input_names)
+        if name in writers
+    ]
+    return f"depends on {join_phrases(phrases)}" if phrases else ""

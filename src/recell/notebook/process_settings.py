@@ -1,0 +1,116 @@
+"""The working directory, `sys.path` and environment variables as settings.
+
+Restoring a cell applies them at once: they need no import, and they decide which inputs later cells see.
+"""
+
+import contextlib
+import json
+import os
+import sys
+from collections.abc import Iterable, Iterator
+
+WORKING_DIRECTORY = "working directory"
+MODULE_PATH = "sys.path"
+
+_ENVIRONMENT_PREFIX = "environment variable "
+_UNSET = b"-"
+
+
+class ProcessSettings:
+    """Moves the process between sets of settings. The state at construction is the default."""
+
+    def __init__(self, directory: str) -> None:
+        self._directory = directory
+        self._initial_path = list(sys.path)
+        self._initial_environ = dict(os.environ)
+        self._applied: dict[str, bytes] = {}
+        self.take_snapshot()
+
+    def apply_settings(self, settings: dict[str, bytes]) -> None:
+        for name in self._applied.keys() | settings.keys():
+            value = settings.get(name, b"")
+            if value == self._applied.get(name, b""):
+                continue
+            if name == WORKING_DIRECTORY:
+                os.chdir(os.path.join(self._directory, os.fsdecode(value)))
+            elif name == MODULE_PATH:
+                self._apply_module_path(value)
+            elif name.startswith(_ENVIRONMENT_PREFIX):
+                self._apply_variable(name.removeprefix(_ENVIRONMENT_PREFIX), value)
+        self._applied = dict(settings)
+
+    @contextlib.contextmanager
+    def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
+        """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""
+        applied, directory, path, environ = self._applied, os.getcwd(), list(sys.path), dict(os.environ)
+        try:
+            self.apply_settings(settings)
+            yield
+        finally:
+            os.chdir(directory)
+            self._applied, sys.path[:] = applied, path
+            for name, _ in environ.items() ^ os.environ.items():
+                self._apply_variable(name, _encode_variable(environ.get(name)))
+
+    def take_snapshot(self) -> None:
+        self._snapshot = (os.getcwd(), list(sys.path), dict(os.environ))
+
+    def capture_changes(self, source: str, variable_names: Iterable[str]) -> dict[str, bytes]:
+        """Return what the cell `source` changed since the snapshot. It assigned `variable_names`.
+
+        An assignment of the value that was already there counts if the source spells it out.
+        """
+        previous_directory, previous_path, previous_environ = self._snapshot
+        changes = {}
+        directory = os.getcwd()
+        if directory in source and ("chdir" in source or "%cd" in source):
+            changes[WORKING_DIRECTORY] = os.fsencode(directory)
+        elif directory != previous_directory:
+            relative_path = os.path.relpath(directory, self._directory)
+            is_relative = not relative_path.startswith("..") or ".." in source
+            changes[WORKING_DIRECTORY] = os.fsencode(relative_path if is_relative else directory)
+        if sys.path != previous_path:
+            changes[MODULE_PATH] = self._encode_module_path(previous_path)
+        for name in variable_names:
+            value = os.environ.get(name)
+            if value != previous_environ.get(name) or (name in source and "setdefault" not in source):
+                changes[_ENVIRONMENT_PREFIX + name] = _encode_variable(value)
+        self._applied |= changes
+        return changes
+
+    def _encode_module_path(self, previous_path: list[str]) -> bytes:
+        """Encode the entries that cells added before and after the initial ones."""
+        known_entries = [
+            entry for part in _decode_module_path(self._applied.get(MODULE_PATH)) for entry in part
+        ]
+        before: list[str] = []
+        after: list[str] = []
+        part = before
+        for entry in sys.path:
+            if entry in self._initial_path:
+                part = after
+            elif entry in known_entries or (
+                isinstance(entry, str) and entry not in previous_path and "site-packages" not in entry
+            ):
+                part.append(entry)
+        return json.dumps([before, after]).encode() if before or after else b""
+
+    def _apply_module_path(self, value: bytes) -> None:
+        removed = [entry for part in _decode_module_path(self._applied.get(MODULE_PATH)) for entry in part]
+        before, after = _decode_module_path(value)
+        sys.path[:] = [*before, *(entry for entry in sys.path if entry not in removed), *after]
+
+    def _apply_variable(self, name: str, value: bytes) -> None:
+        text = os.fsdecode(value[1:]) if value else self._initial_environ.get(name)
+        if text is None or value == _UNSET:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = text
+
+
+def _encode_variable(value: str | None) -> bytes:
+    return _UNSET if value is None else b"=" + os.fsencode(value)
+
+
+def _decode_module_path(value: bytes | None) -> list[list[str]]:
+    return list(json.loads(value)) if value else [[], []]

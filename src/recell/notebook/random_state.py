@@ -1,0 +1,100 @@
+"""The global generators of `random` and `numpy.random` as process settings.
+
+A generator's state is saved only once a cell has seeded it. Until then every fresh run has another
+state, so saving it would make cells depend on each other for no gain.
+"""
+
+import contextlib
+import functools
+import importlib
+import json
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from recell.tracing.import_hooks import call_after_import
+
+
+class RandomState:
+    """Tracks one generator, by wrapping the functions of its module that seed, get and set it."""
+
+    def __init__(self, module_name: str, getter_name: str, setter_name: str) -> None:
+        self.setting = f"{module_name} state"
+        self._module_name = module_name
+        self._getter_name, self._setter_name = getter_name, setter_name
+        self._originals: dict[str, Callable[..., Any]] = {}
+        self._applied = self._initial = b""
+        self._is_read = self._is_overwritten = False
+        call_after_import(module_name, self._instrument_module)
+
+    def apply_settings(self, settings: dict[str, bytes]) -> None:
+        expected = settings.get(self.setting, b"")
+        if expected or self._applied:
+            importlib.import_module(self._module_name)
+            self._set_state(expected)
+        self._applied, self._initial = expected, expected or self._encode_state()
+        self._is_read = self._is_overwritten = False
+
+    @contextlib.contextmanager
+    def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
+        """Apply `settings` temporarily, leaving no trace in the generator or in what is captured."""
+        state, tracked = self._encode_state(), (self._applied, self._is_read, self._is_overwritten)
+        initial = self._initial
+        try:
+            self.apply_settings(settings)
+            yield
+        finally:
+            if self._originals:
+                self._set_state(state)
+            self._applied, self._is_read, self._is_overwritten = tracked
+            self._initial = initial or self._encode_state()
+
+    def capture_changes(self) -> tuple[dict[str, bytes], bool]:
+        """Return the changed setting, if any, and whether the earlier state had an effect."""
+        self._detect_draws()
+        state = self._encode_state()
+        if self._is_overwritten or (self._applied and state != self._applied):
+            self._applied = state
+            return {self.setting: state}, self._is_read
+        return {}, self._is_read
+
+    def _detect_draws(self) -> None:
+        if not self._is_overwritten and self._encode_state() != self._initial:
+            self._is_read = True
+
+    def _set_state(self, encoded: bytes) -> None:
+        if encoded:
+            state = tuple(tuple(part) if type(part) is list else part for part in json.loads(encoded))
+            self._originals[self._setter_name](state)
+        else:
+            self._originals["seed"]()
+
+    def _encode_state(self) -> bytes:
+        if not self._originals:
+            return b""
+        return json.dumps(self._originals[self._getter_name](), default=lambda array: array.tolist()).encode()
+
+    def _instrument_module(self, module: Any) -> None:
+        for name in ("seed", self._setter_name, self._getter_name):
+            self._originals[name] = getattr(module, name)
+            setattr(module, name, self._wrap_function(name))
+        self._initial = self._encode_state()
+
+    def _wrap_function(self, name: str) -> Callable[..., Any]:
+        @functools.wraps(self._originals[name], updated=())
+        def wrapper(*arguments: Any, **keywords: Any) -> Any:
+            if name == self._getter_name:
+                self._is_read |= not self._is_overwritten
+            else:
+                self._detect_draws()
+                self._is_overwritten = True
+            return self._originals[name](*arguments, **keywords)
+
+        wrapper.__module__, wrapper.__qualname__ = self._module_name, name
+        return wrapper
+
+
+def create_random_states() -> list[RandomState]:
+    return [
+        RandomState("random", "getstate", "setstate"),
+        RandomState("numpy.random", "get_state", "set_state"),
+    ]

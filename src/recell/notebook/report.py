@@ -1,0 +1,86 @@
+"""The document that `recell run --report` writes, and the wording of its entries."""
+
+from typing import TYPE_CHECKING, Literal
+
+import msgspec
+
+if TYPE_CHECKING:
+    from recell.client.task_log import TaskLog
+
+BAR_WIDTH = 20
+MAX_LISTED_GROUPS = 3
+
+
+class TaskReport(msgspec.Struct):
+    submitted: int = 0
+    executed: int = 0
+    reused: int = 0
+
+
+class TaskGroupReport(TaskReport):
+    """The tasks of one function, and why some of them executed."""
+
+    name: str = ""
+    reason: str = ""
+
+
+class CellReport(msgspec.Struct):
+    """`index` counts code cells from 1. `saved_s` is how long a restored cell took when it executed."""
+
+    index: int
+    status: Literal["executed", "restored", "failed", "skipped"] = "skipped"
+    reason: str = ""
+    wall_s: float = 0.0
+    saved_s: float = 0.0
+    tasks: TaskReport = msgspec.field(default_factory=TaskReport)
+    task_groups: list[TaskGroupReport] = []
+    error: str = ""
+
+    def describe(self) -> str:
+        """Return one line such as "executed in 2.1 s: threshold: 30.0 -> 32.0"."""
+        if self.status == "restored":
+            return f"restored, saving {format_duration(self.saved_s)}" if self.saved_s >= 0.1 else "restored"
+        parts = [
+            f"{self.status} in {format_duration(self.wall_s)}: {self.error or self.reason}".splitlines()[0]
+        ]
+        for group in self.task_groups[:MAX_LISTED_GROUPS]:
+            reason = f" ({group.reason})" if group.reason and group.reason != self.reason else ""
+            parts.append(f"{group.name}: {group.executed:,} executed{reason}, {group.reused:,} reused")
+        if len(self.task_groups) > MAX_LISTED_GROUPS:
+            parts.append(f"all tasks: {self.tasks.executed:,} executed, {self.tasks.reused:,} reused")
+        return "; ".join(parts)
+
+
+class RunReport(msgspec.Struct):
+    """`import_s` is the part of `wall_s` spent repeating the imports and setup of restored cells."""
+
+    name: str
+    checkpoint: str = ""
+    wall_s: float = 0.0
+    import_s: float = 0.0
+    cells: list[CellReport] = []
+    notices: list[str] = []
+
+    def count_cells(self, status: str) -> int:
+        return sum(cell.status == status for cell in self.cells)
+
+
+def format_duration(seconds: float) -> str:
+    if seconds < 60:
+        return f"{seconds:.2f} s" if seconds < 10 else f"{seconds:.0f} s"
+    minutes = int(seconds // 60)
+    return f"{minutes} min {int(seconds % 60)} s" if minutes < 60 else f"{minutes // 60} h {minutes % 60} min"
+
+
+def describe_progress(tasks: "TaskLog", elapsed: float) -> str:
+    """Return a one-line progress bar for a cell that has been running for `elapsed` seconds."""
+    counts = tasks.get_counts()
+    if not counts.submitted:
+        return f"running for {format_duration(elapsed)}"
+    finished_count = counts.executed + counts.reused + counts.failed
+    bar = ("█" * (BAR_WIDTH * finished_count // counts.submitted)).ljust(BAR_WIDTH, "░")
+    failures = f", {counts.failed:,} failed" if counts.failed else ""
+    return (
+        f"{bar} {counts.reused:,} tasks reused, {counts.executed:,} executed{failures}, "
+        f"{counts.running:,} running, {counts.submitted - finished_count:,} left, {format_duration(elapsed)}"
+    )

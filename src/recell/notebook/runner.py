@@ -1,0 +1,183 @@
+"""Bringing every cell of a notebook up to date, top to bottom, in this process."""
+
+import functools
+import os
+import time
+from typing import TYPE_CHECKING, Protocol
+
+from recell.client.session import Session
+from recell.formats.content import get_digest
+from recell.formats.errors import ContentMissingError
+from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
+from recell.notebook.cell_source import CellSource
+from recell.notebook.checkpoint_writer import CheckpointWriter
+from recell.notebook.dependencies import join_phrases
+from recell.notebook.document import Document, has_tag
+from recell.notebook.engine import Engine, describe_volatility
+from recell.notebook.outputs import OutputConverter, OutputRecorder
+from recell.notebook.records import CellRecord, Message
+from recell.notebook.report import CellReport, RunReport
+from recell.tracing.paths import format_subject
+
+if TYPE_CHECKING:
+    from concurrent.futures import Future
+
+    from recell.client.task_log import TaskLog
+    from recell.notebook.cell_execution import CellExecution
+    from recell.notebook.executor import Executor, RunningCell
+    from recell.notebook.headless_shell import HeadlessShell
+
+
+class RunObserver(Protocol):
+    def handle_start(self, index: int, tasks: "TaskLog") -> None:
+        """The cell at `index` starts executing, and `tasks` will count its tasks."""
+
+    def handle_message(self, message: Message) -> None: ...
+
+    def handle_notice(self, text: str) -> None: ...
+
+    def handle_finish(self, cell: CellReport) -> None: ...
+
+
+class NotebookRunner:
+    """One run of `document`. It fills in the document's outputs and `report`, also if it is interrupted."""
+
+    def __init__(
+        self, session: Session, document: Document, path: str, name: str, observer: RunObserver
+    ) -> None:
+        session.store.run(session.catalog.check_writable(name))
+        document.clear_outputs()
+        self.report = RunReport(name, cells=[CellReport(index + 1) for index in range(len(document.sources))])
+        self._cells = document.code_cells
+        self._sources = [
+            CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
+        ]
+        self._file_name, self._notebook = os.path.basename(path), document.encode()
+        self._observer = observer
+        self._messages: dict[int, list[Message]] = {}
+        self._restarted_indexes: set[int] = set()
+        session.on_notice = self._handle_notice
+        self._engine = Engine(session, name, document.namespace, self._handle_notice)
+        self._writer = CheckpointWriter(session, name)
+
+    def run_cells(self) -> None:
+        """Run until the last cell or the first failure, and commit the cells before that."""
+        engine = self._engine
+        engine.index.prefetch_read_sets([source.digest for source in self._sources if not source.is_empty])
+        try:
+            while len(engine.steps) < len(self._sources) and self._run_next_cell():
+                pass
+        finally:
+            converter = OutputConverter()
+            for index, messages in sorted(self._messages.items()):
+                self._cells[index - 1].update(
+                    outputs=converter.convert_messages(messages, index), execution_count=index
+                )
+        if subjects := sorted({format_subject(item.subject) for item in engine.index.used_assumptions}):
+            self._handle_notice(
+                f"Absent inputs were taken at their imported digests: {join_phrases(subjects)}"
+            )
+        if engine.steps or not self._sources:
+            self.report.checkpoint = get_digest(self._commit_steps().result()).hex()
+
+    def _run_next_cell(self) -> bool:
+        index, start_time = len(self._engine.steps) + 1, time.monotonic()
+        source = self._sources[index - 1]
+        report = self.report.cells[index - 1] = CellReport(index)
+        if source.is_empty:
+            self._engine.append_step(index, source.text, create_unindexed_cell(CellRecord(source.digest)), [])
+            report.status = "restored"
+            return True
+        step = self._engine.restore_cell(index, source)
+        if isinstance(step, Miss):
+            step.reason = LOST_RESULTS if index in self._restarted_indexes else step.reason
+            if not self.report.count_cells("executed"):
+                self._engine.suggest_import(source)
+            report.status, report.reason = "failed", self._engine.explain_miss(source, step)
+            self._execute_cell(source, report)
+        else:
+            report.status, report.saved_s = "restored", step.cell.entry.duration
+            self._messages[index] = step.messages
+            for message in step.messages:
+                self._observer.handle_message(message)
+        report.wall_s = time.monotonic() - start_time
+        self._observer.handle_finish(report)
+        return report.status != "failed"
+
+    def _execute_cell(self, source: CellSource, report: CellReport) -> None:
+        executor = self._executor
+        cell, error = self._run_source(report.index, source)
+        self._messages[report.index] = self._shell.output_recorder.get_messages()
+        is_expected = isinstance(error, Exception) and has_tag(
+            self._cells[report.index - 1], "raises-exception"
+        )
+        if cell is not None:
+            cell.report_tasks(report)
+        for index, reason in executor.rebuilds.items():
+            self.report.cells[index - 1].status, self.report.cells[index - 1].reason = "executed", reason
+        self.report.import_s = executor.runtime.setup_duration
+        if cell is None or (error is not None and not is_expected):
+            self._handle_failure(error, report)
+            return
+        capture = executor.capture_cell(cell, error)
+        step = executor.append_cell(report.index, source.text, capture, executor.save_cell(capture, cell))
+        cell.report_tasks(report)
+        self._messages[report.index], report.status = step.messages, "executed"
+        step.reason = report.reason = describe_volatility(step.cell.record.volatile_reasons) or report.reason
+        if report.index < len(self._sources):
+            self._commit_steps()
+
+    def _run_source(
+        self, index: int, source: CellSource
+    ) -> tuple["RunningCell | None", BaseException | None]:
+        """Run `source` in the shell. There is no RunningCell if it failed before its first statement."""
+        shell, executor, cell = self._shell, self._executor, None
+
+        def begin_cell() -> "CellExecution":
+            nonlocal cell
+            cell = executor.begin_cell(index, source)
+            self._observer.handle_start(index, cell.tasks)
+            return cell.execution
+
+        shell.set_input_history([item.text for item in self._sources[: index - 1]])
+        shell.output_recorder, shell.begin_cell = OutputRecorder(), begin_cell
+        with shell.capture_streams():
+            try:
+                result = shell.run_cell(source.text, store_history=True)  # type: ignore[no-untyped-call]
+            finally:
+                if cell is not None:
+                    executor.stop_cell(cell)
+        return cell, result.error_before_exec or result.error_in_exec or shell.cell_error
+
+    def _handle_failure(self, error: BaseException | None, report: CellReport) -> None:
+        """Report `error`. If it is due to lost values, go back to the cell that produces them instead."""
+        if isinstance(error, KeyboardInterrupt):
+            raise error
+        position = self._engine.discard_lost_steps() if isinstance(error, ContentMissingError) else None
+        if position is None or position + 1 in self._restarted_indexes:
+            report.error = f"{type(error).__name__}: {error}"
+            return
+        self._restarted_indexes.add(position + 1)
+        self._engine.truncate_steps(position)
+        self._handle_notice(f"Saved results of cell {position + 1} were lost, so it is executed again")
+        report.status = "skipped"
+
+    def _commit_steps(self) -> "Future[bytes]":
+        return self._writer.commit_steps(self._engine.steps, self._file_name, self._notebook)
+
+    def _handle_notice(self, text: str) -> None:
+        if text not in self.report.notices:
+            self.report.notices.append(text)
+            self._observer.handle_notice(text)
+
+    @functools.cached_property
+    def _shell(self) -> "HeadlessShell":
+        from recell.notebook.headless_shell import HeadlessShell
+
+        return HeadlessShell.create(lambda *fields: self._observer.handle_message(Message(*fields)))
+
+    @functools.cached_property
+    def _executor(self) -> "Executor":
+        from recell.notebook.executor import Executor
+
+        return Executor(self._engine, self._shell)

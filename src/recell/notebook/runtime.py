@@ -1,0 +1,205 @@
+"""Bringing this process to a state, and rebuilding the values that were not saved."""
+
+import contextlib
+import importlib
+import sys
+import time
+from collections.abc import Callable, Iterator
+from types import CodeType
+from typing import Any
+
+from recell.fingerprint.variables import set_variable_resolver
+from recell.formats.content import ContentStore
+from recell.formats.errors import ClusterError, RecellError
+from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, get_open_figures, install_external_value
+from recell.notebook.group_values import deserialize_group
+from recell.notebook.library_options import LibraryOptions
+from recell.notebook.live_variables import LiveVariables
+from recell.notebook.module_state import ModuleState
+from recell.notebook.packed_values import unpack_values
+from recell.notebook.process_settings import ProcessSettings
+from recell.notebook.random_state import create_random_states
+from recell.notebook.records import SetupAction, get_owner_module
+from recell.notebook.shell import TrackedShell
+from recell.notebook.state import Binding, Origin, State
+from recell.notebook.value_description import hash_live_value
+from recell.tracing.hooks.callers import is_library_import
+
+_AUDITED_EVENTS = frozenset({"exec", "sys._getframe", "os.putenv", "os.unsetenv"})
+# These modules execute code only in namespaces of their own.
+_CODE_GENERATORS = frozenset({"importlib._bootstrap", "_frozen_importlib", "collections", "dataclasses"})
+
+
+class RebuildError(RecellError):
+    """A cell that was executed again, to rebuild a value that cannot be loaded, failed."""
+
+
+class Runtime:
+    """There is one per process, created when the first cell has to execute.
+
+    `on_rebuild(origin, cause)` is called after an earlier cell was executed again.
+    `assigned_environment` collects the names of the environment variables that notebook code sets.
+    """
+
+    def __init__(
+        self,
+        shell: TrackedShell,
+        store: ContentStore,
+        directory: str,
+        process_settings: ProcessSettings,
+        on_rebuild: Callable[[Origin, str], None],
+    ) -> None:
+        self.shell = shell
+        self.process_settings = process_settings
+        self.variables = LiveVariables(shell.namespace, shell.user_ns_hidden, store, self._rebuild_group)
+        self.modules = ModuleState(shell.namespace.globals, directory)
+        self.library_options = LibraryOptions(shell.namespace.globals)
+        self.random_states = create_random_states()
+        self.assigned_environment: set[str] = set()
+        self.setup_duration = 0.0
+        self._store = store
+        self._on_rebuild = on_rebuild
+        self._applied_setup: tuple[SetupAction, ...] = ()
+        set_variable_resolver(self._resolve_variable)
+        self._install_audit_hook()
+
+    def synchronize_process(self, state: State) -> None:
+        """Repeat the imports and setup of the cells that were restored, and apply the settings of `state`."""
+        self.variables.activate_state(state)
+        pairs = zip(self._applied_setup, state.setup, strict=False)
+        common_count = next(
+            (index for index, (applied, expected) in enumerate(pairs) if applied != expected),
+            len(self._applied_setup),
+        )
+        if state.setup[common_count:]:
+            start_time = time.monotonic()
+            with self.shell.mute_outputs():
+                for action in state.setup[common_count:]:
+                    self._repeat_action(action)
+            self.setup_duration += time.monotonic() - start_time
+        self._applied_setup = state.setup
+        self.modules.record_initial_data()
+        self.library_options.apply_settings(state.settings)
+        self.variables.load_variables(filter(get_owner_module, state.bindings))
+        for random_state in self.random_states:
+            random_state.apply_settings(state.settings)
+
+    def adopt_values(
+        self, state: State, values: dict[Binding, dict[str, Any]], setup: list[SetupAction]
+    ) -> None:
+        """Continue from `state` after a cell that created `values` and performed `setup` in this process."""
+        self._applied_setup += tuple(setup)
+        self.variables.activate_state(state, values)
+
+    def replay_cell(self, origin: Origin, cause: str) -> tuple[dict[str, Any], Any]:
+        """Execute an earlier cell silently on copies of its inputs. Return its variables and its result."""
+        namespace, shell, outer_variables = self.shell.namespace, self.shell, self.variables
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(shell.mute_outputs())
+            stack.enter_context(self._isolate_namespace())
+            stack.enter_context(self._use_settings(origin.state.settings))
+            stack.callback(setattr, self, "variables", outer_variables)
+            self.variables = LiveVariables(namespace, shell.user_ns_hidden, self._store, self._rebuild_group)
+            self.variables.activate_state(origin.state)
+            stack.enter_context(shell.use_listener(AccessTracker(self.variables)))
+            try:
+                result = shell.evaluate_source(origin.source)
+            except ClusterError:
+                raise
+            except Exception as error:
+                message = f"Executing cell {origin.index} again to rebuild {cause} failed: {error!r}"
+                raise RebuildError(message) from error
+            values = self.variables.get_loaded_values() | self.variables.collect_namespace_values()
+        self._on_rebuild(origin, cause)
+        return values, result
+
+    def _rebuild_group(self, binding: Binding, cause: str) -> dict[str, Any]:
+        """Return the values of `binding`, and install the other groups that its cell reproduced."""
+        values, _ = self.replay_cell(binding.origin, cause)
+        listener = self.shell.namespace.listener
+        overwritten_names = listener.writes if isinstance(listener, AccessTracker) else ()
+        for sibling in set(self.variables.state.bindings.values()) - {binding}:
+            is_needed = sibling.origin is binding.origin and not self.variables.is_loaded(sibling)
+            if is_needed and self._is_reproduced(sibling, values):
+                self.variables.install_values(sibling, values, overwritten_names)
+        group = binding.group
+        if group.has_errors() and group.content and not self._is_reproduced(binding, values):
+            values |= deserialize_group(
+                group, self._store.get([group.content])[0], self.shell.namespace.globals
+            )
+        if missing_names := set(self.variables.state.list_members(binding)) - values.keys():
+            raise RebuildError(
+                f"Cell {binding.origin.index} no longer defines {', '.join(sorted(missing_names))}"
+            )
+        return values
+
+    def _is_reproduced(self, binding: Binding, values: dict[str, Any]) -> bool:
+        namespace = self.shell.namespace.globals
+        return all(
+            name in values and (variable.error or hash_live_value(values[name], namespace) == variable.digest)
+            for name, variable in binding.group.variables.items()
+        )
+
+    def _repeat_action(self, action: SetupAction) -> None:
+        if action.module:
+            # The import may have needed a `sys.path` entry that is gone. Loading a value reports that.
+            with contextlib.suppress(ImportError):
+                importlib.import_module(action.module)
+            return
+        namespace = self.shell.namespace
+        with self._isolate_namespace():
+            try:
+                namespace.update(unpack_values(action.arguments, namespace.globals))
+                self.shell.evaluate_source(action.statement)
+            except Exception as error:
+                raise RebuildError(f"Repeating `{action.statement}` failed: {error!r}") from error
+
+    @contextlib.contextmanager
+    def _isolate_namespace(self) -> Iterator[None]:
+        """Empty the namespace of notebook variables, and restore them afterwards."""
+        namespace = self.shell.namespace
+        original_values = namespace.copy_values()
+        for name in self.variables.collect_namespace_values():
+            namespace.discard(name)
+        try:
+            yield
+        finally:
+            for name in self.variables.collect_namespace_values():
+                namespace.discard(name)
+            namespace.update(original_values)
+
+    @contextlib.contextmanager
+    def _use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
+        """Apply the settings of an earlier state, possibly in the middle of a cell."""
+        figures = get_open_figures()
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self.process_settings.use_settings(settings))
+            stack.enter_context(self.library_options.use_settings(settings))
+            for random_state in self.random_states:
+                stack.enter_context(random_state.use_settings(settings))
+            yield
+        if PYPLOT in sys.modules:
+            install_external_value(OPEN_FIGURES, figures, False)
+
+    def _resolve_variable(self, name: str) -> Any:
+        self.shell.namespace.listener.handle_read(name)
+        return self.shell.namespace.get(name)
+
+    def _install_audit_hook(self) -> None:
+        namespace, audited_events = self.shell.namespace, _AUDITED_EVENTS
+
+        def handle_event(event: str, arguments: tuple[Any, ...]) -> None:
+            if event not in audited_events or type(tracker := namespace.listener) is not AccessTracker:
+                return
+            if event == "sys._getframe":
+                tracker.resume_observing()
+            elif event != "exec":
+                if not is_library_import():
+                    self.assigned_environment.add(arguments[0].decode(errors="replace"))
+            elif isinstance(arguments[0], CodeType):
+                caller = str(dict.get(sys._getframe(1).f_globals, "__name__"))
+                if caller not in _CODE_GENERATORS and not is_library_import():
+                    tracker.handle_code(arguments[0], has_separate_locals=not caller.startswith("IPython."))
+
+        sys.addaudithook(handle_event)

@@ -1,0 +1,239 @@
+"""The IPython shell that the headless runner and the Jupyter kernel share."""
+
+import ast
+import collections
+import contextlib
+import re
+import sys
+import types
+from collections.abc import Callable, Iterator
+from typing import Any, Protocol
+
+from IPython.core.interactiveshell import InteractiveShell
+from IPython.utils.text import DollarFormatter
+
+from recell.formats.errors import RecellError
+from recell.notebook.access_tracker import PassiveListener
+from recell.notebook.namespace import Namespace, NamespaceListener
+from recell.notebook.outputs import OutputRecorder
+from recell.tracing.scope import mark_volatile, suspend_tracing
+
+_SINGLE_LINE = re.compile(r"\s*(\w+).*\s*")
+# Magics that act on the front end, the installation or the shell's history.
+_SESSION_MAGICS = {
+    *(
+        "conda",
+        "connect_info",
+        "debug",
+        "edit",
+        "hist",
+        "history",
+        "load",
+        "mamba",
+        "micromamba",
+        "pdb",
+        "pdef",
+    ),
+    *(
+        "pdoc",
+        "pfile",
+        "pinfo",
+        "pinfo2",
+        "pip",
+        "psearch",
+        "psource",
+        "pycat",
+        "recall",
+        "rerun",
+        "tb",
+        "uv",
+    ),
+}
+
+
+class StatementObserver(Protocol):
+    def handle_statement(self, statement: ast.stmt) -> None:
+        """Is called after a top-level `statement` succeeded."""
+
+
+class TrackedShell(InteractiveShell):
+    """Runs cells in an observed `namespace`, and hides IPython's own use of it from the listener.
+
+    `begin_cell` is called once, just before the first statement of the next cell. It returns the
+    cell's observer, or None to skip the statements. Subclasses pass every output message to
+    `record_message`. `cell_error` is what that cell raised. `is_bound` knows the unloaded variables.
+    """
+
+    def __init__(self, **options: Any) -> None:
+        self.passive_listener = PassiveListener()
+        self.namespace = self.passive_listener.namespace = Namespace(self.passive_listener)
+        self.begin_cell: Callable[[], StatementObserver | None] | None = None
+        self.output_recorder = OutputRecorder()
+        self.is_muted = False
+        self.cell_error: BaseException | None = None
+        self.is_bound: Callable[[str], bool] = lambda name: False
+        self._observer: StatementObserver | None = None
+        self._statements: list[ast.stmt] = []
+        self._magic_statements: list[ast.stmt] = []
+        self.namespace.update(
+            {"__name__": "__main__", "__doc__": None, "__package__": None, "__spec__": None}
+        )
+        options |= {"user_module": _create_main_module(self.namespace), "user_ns": self.namespace.globals}
+        super().__init__(**options)  # type: ignore[no-untyped-call]
+        for name in ("update_user_ns", "check_for_underscore"):
+            setattr(self.displayhook, name, self._hide_accesses()(getattr(self.displayhook, name)))
+
+    def init_user_ns(self) -> None:
+        super().init_user_ns()  # type: ignore[no-untyped-call]
+        # IPython's wrapper of `open` would be a global of every notebook function that opens a file.
+        self.namespace.discard("open")
+
+    def init_virtualenv(self) -> None:
+        """Keep `sys.path` as it is, whatever VIRTUAL_ENV says."""
+
+    def record_message(self, message_type: str, content: dict[str, Any]) -> None:
+        if not self.is_muted:
+            self.output_recorder.add_message(message_type, content)
+
+    @contextlib.contextmanager
+    def use_listener(self, listener: NamespaceListener) -> Iterator[None]:
+        previous = self.namespace.set_listener(listener)
+        try:
+            yield
+        finally:
+            self.namespace.set_listener(previous)
+
+    @contextlib.contextmanager
+    def mute_outputs(self) -> Iterator[None]:
+        self.flush_outputs()
+        was_muted, self.is_muted = self.is_muted, True
+        try:
+            yield
+        finally:
+            self.flush_outputs()
+            self.is_muted = was_muted
+
+    def flush_outputs(self) -> None:
+        """Deliver all buffered output to `record_message`."""
+        sys.stdout.flush()
+        sys.stderr.flush()
+
+    def evaluate_source(self, source: str) -> Any:
+        """Execute a cell without history, events or display, and return the value of its last expression."""
+        with self._hide_accesses():
+            python_source = self.transform_cell(source)
+        compiler: Any = self.compile
+        file_name = compiler.cache(python_source)
+        statements = ast.parse(python_source, file_name).body
+        last = statements[-1] if statements else None
+        with self.builtin_trap:
+            for statement in statements:
+                if statement is last and isinstance(statement, ast.Expr):
+                    return eval(compiler(ast.Expression(statement.value), file_name, "eval"), self.user_ns)
+                exec(compiler(ast.Module([statement], []), file_name, "exec"), self.user_ns)
+        return None
+
+    @property
+    def is_tracking_cell(self) -> bool:
+        return self._observer is not None
+
+    def transform_cell(self, raw_cell: str) -> str:
+        """Translate IPython syntax. A variable that is not loaded still shadows the magic of its name."""
+        if (match := _SINGLE_LINE.fullmatch(raw_cell)) and self.is_bound(match[1]):
+            return str(self.input_transformer_manager.transform_cell(raw_cell))
+        with self._hide_accesses():
+            return str(super().transform_cell(raw_cell))  # type: ignore[no-untyped-call]
+
+    async def run_ast_nodes(self, nodelist: list[ast.stmt], *arguments: Any, **options: Any) -> Any:
+        begin_cell, self.begin_cell = self.begin_cell, None
+        outer_statements, self._statements = self._statements, nodelist[::-1]
+        try:
+            if begin_cell is None:
+                return await super().run_ast_nodes(nodelist, *arguments, **options)
+            self.cell_error, self._observer = None, begin_cell()
+            has_failed = self._observer is not None and await super().run_ast_nodes(
+                nodelist, *arguments, **options
+            )
+        except (RecellError, KeyboardInterrupt) as error:
+            options["result"].error_before_exec, has_failed = error, True
+            self.showtraceback(exception_only=True)
+        finally:
+            self._statements = outer_statements
+            self._observer = self._observer if begin_cell is None else None
+        if has_failed:
+            self.cell_error = options["result"].error_before_exec or options["result"].error_in_exec
+            self.namespace.set_listener(self.passive_listener)
+        return has_failed
+
+    def run_line_magic(self, magic_name: str, line: str, _stack_depth: int = 1) -> Any:
+        if magic_name in _SESSION_MAGICS:
+            mark_volatile(f"used %{magic_name}")
+        return super().run_line_magic(magic_name, line, _stack_depth + 1)
+
+    async def run_code(self, *arguments: Any, **options: Any) -> Any:
+        statements, self._magic_statements = self._statements[-1:], []
+        del self._statements[-1:]
+        has_failed = await super().run_code(*arguments, **options)  # type: ignore[no-untyped-call]
+        statements, self._magic_statements = self._magic_statements + statements, []
+        if self._observer is not None and not has_failed:
+            with self._hide_accesses():
+                for statement in statements:
+                    self._observer.handle_statement(statement)
+        return has_failed
+
+    def transform_ast(self, node: Any) -> Any:
+        """Collect the statements that a magic such as `%%time` compiles and executes by itself."""
+        node = super().transform_ast(node)  # type: ignore[no-untyped-call]
+        self._magic_statements += node.body if isinstance(node, ast.Module) else []
+        return node
+
+    def var_expand(self, cmd: str, depth: int = 0, formatter: Any = None) -> str:
+        """Expand `{name}` and `$name` in a magic's arguments, without copying the whole namespace."""
+        if "{" not in cmd and "$" not in cmd:
+            return cmd
+        scope = collections.ChainMap(sys._getframe(depth + 1).f_locals, self.user_ns)
+        return _expand_variables(cmd, scope, formatter or DollarFormatter())
+
+    def showtraceback(self, *arguments: Any, **options: Any) -> None:
+        with self._hide_accesses():
+            super().showtraceback(*arguments, **options)
+
+    @contextlib.contextmanager
+    def _hide_accesses(self) -> Iterator[None]:
+        with self.use_listener(self.passive_listener), suspend_tracing():
+            yield
+
+
+def _expand_variables(text: str, scope: collections.ChainMap[str, Any], formatter: Any) -> str:
+    class LazyScope(dict[str, Any]):
+        def __missing__(self, name: str) -> Any:
+            return scope[name]
+
+    try:
+        return str(formatter.vformat(text, args=[], kwargs=LazyScope()))
+    except Exception:  # As in IPython, text that does not evaluate is left for the system shell.
+        return text
+
+
+def _create_main_module(namespace: Namespace) -> types.ModuleType:
+    """Return a `__main__` whose attributes are the items of `namespace`."""
+
+    class MainModule(types.ModuleType):
+        @property
+        def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
+            namespace.listener.resume_observing()
+            return namespace.globals
+
+        def __getattr__(self, name: str) -> Any:
+            try:
+                return self.__dict__[name]
+            except KeyError:
+                raise AttributeError(f"module '__main__' has no attribute {name!r}") from None
+
+        def __setattr__(self, name: str, value: Any) -> None:
+            self.__dict__[name] = value
+
+        def __delattr__(self, name: str) -> None:
+            del self.__dict__[name]
+
+    return MainModule("__main__")

@@ -1,0 +1,155 @@
+"""Describing one live value: its digest, what it depends on and the objects that it can share."""
+
+import datetime
+import gc
+import os
+import pathlib
+import sys
+import types
+from dataclasses import dataclass, field
+from typing import Any
+
+from recell.fingerprint.code_analysis import analyze_code
+from recell.formats.content import get_digest, get_size
+from recell.formats.digest import DIGEST_SIZE, Buffer
+from recell.formats.errors import SerializationError
+from recell.formats.merkle import ContentTree, build_tree
+from recell.notebook.group_values import serialize_group
+from recell.notebook.records import Variable
+
+MAX_PREVIEW_LENGTH = 60
+# Bounds of the search through the references of an unserializable value.
+MAX_SEARCH_DEPTH = 8
+MAX_SEARCHED_OBJECTS = 200_000
+
+_MAX_PREVIEWED_SIZE = 400
+_SCALAR_TYPES = (bool, int, float, complex, str, bytes, type(None), range)
+_PREVIEWED_TYPES = (*_SCALAR_TYPES, datetime.date, datetime.datetime, datetime.timedelta, pathlib.PosixPath)
+_IMMUTABLE_TYPES = (*_SCALAR_TYPES, tuple, frozenset, types.CodeType, types.BuiltinFunctionType)
+_ENGINE_PACKAGES = ("recell", "IPython", "ipykernel", "logging")
+
+
+@dataclass
+class ValueDescription:
+    """`tree` is None, and `variable.digest` is random, for a value that cannot be serialized.
+
+    `objects` and `borrowed` are as in SerializedVariables. `pickle` is the first frame of the payload.
+    """
+
+    variable: Variable
+    objects: dict[int, object]
+    borrowed: dict[int, object] = field(default_factory=dict)
+    tree: ContentTree | None = None
+    sidecar: bytes = b""
+    pickle: Buffer = b""
+
+
+def describe_value(value: object, namespace: dict[str, Any]) -> ValueDescription:
+    type_name = _get_type_name(value)
+    try:
+        serialized = serialize_group([value], namespace)
+    except SerializationError as error:
+        return _describe_unserializable(value, str(error))
+    if (
+        "ipywidgets" in sys.modules
+        and serialized.modules
+        and any(map(is_widget, serialized.objects.values()))
+    ):
+        return _describe_unserializable(value, "it holds a live widget")
+    tree = build_tree(serialized.payload)
+    size = get_size(tree.content)
+    variable = Variable(
+        get_digest(tree.content),
+        type_name,
+        size,
+        _create_preview(value) if size <= _MAX_PREVIEWED_SIZE else "",
+        global_names=sorted(serialized.global_names),
+        modules=sorted(serialized.modules | serialized.local_modules),
+        has_notebook_code=serialized.has_code,
+    )
+    objects = serialized.objects
+    if serialized.has_code or serialized.local_modules:
+        objects = {key: item for key, item in objects.items() if not _is_stateless_definition(item)}
+    pickle = serialized.payload.frames[0]
+    return ValueDescription(variable, objects, serialized.borrowed, tree, serialized.sidecar, pickle)
+
+
+def hash_live_value(value: object, namespace: dict[str, Any]) -> bytes:
+    return describe_value(value, namespace).variable.digest
+
+
+def is_widget(value: object) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get("ipywidgets"), "Widget", ()))
+
+
+def _is_stateless_definition(value: object) -> bool:
+    """Return whether variables can reference `value` without being saved together.
+
+    Code that reads an instance also reads the variable that holds its class, and so sees its changes.
+    """
+    if isinstance(value, types.FunctionType):
+        return vars(value).keys() <= {"__wrapped__"}
+    return isinstance(value, types.ModuleType) or (isinstance(value, type) and "<" not in value.__qualname__)
+
+
+def _describe_unserializable(value: object, error: str) -> ValueDescription:
+    """Find what `value` reaches by following the garbage collector's references."""
+    visited: dict[int, object] = {}
+    global_names: set[str] = set()
+    level: list[Any] = [value]
+    for _ in range(MAX_SEARCH_DEPTH):
+        unvisited = {id(item): item for item in level if id(item) not in visited and _is_searched(item)}
+        visited |= unvisited
+        level = []
+        for item in unvisited.values():
+            cls = type(item)
+            if cls.__module__ == "__main__":
+                global_names.add(cls.__qualname__.partition(".")[0])
+            if cls is types.FunctionType and item.__module__ == "__main__":
+                global_names |= analyze_code(item.__code__).global_names
+            elif cls.__name__ == "ndarray":
+                level.append(item.base)
+            level += gc.get_referents(item)
+        del level[MAX_SEARCHED_OBJECTS:]
+    variable = Variable(
+        os.urandom(DIGEST_SIZE),
+        _get_type_name(value),
+        error=error,
+        global_names=sorted(global_names),
+        modules=sorted({type(value).__module__} - {"__main__"}),
+    )
+    objects = {
+        key: item
+        for key, item in visited.items()
+        if type(item) not in _IMMUTABLE_TYPES and not _is_stateless_definition(item)
+    }
+    return ValueDescription(variable, objects | {id(value): value})
+
+
+def _is_searched(item: Any) -> bool:
+    cls = type(item)
+    if cls in _SCALAR_TYPES or issubclass(cls, type | types.ModuleType):
+        return False
+    if cls is dict and "__builtins__" in item:
+        return False
+    return str(cls.__module__).partition(".")[0] not in _ENGINE_PACKAGES
+
+
+def _get_type_name(value: object) -> str:
+    cls = type(value)
+    package = str(cls.__module__).partition(".")[0]
+    return cls.__name__ if package in ("builtins", "__main__") else f"{package}.{cls.__name__}"
+
+
+def _create_preview(value: object) -> str:
+    text = repr(value) if _has_plain_repr(value, 3) else ""
+    return text if len(text) <= MAX_PREVIEW_LENGTH else text[: MAX_PREVIEW_LENGTH - 3] + "..."
+
+
+def _has_plain_repr(value: Any, depth: int) -> bool:
+    """Return whether `repr(value)` runs no user code and is the same in every process."""
+    cls = type(value)
+    if cls in (list, tuple, dict):
+        items = value.items() if cls is dict else value
+        return depth > 0 and all(_has_plain_repr(item, depth - 1) for item in items)
+    return cls in _PREVIEWED_TYPES or (cls.__module__ == "numpy" and getattr(value, "shape", None) == ())

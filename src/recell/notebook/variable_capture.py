@@ -1,0 +1,133 @@
+"""Finding the variables that a cell bound, mutated or deleted, by rehashing what it could reach."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from recell.formats.content import NO_CONTENT
+from recell.formats.digest import Buffer
+from recell.formats.merkle import ContentTree, build_tree
+from recell.notebook.group_values import serialize_group
+from recell.notebook.live_variables import LiveVariables, is_tracked_name
+from recell.notebook.records import Group, get_owner_module
+from recell.notebook.state import Binding
+from recell.notebook.value_description import ValueDescription, describe_value
+
+_MISSING = object()
+
+
+@dataclass
+class VariableChanges:
+    """`values` has the live objects of `groups`, whose contents are `trees`. The trees alias the objects.
+
+    `replaced_bindings` are the read groups of which a member was rebound, deleted or saved again, and
+    `mutated_bindings` those of which one was saved again.
+    """
+
+    groups: list[Group] = field(default_factory=list)
+    values: dict[str, Any] = field(default_factory=dict)
+    trees: list[ContentTree] = field(default_factory=list)
+    pickles: list[Buffer] = field(default_factory=list)
+    deleted_names: list[str] = field(default_factory=list)
+    replaced_bindings: set[Binding] = field(default_factory=set)
+    mutated_bindings: set[Binding] = field(default_factory=set)
+
+
+def capture_variables(
+    variables: LiveVariables,
+    read_names: Iterable[str],
+    written_names: set[str],
+    external_values: dict[str, Any],
+    initial_digests: dict[str, bytes],
+) -> VariableChanges:
+    """Compare the namespace with `variables.state`, after a cell accessed `read_names` and `written_names`.
+
+    `external_values` are the external variables that the cell could reach, and `initial_digests` has
+    the digests that they have while they are not part of the state.
+    """
+    state, namespace = variables.state, variables.namespace.globals
+    previous, present = variables.get_loaded_values(), variables.collect_namespace_values()
+    rebound = {
+        name for name in present if name in written_names or previous.get(name, _MISSING) is not present[name]
+    }
+    unbound = (previous.keys() | set(filter(is_tracked_name, written_names))) - present.keys()
+    changes = VariableChanges(deleted_names=sorted(name for name in unbound if not get_owner_module(name)))
+
+    read_bindings = {state.bindings[name] for name in read_names if name in state.bindings}
+    inherited = {name for binding in read_bindings for name in state.list_members(binding)} - rebound
+    present |= {name: previous[name] for name in inherited if get_owner_module(name)} | external_values
+    candidates = rebound | inherited | external_values.keys()
+    descriptions = {name: describe_value(present[name], namespace) for name in present if name in candidates}
+    for name in external_values:
+        if descriptions[name].variable.error and name not in inherited:
+            del descriptions[name]
+
+    def is_modified(name: str) -> bool:
+        variable = descriptions[name].variable
+        if name in rebound or variable.error:
+            return True
+        return variable.digest != (
+            variables.get_live_digest(name) if name in inherited else initial_digests.get(name)
+        )
+
+    for names in _partition_by_sharing(descriptions):
+        bindings = {state.bindings[name] for name in names if name in inherited}
+        former_members = {name for binding in bindings for name in state.list_members(binding)}
+        is_regrouped = bool(bindings) and (
+            len(bindings) > 1 or former_members & inherited & descriptions.keys() != set(names)
+        )
+        if is_regrouped or any(map(is_modified, names)):
+            changes.mutated_bindings |= bindings
+            changes.values |= {name: present[name] for name in names}
+            _add_group(changes, {name: descriptions[name] for name in names}, namespace)
+    changed_names = {*changes.values, *changes.deleted_names}
+    changes.replaced_bindings = {
+        binding for binding in read_bindings if changed_names.intersection(state.list_members(binding))
+    }
+    return changes
+
+
+def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> None:
+    """Describe again, in place, the groups with unserializable members, such as Refs that were pending."""
+    for group in filter(Group.has_errors, changes.groups):
+        retry = VariableChanges(values=changes.values, trees=changes.trees)
+        _add_group(
+            retry,
+            {name: describe_value(changes.values[name], namespace) for name in group.variables},
+            namespace,
+        )
+        group.content, group.sidecar = retry.groups[0].content, retry.groups[0].sidecar
+        group.variables = retry.groups[0].variables
+
+
+def _add_group(
+    changes: VariableChanges, members: dict[str, ValueDescription], namespace: dict[str, Any]
+) -> None:
+    stored = [name for name, description in members.items() if description.tree is not None]
+    tree, sidecar = (members[stored[0]].tree, members[stored[0]].sidecar) if stored else (None, b"")
+    if len(stored) > 1:
+        serialized = serialize_group([changes.values[name] for name in stored], namespace)
+        tree, sidecar = build_tree(serialized.payload), serialized.sidecar
+    variables = {name: description.variable for name, description in members.items()}
+    changes.groups.append(Group(variables, tree.content if tree else NO_CONTENT, sidecar))
+    changes.pickles += [description.pickle for description in members.values()]
+    if tree is not None:
+        changes.trees.append(tree)
+
+
+def _partition_by_sharing(descriptions: dict[str, ValueDescription]) -> list[list[str]]:
+    """Return the connected components of the variables that share mutable objects, each sorted."""
+    components = {name: {name} for name in descriptions}
+    owners: dict[int, str] = {}
+
+    def join_owners(name: str, objects: dict[int, object]) -> None:
+        for owner in {owners[key] for key in objects.keys() & owners.keys()}:
+            joined = components[name] | components[owner]
+            components.update(dict.fromkeys(joined, joined))
+
+    for name, description in descriptions.items():
+        join_owners(name, description.objects)
+        owners.update(dict.fromkeys(description.objects, name))
+    for name, description in descriptions.items():
+        join_owners(name, description.borrowed)
+    return [sorted(component) for component in {id(item): item for item in components.values()}.values()]

@@ -113,7 +113,7 @@ def load_config(path: str | os.PathLike[str]) -> ClusterConfig:
         raise InvalidInputError(f"cannot read cluster file {path}: {error.strerror}") from None
     except (RecursionError, ValueError) as error:
         raise InvalidInputError(f"cluster file {path} is not valid TOML: {error}") from None
-    if document.get("version", CONFIG_VERSION) != CONFIG_VERSION:
+    if str(document.get("version", CONFIG_VERSION)) != str(CONFIG_VERSION):
         raise FormatVersionError(
             f"cluster file {path} has version {document['version']!r}; this release reads {CONFIG_VERSION}"
         )

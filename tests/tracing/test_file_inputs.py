@@ -163,3 +163,13 @@ def test_unusual_file_names(process, directory):
     (directory / name).touch()
     assert process.execute(f"open({name!r})").get_subjects(ObservationKind.FILE) == [f"./{name}"]
     assert "not valid UTF-8" in process.execute(r"os.path.exists(b'\xff')").trace.volatile_reasons[0]
+
+
+def test_literal_absolute_path_is_not_relative_to_the_notebook(process, directory):
+    (directory / "mask").touch()
+    (directory / "helpers.py").write_text("def load(): open(__file__.replace('helpers.py', 'mask'))")
+    assert process.execute(f"open('{directory}/mask')").get_subjects(ObservationKind.FILE) == [
+        f"{directory}/mask"
+    ]
+    process.execute("import helpers")
+    assert process.execute("helpers.load()").get_subjects(ObservationKind.FILE) == ["./mask"]

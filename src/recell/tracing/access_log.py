@@ -44,6 +44,7 @@ class AccessLog(msgspec.Struct):
     `anchors` maps paths outside every root to the name of the root that they were derived from; a key
     that ends in "/" covers a tree. `commands` holds each executed program's path and arguments.
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
+    `literal_paths` are in the notebook's directory, but were not derived from its location.
     `failure` is the error that prevented completing the log.
     """
 
@@ -51,6 +52,7 @@ class AccessLog(msgspec.Struct):
     writes: list[Write] = []
     notes: set[Note] = set()
     anchors: dict[str, str] = {}
+    literal_paths: set[str] = set()
     commands: list[list[str]] = []
     connections: set[tuple[str, int]] = set()
     opened_for_update: list[str] = []

@@ -88,6 +88,7 @@ class AuditBackend:
 
     def begin_observation(self, number: int) -> None:
         self._recorder = Recorder(self._policy)
+        self._recorder.knows_location = True
 
     def end_observation(self) -> AccessLog | None:
         with self._lock:

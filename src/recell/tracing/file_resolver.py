@@ -8,7 +8,7 @@ from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_states import ABSENT
 from recell.tracing.paths import PathMapper
-from recell.tracing.scope import locate_output, suspend_tracing
+from recell.tracing.scope import locate_output, state, suspend_tracing
 
 
 class ViewFileResolver:
@@ -20,10 +20,14 @@ class ViewFileResolver:
         self._assumed = {item.subject: item.state for item in assumed if item.kind == ObservationKind.FILE}
 
     def get_logical_path(self, path: str) -> str:
-        return self._mapper.to_subject(os.path.normpath(path))
+        path = os.path.normpath(path)
+        state.derived_paths.add(path)
+        return self._mapper.to_subject(path)
 
     def get_absolute_path(self, logical_path: str) -> str:
-        return self._mapper.require_path(logical_path)
+        path = self._mapper.require_path(logical_path)
+        state.derived_paths.add(path)
+        return path
 
     def get_file_state(self, path: str) -> bytes:
         """Return the content digest of a file or directory tree, assumed or ABSENT if it is missing."""
@@ -47,7 +51,7 @@ class ViewFileResolver:
             return {"": self._assumed[subject]}
         prefix = subject + "/"
         return {
-            file.removeprefix(subject): state
-            for file, state in self._assumed.items()
+            file.removeprefix(subject): digest
+            for file, digest in self._assumed.items()
             if file.startswith(prefix)
         }

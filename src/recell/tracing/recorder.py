@@ -37,11 +37,15 @@ class Recorder:
         self.overlay = Overlay(staging_directory)
         self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
         self.log = AccessLog()
+        # Whether the work may have built absolute paths from its working directory.
+        self.knows_location = False
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
-        self._signatures_before_update: dict[str, bytes] = {}
+        self.signatures_before_update: dict[str, bytes] = {}
         self._own_sockets: set[str] = set()
         self._ignore_depth = 0
+        self._absolute_paths: set[str] = set()
+        self._relative_paths: set[str] = set()
 
     def normalize_path(self, path: str, working_directory: str = "") -> str | None:
         """Return the normalized absolute form of `path`, or None if it is not tracked."""
@@ -57,7 +61,10 @@ class Recorder:
         if not is_utf8(path):
             self.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")
             return None
-        if is_relative and not path.startswith(self.policy.notebook_prefix):
+        if path.startswith(self.policy.notebook_prefix):
+            is_literal = not is_relative or working_directory in self._absolute_paths
+            (self._absolute_paths if is_literal else self._relative_paths).add(path)
+        elif is_relative:
             is_in_notebook = f"{working_directory}/".startswith(self.policy.notebook_prefix)
             if is_in_notebook or working_directory in self.log.anchors:
                 self.log.anchors[path] = NOTEBOOK_ROOT
@@ -160,12 +167,12 @@ class Recorder:
             if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
                 if is_exclusive or not flags & os.O_CREAT:
                     self.record_probe(path)
-                self._signatures_before_update.pop(path, None)
+                self.signatures_before_update.pop(path, None)
                 self.outputs.add_entry(path)
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
                 self.record_read(path)
-            self._signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
+            self.signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
         return None
 
     def record_directory_creation(self, path: str) -> None:
@@ -228,7 +235,7 @@ class Recorder:
 
     def is_created_in_place(self, path: str) -> bool:
         """Return whether the work created `path` with an open that would have kept existing content."""
-        return self._signatures_before_update.get(path) == ABSENT
+        return self.signatures_before_update.get(path) == ABSENT
 
     def record_socket_creation(self, path: str) -> None:
         self._own_sockets.add(path)
@@ -258,6 +265,8 @@ class Recorder:
         log = self.log
         log.writes = self.outputs.list_writes()
         log.staging_directory = self.overlay.directory if self.outputs else ""
+        if not self.knows_location and not log.commands:
+            log.literal_paths = self._absolute_paths - self._relative_paths
         parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
         reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
         log.inputs = [item for item in reduced_inputs if item]
@@ -267,7 +276,7 @@ class Recorder:
         return log
 
     def _classify_updates(self) -> None:
-        for path, signature in self._signatures_before_update.items():
+        for path, signature in self.signatures_before_update.items():
             status = self.get_status(path)
             if status is None or self.outputs.is_determined(path):
                 if not signature:
@@ -279,7 +288,7 @@ class Recorder:
                 self.discard_input(ObservationKind.FILE, path)
                 self.discard_input(ObservationKind.PROBE, path)
                 self.log.modified_in_place.append(path)
-        self.log.opened_for_update = list(self._signatures_before_update)
+        self.log.opened_for_update = list(self.signatures_before_update)
 
     def _reduce_input(self, item: Observation, output_parents: Collection[str]) -> Observation | None:
         """Weaken or drop a probe that the work's own outputs would invalidate for no reason."""

@@ -148,4 +148,7 @@ class _Resolver:
     def _to_subject(self, path: str) -> str:
         anchors = self._log.anchors
         keys = [path, path + "/", *(parent + "/" for parent in iterate_ancestors(path))] if anchors else []
-        return self._mapper.to_subject(path, next(filter(None, map(anchors.get, keys)), ""))
+        subject = self._mapper.to_subject(path, next(filter(None, map(anchors.get, keys)), ""))
+        return (
+            path if path in self._log.literal_paths and subject.startswith(NOTEBOOK_ROOT + "/") else subject
+        )

@@ -45,6 +45,8 @@ class TracingState:
         self.sent_notes: set[Note] = set()
         self.url_versions: dict[tuple[NoteKind, str], str | None] = {}
         self.staging_directory = ""
+        # Absolute paths, each covering its tree, that this process derived from the notebook's location.
+        self.derived_paths: set[str] = set()
 
 
 state = TracingState()

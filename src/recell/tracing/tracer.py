@@ -15,6 +15,7 @@ from recell.tracing.hooks.libraries import install_library_hooks
 from recell.tracing.hooks.network import install_network_hooks
 from recell.tracing.hooks.path_functions import install_path_hooks
 from recell.tracing.open_handles import OpenHandles
+from recell.tracing.paths import iterate_ancestors
 from recell.tracing.policy import PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
 from recell.tracing.seccomp.backend import SeccompBackend
@@ -82,6 +83,11 @@ class Tracer:
         if log is not None or self._open_handles.handles:
             log = log or AccessLog()
             self._open_handles.update_log(log)
+            log.literal_paths = {
+                path
+                for path in log.literal_paths
+                if state.derived_paths.isdisjoint([path, *iterate_ancestors(path)])
+            }
             self.log = None if log == _EMPTY_LOG else log
 
 

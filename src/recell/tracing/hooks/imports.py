@@ -45,7 +45,10 @@ def _find_module(original: Function, finder: Any, name: str, target: Any = None)
 
 
 def _load_code(original: Function, loader: Any, name: str) -> Any:
-    if not (state.staging_directory and _is_local(loader.path) and is_recording()):
+    is_local = _is_local(loader.path)
+    if is_local and b"__file__" in call_untraced(loader.get_data, loader.path) and state.view:
+        state.derived_paths.add(state.view.directory)
+    if not (state.staging_directory and is_local and is_recording()):
         return call_untraced(original, loader, name)
     # The bytecode cache is keyed by size and whole seconds, so it can be stale. The read is observed.
     return loader.source_to_code(loader.get_data(loader.path), loader.path)

@@ -64,8 +64,10 @@ def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
     result = original(*args, **kwargs)
     if args and not os.path.isabs(args[0]) and is_recording():
         _anchor_relative_path(args[0])
+        is_ancestor = os.path.basename(os.path.normpath(os.fsdecode(args[0]))) in (".", "..")
+        if not is_ancestor:
+            state.derived_paths.add(os.fsdecode(result))
         if is_user_call(_PATH_MODULES):
-            is_ancestor = os.path.basename(os.path.normpath(os.fsdecode(args[0]))) in (".", "..")
             add_note(NoteKind.LOCATION if is_ancestor else NoteKind.ABSOLUTE_PATH)
     return result
 

@@ -107,6 +107,9 @@ class SyscallHandler:
             self.recorder.record_listing(path)
         return self._list_staged(call, path)
 
+    def _handle_getcwd(self, call: Call) -> None:
+        self.recorder.knows_location = True
+
     def _handle_chdir(self, call: Call) -> None:
         if path := self._read_path(call):
             self.recorder.record_probe(path)

@@ -8,6 +8,7 @@ import sys
 import tempfile
 
 from recell.tracing.hooks.callers import get_library_prefixes
+from recell.tracing.seccomp.update_journal import UpdateJournal
 
 _MAIN = (
     "import sys; sys.path += sys.argv[3:]; "
@@ -67,6 +68,10 @@ class Supervisor:
         poller = select.poll()
         poller.register(self.connection, select.POLLIN)
         return not poller.poll(0)
+
+    def has_modified_in_place(self, process_id: int) -> bool:
+        """Return whether the task that `process_id` died in had appended to or updated a file."""
+        return UpdateJournal(self.staging_root, process_id).has_changed_files()
 
     def close(self) -> None:
         self.connection.close()

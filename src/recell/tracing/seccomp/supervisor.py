@@ -16,6 +16,7 @@ from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.kernel import Listener
 from recell.tracing.seccomp.protocol import SUCCESS, TOUCHED, Channel, Collect, Configure
+from recell.tracing.seccomp.update_journal import UpdateJournal
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Configure | Collect)
 
@@ -23,7 +24,7 @@ _REQUEST_DECODER = msgspec.msgpack.Decoder(Configure | Collect)
 class _Tracee:
     """One traced process and its descendants. Raises OSError if the handshake fails."""
 
-    def __init__(self, connection_descriptor: int, memory_descriptor: int) -> None:
+    def __init__(self, connection_descriptor: int, memory_descriptor: int, staging_root: str) -> None:
         self.channel = Channel(socket.socket(fileno=connection_descriptor), memory_descriptor)
         os.close(memory_descriptor)
         process_id, address = msgspec.msgpack.decode(self.channel.receive_message())
@@ -38,6 +39,7 @@ class _Tracee:
             raise ConnectionResetError(f"process {process_id} installed no filter")
         self.listener = Listener(descriptors[0])
         self._handler: SyscallHandler | None = None
+        self._update_journal = UpdateJournal(staging_root, process_id)
 
     def answer_notification(self) -> None:
         notification = self.listener.receive_notification()
@@ -45,7 +47,10 @@ class _Tracee:
         if number := self.channel.observation_number[0]:
             mode = self.channel.thread_modes[notification[1]]
             if mode != Mode.SUSPENDED or (self._handler and self._handler.has_staged_entries()):
-                result = self._get_handler(number).handle_call(Call(notification, mode))
+                handler = self._get_handler(number)
+                result = handler.handle_call(Call(notification, mode))
+                if handler.recorder.signatures_before_update and self._configuration.staging_prefix:
+                    self._update_journal.save_signatures(handler.recorder.signatures_before_update)
         self.listener.send_response(notification[0], result)
 
     def answer_request(self) -> None:
@@ -56,6 +61,7 @@ class _Tracee:
             return
         recorder = self._get_handler(request.observation_number).recorder
         self._handler = None
+        self._update_journal.save_signatures({})
         try:
             for note in request.notes:
                 recorder.record_note(note)
@@ -83,7 +89,8 @@ class _Tracee:
 
 
 class _EventLoop:
-    def __init__(self, attach_socket: socket.socket) -> None:
+    def __init__(self, attach_socket: socket.socket, staging_root: str) -> None:
+        self._staging_root = staging_root
         self._attach_socket = attach_socket
         self._poller = select.poll()
         self._poller.register(attach_socket, select.POLLIN)
@@ -111,7 +118,7 @@ class _EventLoop:
         if not descriptors:
             self._close_descriptor(self._attach_socket.detach())
             return
-        tracee = _Tracee(*descriptors)
+        tracee = _Tracee(descriptors[0], descriptors[1], self._staging_root)
         for descriptor in (tracee.listener.descriptor, tracee.channel.connection.fileno()):
             self._tracees[descriptor] = tracee
             self._poller.register(descriptor, select.POLLIN)
@@ -136,6 +143,6 @@ def run_supervisor(attach_descriptor: int, staging_root: str) -> None:
         signal.signal(signal_number, signal.SIG_IGN)
     os.mkdir(staging_root, 0o700)
     try:
-        _EventLoop(socket.socket(fileno=attach_descriptor)).serve_tracees()
+        _EventLoop(socket.socket(fileno=attach_descriptor), staging_root).serve_tracees()
     finally:
         shutil.rmtree(staging_root, ignore_errors=True)

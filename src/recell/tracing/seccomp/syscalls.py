@@ -56,6 +56,7 @@ _SYSCALLS_BY_NAME = {
     "getdents64": (_select(217, 61), Syscall("list")),
     "execve": (_select(59, 221), Syscall("execute")),
     "execveat": (_select(322, 281), Syscall("execute", True)),
+    "getcwd": (_select(79, 17), Syscall("getcwd")),
     "chdir": (_select(80, 49), Syscall("chdir")),
     "mkdir": (_select(83), Syscall("mkdir")),
     "mkdirat": (_select(258, 34), Syscall("mkdir", True)),

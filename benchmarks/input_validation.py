@@ -1,0 +1,76 @@
+"""Time to prove input files unchanged, beside one `os.stat` of each.
+
+python -m benchmarks.input_validation [FILE_COUNT]
+"""
+
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from benchmarks.harness import check_equal, print_record, summarize_samples
+from recell.formats.trace import Observation, ObservationKind
+from recell.tracing.file_digests import FileDigests, hash_files
+from recell.tracing.validation import Validator
+from recell.tracing.view import capture_view
+
+FILE_SIZE = 4096
+REPEAT_COUNT = 9
+
+
+def count_read_bytes() -> int:
+    return int(Path("/proc/self/io").read_text().split()[1])
+
+
+def measure_validation(
+    case: str, directory: str, observations: list[Observation], expected: list[Observation]
+) -> None:
+    view = capture_view(directory)
+    paths = [directory + item.subject[1:] for item in observations]
+    stat_seconds, recell_seconds = [], []
+    read_bytes = count_read_bytes()
+    for _ in range(REPEAT_COUNT):
+        start = time.perf_counter()
+        for path in paths:
+            os.stat(path)
+        middle = time.perf_counter()
+        changes = Validator(view, FileDigests()).find_changes(observations)
+        recell_seconds.append(time.perf_counter() - middle)
+        stat_seconds.append(middle - start)
+        check_equal("changed observations", changes, expected)
+    print_record(
+        "input_validation",
+        case=case,
+        file_count=len(paths),
+        stat_s=summarize_samples(stat_seconds),
+        recell_s=summarize_samples(recell_seconds),
+        ratio=summarize_samples(
+            [ours / peer for ours, peer in zip(recell_seconds, stat_seconds, strict=True)]
+        ),
+        files_read=(count_read_bytes() - read_bytes) // FILE_SIZE / REPEAT_COUNT,
+    )
+
+
+def main(file_count: int = 40_000) -> None:
+    with tempfile.TemporaryDirectory(prefix="recell-benchmark-") as directory:
+        names = [f"data/{1900 + index // 365}/tasmax_{index:06}.nc" for index in range(file_count)]
+        paths = [Path(directory, name) for name in names]
+        for path in paths:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(os.urandom(FILE_SIZE))
+        observations = [
+            Observation(ObservationKind.FILE, f"./{name}", version.digest, version.signature)
+            for name, version in zip(names, hash_files(list(map(str, paths))), strict=True)
+        ]
+        measure_validation("unchanged", directory, observations, [])
+        for path in paths[::100]:
+            path.write_bytes(os.urandom(FILE_SIZE))
+        measure_validation("1% rewritten", directory, observations, observations[::100])
+        for path in paths:
+            path.touch()
+        measure_validation("all touched, no cached digests", directory, observations, observations[::100])
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))

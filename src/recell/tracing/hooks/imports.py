@@ -11,7 +11,7 @@ from typing import Any
 from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
-from recell.tracing.scope import add_note, is_recording, make_absolute, state
+from recell.tracing.scope import add_note, is_recording, state
 
 _IMPORT_MODULES = frozenset(
     {
@@ -38,9 +38,10 @@ def install_import_hooks() -> None:
 def _find_module(original: Function, finder: Any, name: str, target: Any = None) -> Any:
     spec = call_untraced(original, finder, name, target)
     if spec is None and _is_local(finder.path) and is_recording() and is_user_call(_IMPORT_MODULES):
-        stem = make_absolute(os.path.join(finder.path, name.rpartition(".")[2]))
-        add_note(NoteKind.PROBE, stem + ".py")
-        add_note(NoteKind.PROBE, stem + "/__init__.py")
+        stem = os.path.join(finder.path, name.rpartition(".")[2])
+        for path in (stem + ".py", stem + "/__init__.py"):
+            state.derived_paths.add(path)
+            add_note(NoteKind.PROBE, path)
     return spec
 
 
@@ -50,6 +51,7 @@ def _load_code(original: Function, loader: Any, name: str) -> Any:
         state.derived_paths.add(state.view.directory)
     if not (state.staging_directory and is_local and is_recording()):
         return call_untraced(original, loader, name)
+    state.derived_paths.add(loader.path)
     # The bytecode cache is keyed by size and whole seconds, so it can be stale. The read is observed.
     return loader.source_to_code(loader.get_data(loader.path), loader.path)
 

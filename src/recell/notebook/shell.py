@@ -192,7 +192,12 @@ class TrackedShell(InteractiveShell):
         if "{" not in cmd and "$" not in cmd:
             return cmd
         scope = collections.ChainMap(sys._getframe(depth + 1).f_locals, self.user_ns)
-        return _expand_variables(cmd, scope, formatter or DollarFormatter())
+        names = re.findall(r"\w+", " ".join(re.findall(r"\{.*\}|\$\w+", cmd, re.DOTALL)))
+        values = {name: scope[name] for name in names if name in scope}
+        try:
+            return str((formatter or DollarFormatter()).vformat(cmd, args=[], kwargs=values))
+        except Exception:  # As in IPython, text that does not evaluate is left for the system shell.
+            return cmd
 
     def showtraceback(self, *arguments: Any, **options: Any) -> None:
         with self._hide_accesses():
@@ -202,17 +207,6 @@ class TrackedShell(InteractiveShell):
     def _hide_accesses(self) -> Iterator[None]:
         with self.use_listener(self.passive_listener), suspend_tracing():
             yield
-
-
-def _expand_variables(text: str, scope: collections.ChainMap[str, Any], formatter: Any) -> str:
-    class LazyScope(dict[str, Any]):
-        def __missing__(self, name: str) -> Any:
-            return scope[name]
-
-    try:
-        return str(formatter.vformat(text, args=[], kwargs=LazyScope()))
-    except Exception:  # As in IPython, text that does not evaluate is left for the system shell.
-        return text
 
 
 def _create_main_module(namespace: Namespace) -> types.ModuleType:

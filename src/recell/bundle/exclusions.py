@@ -1,0 +1,151 @@
+"""Rewriting records so that excluded variables and files do not leave the site."""
+
+import fnmatch
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from recell.bundle.paths import is_confined
+from recell.bundle.records import CheckpointRecords, load_record, load_records
+from recell.cluster.content_client import ContentClient
+from recell.formats.checkpoint import IndexedEntry, encode_checkpoint
+from recell.formats.content import Content
+from recell.formats.entry import Entry, EntryKind
+from recell.formats.errors import InvalidInputError
+from recell.formats.records import encode_record
+from recell.formats.trace import Effects, FileEffect
+from recell.notebook.records import CellRecord, Dependency, Group, ReadKind, Variable
+from recell.tracing.paths import format_subject, iterate_ancestors
+
+EXCLUDED = "it was excluded from the bundle"
+
+
+class Exclusions:
+    """Matches shell patterns. Written files outside every root are always excluded.
+
+    `contents` collects the contents that rewriting removed, and `unconfined_paths` those files.
+    """
+
+    def __init__(
+        self, client: ContentClient, variable_patterns: Sequence[str], file_patterns: Sequence[str]
+    ) -> None:
+        self.contents: list[Content] = []
+        self.variables: list[tuple[str, Variable]] = []
+        self.unconfined_paths: set[str] = set()
+        self._client = client
+        self._variable_patterns = variable_patterns
+        self._file_patterns = [pattern.removeprefix("./").rstrip("/") for pattern in file_patterns]
+        self._unused_patterns = {*self._variable_patterns, *self._file_patterns}
+
+    def is_file_excluded(self, subject: str) -> bool:
+        if not self._file_patterns:
+            return False
+        path = format_subject(subject)
+        return self._match_patterns([path, *iterate_ancestors(path)], self._file_patterns)
+
+    def check_patterns(self, input_subjects: Iterable[str]) -> None:
+        """Refuse a pattern that matched nothing, because a typing error would publish what it names."""
+        for subject in input_subjects:
+            self.is_file_excluded(subject)
+        if self._unused_patterns:
+            raise InvalidInputError(
+                f"No variable or file matches the exclusion {min(self._unused_patterns)!r}"
+            )
+
+    async def rewrite_checkpoint(self, records: CheckpointRecords) -> Content | None:
+        """Return the checkpoint to export, or None if nothing is excluded."""
+        checkpoint, source = records.checkpoint, records.source
+        cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
+        cells = list(map(self._remove_copies, cells))
+        results = [
+            entry.result if cell == original else (await self._client.put([cell.encode()]))[0]
+            for entry, original, cell in zip(checkpoint.cells, records.cells, cells, strict=True)
+        ]
+        entries = await self.rewrite_effects(
+            [replace(entry, result=result) for entry, result in zip(checkpoint.cells, results, strict=True)]
+        )
+        modules = {path: data for path, data in source.modules.items() if not self.is_file_excluded(path)}
+        if modules != source.modules:
+            (content,) = await self._client.put([encode_record(replace(source, modules=modules))])
+            checkpoint = replace(checkpoint, source=content)
+        if entries != checkpoint.cells:
+            index_entries = await self._rewrite_index_entries(records, cells, entries)
+            checkpoint = replace(checkpoint, cells=entries, index_entries=index_entries)
+        if checkpoint is records.checkpoint:
+            return None
+        return (await self._client.put([encode_checkpoint(checkpoint)]))[0]
+
+    async def rewrite_effects(self, entries: list[Entry]) -> list[Entry]:
+        records = await load_records(self._client, (entry.effects for entry in entries), Effects)
+        payloads = {}
+        for content, effects in records.items():
+            files = list(filter(self._keep_file, effects.files))
+            if files != effects.files:
+                payloads[content] = encode_record(
+                    replace(effects, files=files), (item.content for item in files)
+                )
+        rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
+        return [
+            replace(item, effects=rewritten[item.effects]) if item.effects in rewritten else item
+            for item in entries
+        ]
+
+    def _keep_file(self, effect: FileEffect) -> bool:
+        if not self.is_file_excluded(effect.path):
+            if is_confined(effect):
+                return True
+            self.unconfined_paths.add(effect.path)
+        self.contents.append(effect.content)
+        return False
+
+    def _rewrite_group(self, group: Group) -> Group:
+        """A group is one content, so the variables that share objects with an excluded one go too."""
+        if not self._match_patterns(list(group.variables), self._variable_patterns):
+            return group
+        self.contents.append(group.content)
+        self.variables += group.variables.items()
+        return Group(
+            {
+                name: replace(item, size=0, preview="", error=EXCLUDED)
+                for name, item in group.variables.items()
+            }
+        )
+
+    def _remove_copies(self, cell: CellRecord) -> CellRecord:
+        """Remove previews of excluded variables, and the process state of a cell that could copy one."""
+        names = {name for name, _ in self.variables}
+        if not names:
+            return cell
+        dependencies = [
+            replace(item, preview="")
+            if item.read.name in names or item.read.kind is ReadKind.SETTING
+            else item
+            for item in cell.dependencies
+        ]
+        cell = replace(cell, dependencies=dependencies)
+        used_names = [*cell.list_written_names(), *(item.read.name for item in dependencies)]
+        if names.isdisjoint(used_names) or not (cell.settings or any(item.arguments for item in cell.setup)):
+            return cell
+        return replace(cell, settings={}, setup=[], volatile_reasons=["uses an excluded variable"])
+
+    async def _rewrite_index_entries(
+        self, records: CheckpointRecords, cells: list[CellRecord], entries: list[Entry]
+    ) -> list[IndexedEntry]:
+        reusable = [index for index, cell in enumerate(cells) if not cell.volatile_reasons]
+        rewritten = {records.checkpoint.cells[index]: entries[index] for index in reusable}
+        result = []
+        for item in records.checkpoint.index_entries:
+            if item.kind is EntryKind.CELL_READS:
+                # The example comes from the first execution of this source, and has previews too.
+                example = await load_record(self._client, item.entry.result, list[Dependency])
+                cleared = self._remove_copies(CellRecord(b"", example)).dependencies
+                (content,) = await self._client.put([encode_record(cleared)])
+                result.append(replace(item, entry=replace(item.entry, result=content)))
+            elif item.entry in rewritten:
+                result.append(replace(item, entry=rewritten[item.entry]))
+        return result
+
+    def _match_patterns(self, names: Sequence[str], patterns: Sequence[str]) -> bool:
+        matched = {pattern for pattern in patterns for name in names if fnmatch.fnmatchcase(name, pattern)}
+        self._unused_patterns -= matched
+        return bool(matched)

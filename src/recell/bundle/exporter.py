@@ -1,0 +1,199 @@
+"""Export of a checkpoint. A pin protects it from GC until the export finishes or is aborted."""
+
+import asyncio
+import os
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from recell.bundle.errors import BundleAccessError
+from recell.bundle.location import BundleLocation
+from recell.bundle.manifest import MANIFEST_NAME, MARKER_NAME, Manifest, read_manifest
+from recell.bundle.reader import BundleReader
+from recell.bundle.records import load_record
+from recell.bundle.selection import ExportOptions, Selection
+from recell.bundle.summary import BundleSummary, summarize_bundle
+from recell.bundle.transfer import MAX_MARKER_SIZE
+from recell.bundle.writer import BundleWriter, ProgressCallback
+from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.catalog_messages import Pin, PinKind, Run
+from recell.cluster.imports import ImportDetails
+from recell.cluster.store_client import StoreClient
+from recell.formats.blob import Node
+from recell.formats.content import get_digest, make_stored_content
+from recell.formats.digest import hash_parts
+from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
+from recell.formats.merkle import StreamTree
+from recell.formats.records import encode_record
+from recell.formats.trace import EffectKind, FileEffect, Observation, View
+from recell.tracing.paths import PathMapper
+
+
+class ExportReport(msgspec.Struct):
+    """`reused_bytes` were written by an earlier attempt."""
+
+    name: str
+    location: str
+    digest: str
+    checkpoint: str
+    bytes: int
+    reused_bytes: int
+    task_count: int
+    excluded_variables: list[str]
+    warnings: list[str]
+
+
+async def list_exports(store: StoreClient) -> list[Pin]:
+    """Return the pins of the unfinished exports."""
+    return [pin for pin in await CatalogClient(store).list_pins() if pin.kind is PinKind.EXPORT]
+
+
+async def abort_export(store: StoreClient, id_or_url: str) -> Pin:
+    """Release an unfinished export's pin. Its files stay."""
+    pins = await list_exports(store)
+    matches = [pin for pin in pins if pin.pin_id == id_or_url]
+    for pin in matches or [pin for pin in pins if pin.location == BundleLocation(id_or_url).url]:
+        await CatalogClient(store).unpin(pin.pin_id, "aborted")
+        return pin
+    raise InvalidInputError(f"There is no unfinished export {id_or_url!r}; see `recell export --list`")
+
+
+async def preview_export(store: StoreClient, run: Run, options: ExportOptions, view: View) -> BundleSummary:
+    """Return what an export would hold, without writing anything."""
+    selection = Selection(store, run, options)
+    await selection.load_checkpoint()
+    async for _ in selection.iterate_entries():
+        pass
+    mapper = PathMapper(view)
+    inputs = [
+        FileEffect(EffectKind.WRITE, item.subject, make_stored_content(item.state, os.path.getsize(path)))
+        for item in selection.list_input_files()
+        if os.path.isfile(path := mapper.require_path(item.subject))
+    ]
+    summary = await summarize_bundle(
+        selection.staging.contents, await _build_manifest(selection, run, inputs)
+    )
+    summary.bytes = sum(selection.blob_sizes.values()) + sum(item.size or 0 for item in summary.inputs)
+    summary.warnings = selection.list_warnings()
+    return summary
+
+
+class Exporter:
+    """The export of `revision` to `url` by this user. Repeating an unfinished one resumes it."""
+
+    def __init__(
+        self, store: StoreClient, revision: str, url: str, options: ExportOptions, view: View
+    ) -> None:
+        self._store = store
+        self._catalog = CatalogClient(store)
+        self._location = BundleLocation(url)
+        self._options = options
+        self._mapper = PathMapper(view)
+        self._bases = [BundleReader(base_url) for base_url in options.base_urls]
+        if any(base.location.url == self._location.url for base in self._bases):
+            raise InvalidInputError(f"The bundle {url} cannot be its own base")
+        parts = (store.config.credential.user, revision, self._location.url)
+        self._export_id = hash_parts(*map(os.fsencode, parts)).hex()[:16]
+        self._is_first_attempt = False
+
+    async def find_pinned_run(self) -> Run | None:
+        """Return the run of an unfinished attempt. Its notebook may have been changed or deleted since."""
+        return next(
+            (pin.run for pin in await list_exports(self._store) if pin.pin_id == self._export_id), None
+        )
+
+    async def pin_run(self, run: Run) -> Run:
+        await asyncio.to_thread(self._check_location, run)
+        await self._catalog.pin(self._export_id, PinKind.EXPORT, run.name, run.checkpoint, self._location.url)
+        self._is_first_attempt = True
+        return run
+
+    async def export_run(self, run: Run, on_progress: ProgressCallback) -> ExportReport:
+        """Write the bundle of the pinned `run`, then release the pin."""
+        selection = Selection(self._store, run, self._options)
+        try:
+            await selection.load_checkpoint()
+            writer = await asyncio.to_thread(BundleWriter, self._location, self._export_id)
+        except (InvalidInputError, BundleAccessError, ContentMissingError):
+            if self._is_first_attempt:
+                await self._catalog.unpin(self._export_id, "failed")
+            raise
+        async for entries in selection.iterate_entries():
+            await asyncio.to_thread(writer.write_entries, entries)
+        inputs: list[FileEffect] = []
+        await asyncio.to_thread(
+            writer.write_inputs, self._read_inputs(await self._list_new_inputs(selection), inputs)
+        )
+        manifest = await _build_manifest(selection, run, inputs)
+        manifest.bases = [base.digest for base in self._bases]
+        record_sizes = selection.staging.record_sizes
+        data_digests = [digest for digest in selection.blob_sizes if digest not in record_sizes]
+        for base in self._bases:
+            data_digests = await base.confirm_blobs(data_digests)
+        await writer.write_metadata(
+            selection.staging,
+            {item: record_sizes[item] for item in selection.blob_sizes if item in record_sizes},
+        )
+        await writer.write_data(
+            self._store, {item: selection.blob_sizes[item] for item in data_digests}, on_progress
+        )
+        digest = await asyncio.to_thread(writer.finish_bundle, manifest)
+        await asyncio.to_thread(self._location.remove_file, MARKER_NAME)
+        await self._catalog.unpin(self._export_id)
+        return ExportReport(
+            run.name,
+            self._location.url,
+            digest,
+            get_digest(manifest.checkpoint).hex(),
+            sum(manifest.get_file_sizes().values()),
+            writer.reused_size,
+            manifest.task_count,
+            selection.list_excluded_variables(),
+            selection.list_warnings(),
+        )
+
+    def _check_location(self, run: Run) -> None:
+        """Refuse to overwrite anything but an attempt of this export, or a bundle of the same checkpoint."""
+        location = self._location
+        names = [name for name in location.list_files() if not name.startswith(f"{MARKER_NAME}.")]
+        if not names or location.read_file(MARKER_NAME, MAX_MARKER_SIZE) == self._export_id.encode():
+            return
+        if MANIFEST_NAME not in names or read_manifest(location)[0].checkpoint != run.checkpoint:
+            raise InvalidInputError(f"{location.url} is not empty; export to a new location")
+
+    async def _list_new_inputs(self, selection: Selection) -> list[Observation]:
+        inputs = selection.list_input_files()
+        for base in self._bases:
+            details = await load_record(base.contents, base.manifest.details, ImportDetails)
+            included = {(item.path, get_digest(item.content)) for item in details.input_files}
+            inputs = [item for item in inputs if (item.subject, item.state) not in included]
+        return inputs
+
+    def _read_inputs(self, observations: Iterable[Observation], files: list[FileEffect]) -> Iterator[Node]:
+        """Yield the nodes of the observed files, and append each finished file to `files`."""
+        for item in observations:
+            path = self._mapper.require_path(item.subject)
+            try:
+                with open(path, "rb") as file:
+                    yield from (tree := StreamTree(file))
+            except OSError as error:
+                raise RecellError(f"Cannot include the input {path}: {error.strerror}") from error
+            if get_digest(tree.content) != item.state:
+                raise RecellError(
+                    f"The input {path} changed after the notebook ran, so it cannot be included"
+                )
+            files.append(
+                FileEffect(
+                    EffectKind.WRITE, item.subject, tree.content, 0o777 if os.access(path, os.X_OK) else 0o666
+                )
+            )
+
+
+async def _build_manifest(selection: Selection, run: Run, inputs: list[FileEffect]) -> Manifest:
+    staging = selection.staging
+    (details,) = await staging.contents.put(
+        [encode_record(ImportDetails(selection.list_assumed_inputs(), inputs))]
+    )
+    selection.blob_sizes |= (await staging.walk_contents([details]))[0]
+    counts = (selection.task_count, selection.omitted_result_count)
+    return Manifest(run.name, run.user, selection.checkpoint, details, selection.get_environment(), *counts)

@@ -1,0 +1,100 @@
+"""Writing a bundle's notebook, local modules, lock file and included inputs."""
+
+import contextlib
+import json
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+from recell.bundle.errors import BundleAccessError, InvalidBundleError
+from recell.bundle.reader import BundleReader
+from recell.bundle.summary import format_lock_file
+from recell.cluster.imports import ImportDetails
+from recell.cluster.pipeline import map_concurrently
+from recell.fingerprint.environment import find_differences
+from recell.formats.content import INLINE_TAG, is_stored
+from recell.formats.errors import InvalidInputError
+from recell.formats.merkle import hash_stream
+from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKind, View
+from recell.notebook.records import NotebookSource
+from recell.tracing.file_states import TEMPORARY_PREFIX
+from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject
+
+LOCK_FILE_NAME = "recell-requirements.txt"
+
+
+class Extractor:
+    """Construction blocks, and raises InvalidInputError if a file with other content would be replaced."""
+
+    def __init__(
+        self, reader: BundleReader, source: NotebookSource, details: ImportDetails, view: View
+    ) -> None:
+        self._reader = reader
+        self._details = details
+        self._mapper = PathMapper(view)
+        sources = dict(source.modules)
+        if source.notebook:
+            sources[source.file_name] = _set_namespace(source.notebook, reader.digest)
+        if find_differences(reader.manifest.environment):
+            sources[LOCK_FILE_NAME] = format_lock_file(reader.manifest.environment).encode()
+        files = [
+            FileEffect(EffectKind.WRITE, f"{NOTEBOOK_ROOT}/{path}", INLINE_TAG + data, 0o666)
+            for path, data in sources.items()
+        ]
+        self._files = [item for item in [*files, *details.input_files] if not self._is_present(item)]
+
+    async def extract_files(self) -> list[str]:
+        """Write the absent files and return their paths."""
+        return [path async for path in map_concurrently(self._write_file, self._files)]
+
+    def list_absent_inputs(self, effects: Iterable[Effects]) -> list[str]:
+        written = {item.path for record in effects for item in record.files}
+        subjects = {
+            item.subject for item in self._details.assumed_inputs if item.kind == ObservationKind.FILE
+        }
+        absent = [item for item in subjects - written if not os.path.exists(self._mapper.to_path(item) or "")]
+        return sorted(map(format_subject, absent))
+
+    def _is_present(self, item: FileEffect) -> bool:
+        path = self._mapper.require_path(item.path)
+        try:
+            with open(path, "rb") as file:
+                content = (
+                    hash_stream(file)
+                    if is_stored(item.content)
+                    else INLINE_TAG + file.read(len(item.content))
+                )
+        except FileNotFoundError:
+            return False
+        except OSError as error:
+            raise InvalidInputError(f"Cannot write {path}: {error.strerror}") from error
+        if content != item.content:
+            raise InvalidInputError(f"{path} exists with other content; move it, or choose another directory")
+        return True
+
+    async def _write_file(self, item: FileEffect) -> str:
+        path = self._mapper.require_path(item.path)
+        temporary_path = os.path.join(os.path.dirname(path), TEMPORARY_PREFIX + os.urandom(8).hex())
+        try:
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, item.mode & 0o777 | 0o600))
+            if is_stored(item.content):
+                await self._reader.contents.get_file(item.content, temporary_path)
+            else:
+                Path(temporary_path).write_bytes(item.content[1:])
+            os.replace(temporary_path, path)
+        except OSError as error:
+            raise BundleAccessError(f"Cannot write {path}: {error.strerror}") from error
+        finally:
+            with contextlib.suppress(OSError):
+                os.unlink(temporary_path)
+        return path
+
+
+def _set_namespace(notebook: bytes, namespace: str) -> bytes:
+    try:
+        document = json.loads(notebook)
+        document["metadata"]["recell"] = {"namespace": namespace}
+    except (ValueError, TypeError, KeyError, RecursionError) as error:
+        raise InvalidBundleError(f"The bundle's notebook is corrupt: {error}") from error
+    return (json.dumps(document, indent=1, ensure_ascii=False) + "\n").encode()

@@ -1,0 +1,184 @@
+"""Import of a bundle into the index namespace that its digest names. The commit comes last."""
+
+import asyncio
+import os
+from pathlib import Path
+
+import msgspec
+
+from recell.bundle.errors import BundleAccessError, InvalidBundleError
+from recell.bundle.extraction import Extractor
+from recell.bundle.ingestion import confirm_contents, ingest_packs
+from recell.bundle.manifest import Pack, PackKind
+from recell.bundle.reader import BundleReader
+from recell.bundle.records import CheckpointRecords
+from recell.bundle.summary import VersionDifference, compare_environment
+from recell.bundle.transfer import CHECK_ACCESS, START_INGEST
+from recell.bundle.verification import check_entries, load_checked_records
+from recell.bundle.writer import ProgressCallback
+from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.catalog_messages import ImportRecord
+from recell.cluster.content_client import ContentClient
+from recell.cluster.embedded import get_home_directory
+from recell.cluster.store_client import StoreClient
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.content import get_digest
+from recell.formats.digest import hash_parts
+from recell.formats.entry import make_key
+from recell.formats.errors import InvalidInputError, RecellError, SessionExpiredError
+from recell.formats.trace import View
+
+
+class ImportReport(msgspec.Struct):
+    """`added_bytes` is the part of the bundle that the store lacked.
+
+    `absent_inputs` are taken at their recorded digests; they are known only with an output directory.
+    """
+
+    name: str
+    digest: str
+    checkpoint: str
+    author: str
+    is_attached: bool
+    environment_differences: dict[str, VersionDifference]
+    added_bytes: int = 0
+    written_files: list[str] = []
+    absent_inputs: list[str] = []
+
+
+class Importer:
+    """One import. `store` must have no other GC session."""
+
+    def __init__(
+        self, store: StoreClient, reader: BundleReader, name: str | None, on_progress: ProgressCallback
+    ) -> None:
+        self._store = store
+        self._catalog = CatalogClient(store)
+        self._reader = reader
+        self._name = name or reader.manifest.name
+        self._is_name_chosen = bool(name)
+        self._on_progress = on_progress
+        self._added_size = 0
+        # Lists the packs that an interrupted attempt verified. Losing it only costs time.
+        attempt_id = hash_parts(
+            *map(os.fsencode, (store.config.cluster_id, reader.location.url, reader.digest))
+        )
+        self._journal_path = Path(get_home_directory(), "imports", attempt_id.hex())
+
+    async def import_bundle(self, should_attach: bool, output_view: View | None) -> ImportReport:
+        """Verify and commit the bundle. `output_view.directory` receives the notebook and its files."""
+        reader, manifest = self._reader, self._reader.manifest
+        await self._check_name()
+        records, details = await load_checked_records(reader)
+        extractor = None
+        if output_view:
+            extractor = await asyncio.to_thread(Extractor, reader, records.source, details, output_view)
+        is_attached = should_attach and await self._check_attachable()
+        try:
+            while not await self._try_commit(records, is_attached):
+                pass
+        except InvalidBundleError:
+            self._journal_path.unlink(missing_ok=True)
+            raise
+        finally:
+            await self._catalog.close_session()
+        self._journal_path.unlink(missing_ok=True)
+        checkpoint, differences = (
+            get_digest(manifest.checkpoint).hex(),
+            compare_environment(manifest.environment),
+        )
+        report = ImportReport(
+            self._name, reader.digest, checkpoint, manifest.author, is_attached, differences, self._added_size
+        )
+        if is_attached:
+            calls = [
+                self._store.connections.call(address, START_INGEST, None)
+                for address in self._list_addresses()
+            ]
+            await asyncio.gather(*calls, return_exceptions=True)
+        if extractor:
+            report.written_files = await extractor.extract_files()
+            report.absent_inputs = await asyncio.to_thread(extractor.list_absent_inputs, records.effects)
+        return report
+
+    async def _check_name(self) -> None:
+        """A bundle's own name must not attach its results to a notebook that was written here."""
+        await self._catalog.check_writable(self._name)
+        head = None if self._is_name_chosen else await self._catalog.get_head(self._name)
+        if head and not head.namespace and head.checkpoint != self._reader.manifest.checkpoint:
+            raise InvalidInputError(f"This cluster already has a notebook {self._name!r}; pass --name")
+
+    async def _try_commit(self, records: CheckpointRecords, is_attached: bool) -> bool:
+        """Return False if the GC session expired, after which everything must be confirmed again."""
+        reader, manifest = self._reader, self._reader.manifest
+        await self._catalog.open_session()
+        try:
+            await self._ingest_packs(
+                {PackKind.METADATA} if is_attached else {PackKind.METADATA, PackKind.DATA}
+            )
+            if not is_attached:
+                await reader.verify_table()
+                await confirm_contents(self._store, reader)
+            async for entries in reader.iterate_entries():
+                await check_entries(ContentClient(self._store), entries)
+                await self._publish_entries(entries)
+            await self._publish_entries(records.checkpoint.index_entries)
+            record = ImportRecord(
+                reader.digest, self._name, reader.location.url, manifest.details, is_attached
+            )
+            await self._catalog.commit(
+                self._name, manifest.checkpoint, reader.digest, reader.digest, import_record=record
+            )
+        except SessionExpiredError:
+            return False
+        return True
+
+    async def _ingest_packs(self, kinds: set[PackKind]) -> None:
+        packs = [pack for pack in self._reader.manifest.packs if pack.kind in kinds]
+        total_size, finished_size = sum(pack.footer.end for pack in packs), 0
+        self._journal_path.parent.mkdir(parents=True, exist_ok=True)
+        with open(self._journal_path, "a", buffering=1) as journal:
+
+            def finish_pack(pack: Pack, added_size: int) -> None:
+                nonlocal finished_size
+                journal.write(f"{pack.footer.name}\n")
+                self._added_size += added_size
+                finished_size += pack.footer.end
+                self._on_progress(finished_size, total_size)
+
+            verified_names = set(self._journal_path.read_text().split())
+            await ingest_packs(self._store, self._reader, packs, verified_names, finish_pack)
+
+    async def _publish_entries(self, entries: list[IndexedEntry]) -> None:
+        namespace = self._reader.digest
+        await self._store.publish(
+            [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries]
+        )
+
+    async def _check_attachable(self) -> bool:
+        """Return False if the bundle is already durable here. Raises if store nodes cannot serve it."""
+        reader = self._reader
+        imports = {record.namespace: record for record in await self._catalog.list_imports()}
+        if reader.digest in imports and not imports[reader.digest].is_attached:
+            return False
+        for base in reader.manifest.bases:
+            if base not in imports:
+                raise InvalidBundleError(
+                    f"The bundle is incomplete: first import the bundle that it extends, {base}"
+                )
+        request = (reader.location.url, reader.digest)
+        try:
+            await asyncio.gather(
+                *(
+                    self._store.connections.call(address, CHECK_ACCESS, request)
+                    for address in self._list_addresses()
+                )
+            )
+        except RecellError as error:
+            raise BundleAccessError(
+                f"A store node cannot read the bundle ({error}); import it without --attach"
+            ) from error
+        return True
+
+    def _list_addresses(self) -> list[str]:
+        return list(self._store.routes.addresses.values())

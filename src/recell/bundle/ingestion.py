@@ -1,0 +1,54 @@
+"""Copying a bundle's packs into the store, and confirming that nothing it references is missing."""
+
+import functools
+from collections.abc import Callable, Container, Sequence
+
+from recell.bundle.distribution import distribute_packs
+from recell.bundle.errors import InvalidBundleError
+from recell.bundle.manifest import Pack
+from recell.bundle.reader import BundleReader
+from recell.bundle.staging import list_required_contents
+from recell.bundle.staging import StagingStore
+from recell.bundle.transfer import INGEST_PACK, IngestRequest, ingest_pack
+from recell.cluster.store_client import StoreClient
+
+
+async def ingest_packs(
+    store: StoreClient,
+    reader: BundleReader,
+    packs: Sequence[Pack],
+    verified_names: Container[str],
+    on_finish: Callable[[Pack, int], None],
+) -> None:
+    """Ingest `packs` under the GC session of `store`, calling `on_finish(pack, bytes added)` for each."""
+    url = reader.location.url
+    requests = [
+        (
+            pack.median_digest,
+            IngestRequest(url, pack.footer, store.gc_epoch, pack.footer.name in verified_names),
+        )
+        for pack in packs
+    ]
+    await distribute_packs(
+        store,
+        INGEST_PACK,
+        requests,
+        functools.partial(ingest_pack, store),
+        lambda index, size: on_finish(packs[index], size),
+    )
+
+
+async def confirm_contents(store: StoreClient, reader: BundleReader) -> None:
+    """Protect all that the bundle references from GC. Raises InvalidBundleError if the store lacks any."""
+    manifest, walker = reader.manifest, StagingStore(store)
+    confirmed, missing = await walker.walk_contents([manifest.checkpoint, manifest.details])
+    async for entries in reader.iterate_entries():
+        contents = [content for item in entries for content in list_required_contents(item.entry)]
+        missing += (await walker.walk_contents(contents, confirmed))[1]
+    if missing:
+        advice = (
+            f"; first import the bundle that it extends, {', '.join(manifest.bases)}"
+            if manifest.bases
+            else ""
+        )
+        raise InvalidBundleError(f"The bundle is incomplete: it lacks {len(missing)} blob(s){advice}")

@@ -1,0 +1,70 @@
+"""A checkpoint's records, loaded from a store or a bundle. Nothing here unpickles."""
+
+import asyncio
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from recell.cluster.content_client import ContentClient
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.content import Content, get_size
+from recell.formats.errors import CorruptDataError, LimitExceededError
+from recell.formats.records import decode_record
+from recell.formats.trace import Effects
+from recell.notebook.records import CellRecord, NotebookSource, Variable
+from recell.notebook.state import Origin, State
+
+T = TypeVar("T")
+
+MAX_RECORD_SIZE = 1024**3
+
+
+@dataclass
+class CheckpointRecords:
+    """`cells` and `effects` are parallel to `checkpoint.cells`."""
+
+    checkpoint: Checkpoint
+    source: NotebookSource
+    cells: list[CellRecord]
+    effects: list[Effects]
+
+    def get_variables(self) -> dict[str, Variable]:
+        state = State()
+        for index, cell in enumerate(self.cells, 1):
+            state = state.apply_record(cell, Origin(index, "", state))
+        return state.get_variables()
+
+
+async def load_records(
+    client: ContentClient, contents: Iterable[Content], record_type: type[T]
+) -> dict[Content, T]:
+    """Return the record in each of `contents`, skipping the empty content."""
+    distinct = list(filter(None, dict.fromkeys(contents)))
+    if (size := max(map(get_size, distinct), default=0)) > MAX_RECORD_SIZE:
+        raise LimitExceededError(f"A record has {size} bytes; the limit is {MAX_RECORD_SIZE}")
+    payloads = await client.get(distinct)
+    return {
+        content: decode_record(frames, record_type)
+        for content, frames in zip(distinct, payloads, strict=True)
+    }
+
+
+async def load_record(client: ContentClient, content: Content, record_type: type[T]) -> T:
+    if not content:
+        raise CorruptDataError(f"A record of type {record_type.__name__} has no content")
+    return (await load_records(client, [content], record_type))[content]
+
+
+async def load_checkpoint_records(client: ContentClient, content: Content) -> CheckpointRecords:
+    checkpoint = await load_record(client, content, Checkpoint)
+    sources, cells, effects = await asyncio.gather(
+        load_records(client, [checkpoint.source], NotebookSource),
+        load_records(client, (entry.result for entry in checkpoint.cells), CellRecord),
+        load_records(client, (entry.effects for entry in checkpoint.cells), Effects),
+    )
+    return CheckpointRecords(
+        checkpoint,
+        sources.get(checkpoint.source, NotebookSource("", b"")),
+        [cells.get(entry.result, CellRecord(b"")) for entry in checkpoint.cells],
+        [effects.get(entry.effects, Effects()) for entry in checkpoint.cells],
+    )

@@ -1,0 +1,208 @@
+"""Deciding what a bundle holds: records, task entries, blobs, inputs and the environment."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from recell.bundle.exclusions import Exclusions
+from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_record, load_records
+from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
+from recell.cluster.catalog_messages import Run
+from recell.cluster.reachability import find_missing_contents
+from recell.cluster.store_client import StoreClient
+from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.content import Content, get_digest, is_stored
+from recell.formats.digest import Digest
+from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.formats.errors import ContentMissingError
+from recell.formats.task_tree import TaskTable
+from recell.formats.trace import Observation, ObservationKind
+from recell.notebook.dependencies import join_phrases
+from recell.tracing.file_states import ABSENT
+from recell.tracing.paths import is_inside_root
+
+ENTRY_BATCH_SIZE = 16384
+_MIN_SEARCHED_LENGTH = 6
+_SITE_KINDS = (ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.DISTRIBUTION, ObservationKind.LOCATION)
+
+
+@dataclass(frozen=True)
+class ExportOptions:
+    """`base_urls` are earlier bundles whose blobs are left out. Exclusions are shell patterns."""
+
+    is_thin: bool = False
+    with_inputs: bool = False
+    base_urls: Sequence[str] = ()
+    excluded_variables: Sequence[str] = ()
+    excluded_files: Sequence[str] = ()
+
+
+class Selection:
+    """Call `load_checkpoint`, then exhaust `iterate_entries`. `blob_sizes` then has every blob to export."""
+
+    checkpoint: Content
+    records: CheckpointRecords
+
+    def __init__(self, store: StoreClient, run: Run, options: ExportOptions) -> None:
+        self.staging = StagingStore(store)
+        self.blob_sizes: dict[Digest, int] = {}
+        self.task_count = 0
+        self.omitted_result_count = 0
+        self._run = run
+        self._options = options
+        self._exclusions = Exclusions(
+            self.staging.contents, options.excluded_variables, options.excluded_files
+        )
+        self._excluded_digests: set[Digest] = set()
+        self._observations: list[Observation] = []
+        self._lost_result_count = 0
+        self._visible_names: list[str] = []
+
+    async def load_checkpoint(self) -> None:
+        contents = self.staging.contents
+        original = await load_checkpoint_records(contents, self._run.checkpoint)
+        self.checkpoint = await self._exclusions.rewrite_checkpoint(original) or self._run.checkpoint
+        self.records = await load_checkpoint_records(contents, self.checkpoint)
+        checkpoint = self.records.checkpoint
+        observation_sets, outputs, _ = await asyncio.gather(
+            load_records(contents, (entry.observations for entry in checkpoint.cells), list[Observation]),
+            contents.get([cell.outputs for cell in self.records.cells]),
+            contents.get([item.entry.result for item in checkpoint.index_entries]),
+        )
+        self._observations = sorted(
+            {replace(item, signature=b"") for items in observation_sets.values() for item in items}
+        )
+        self._find_visible_names([self.records.source.notebook, *(bytes(frames[0]) for frames in outputs)])
+        self._exclusions.check_patterns(item.subject for item in self._observations)
+        self.blob_sizes, missing = await self.staging.walk_contents([self.checkpoint])
+        if missing:
+            raise ContentMissingError(
+                f"The store lacks {len(missing)} blob(s) of {self._run.name}. If it is an attached import, "
+                "wait until it is durable; otherwise run the notebook again"
+            )
+        excluded, _ = await self.staging.walk_contents(self._exclusions.contents, self.blob_sizes)
+        self._excluded_digests = set(excluded)
+
+    async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
+        """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none."""
+        for tree in filter(None, dict.fromkeys(entry.tasks for entry in self.records.checkpoint.cells)):
+            tasks = [
+                task
+                for table in await load_record(self.staging.contents, tree, list[TaskTable])
+                for task in zip(table.fingerprints, table.variants, table.results, strict=True)
+            ]
+            for start in range(0, len(tasks), ENTRY_BATCH_SIZE):
+                found = await self._find_entries(tasks[start : start + ENTRY_BATCH_SIZE])
+                entries = await self._select_contents(
+                    await self._exclusions.rewrite_effects(list(found.values()))
+                )
+                pairs = zip(found, entries, strict=True)
+                if batch := [IndexedEntry(EntryKind.TASK, task[0], entry) for task, entry in pairs if entry]:
+                    self.task_count += len(batch)
+                    self.omitted_result_count += sum(bool(item.entry.flags & DIGEST_ONLY) for item in batch)
+                    yield batch
+
+    def list_excluded_variables(self) -> list[str]:
+        return sorted({name for name, _ in self._exclusions.variables})
+
+    def get_environment(self) -> dict[str, str]:
+        """Return the versions that the cells and tasks ran with."""
+        used = [
+            item for item in self._observations if item.kind == ObservationKind.DISTRIBUTION and item.state
+        ]
+        return {PYTHON: PYTHON_VERSION} | {item.subject: item.state.decode() for item in used}
+
+    def list_assumed_inputs(self) -> list[Observation]:
+        return [item for item in self._observations if item.kind not in _SITE_KINDS and item.state != ABSENT]
+
+    def list_input_files(self) -> list[Observation]:
+        """Return the files to include: those inside a root that the notebook read and did not write."""
+        written = {item.path for effects in self.records.effects for item in effects.files}
+        files = [
+            item
+            for item in self.list_assumed_inputs()
+            if item.kind == ObservationKind.FILE and not self._exclusions.is_file_excluded(item.subject)
+        ]
+        return [
+            item
+            for item in files
+            if self._options.with_inputs and is_inside_root(item.subject) and item.subject not in written
+        ]
+
+    def list_warnings(self) -> list[str]:
+        exclusions = self._exclusions
+        outside_inputs = [
+            item.subject
+            for item in (self.list_assumed_inputs() if self._options.with_inputs else ())
+            if item.kind == ObservationKind.FILE and not is_inside_root(item.subject)
+        ]
+        lists = {
+            "Written files outside the notebook's directory and the data roots are left out": sorted(
+                exclusions.unconfined_paths
+            ),
+            "Inputs outside the notebook's directory and the data roots are left out": outside_inputs,
+            "The notebook's source or outputs still show the value of": self._visible_names,
+        }
+        warnings = [f"{text}: {join_phrases(items)}" for text, items in lists.items() if items]
+        if self._lost_result_count:
+            warnings.append(
+                f"The store lacks the results of {self._lost_result_count} task(s), which are left out"
+            )
+        return warnings
+
+    def _find_visible_names(self, documents: list[bytes]) -> None:
+        for name, variable in self._exclusions.variables:
+            text = variable.preview.strip("'\".…").encode()
+            if len(text) >= _MIN_SEARCHED_LENGTH and any(text in document for document in documents):
+                self._visible_names.append(name)
+
+    async def _find_entries(
+        self, tasks: list[tuple[Digest, bytes, Content]]
+    ) -> dict[tuple[Digest, bytes, Content], Entry]:
+        found = {}
+        for namespace in dict.fromkeys([self._run.namespace, SHARED_NAMESPACE]):
+            keys = [make_key(EntryKind.TASK, task[0], namespace) for task in tasks]
+            for task, entries in zip(tasks, await self.staging.store.lookup(keys), strict=True):
+                for entry in entries:
+                    if (entry.variant, entry.result) == task[1:] and (
+                        task not in found or not entry.flags & DIGEST_ONLY
+                    ):
+                        found[task] = entry
+        return found
+
+    async def _select_contents(self, entries: list[Entry]) -> list[Entry | None]:
+        """Add the blobs of `entries`. Flag the entries whose result is left out, and drop unusable ones."""
+        selected: list[Entry | None] = [
+            _omit_result(item) if self._is_omitted(item.result) else item for item in entries
+        ]
+        contents = [content for entry in selected if entry for content in list_required_contents(entry)]
+        sizes, missing = await self.staging.walk_contents(contents, self.blob_sizes)
+        if missing:
+            stored = [item for item in contents if get_digest(item) not in self.staging.staged_blobs]
+            lost = set(await find_missing_contents(self.staging.store, stored))
+            for index, entry in enumerate(selected):
+                if entry and not lost.isdisjoint(list_required_contents(entry)):
+                    self._lost_result_count += 1
+                    entry = _omit_result(entry)
+                    selected[index] = entry if lost.isdisjoint(list_required_contents(entry)) else None
+            sizes, _ = await self.staging.walk_contents(
+                (item for item in contents if item not in lost), self.blob_sizes
+            )
+        self.blob_sizes |= sizes
+        # A result that the walk reached through a link has only an upper bound as its size.
+        for content in filter(is_stored, contents):
+            if (digest := get_digest(content)) in self.blob_sizes:
+                self.blob_sizes[digest] = estimate_root_size(content)
+        return selected
+
+    def _is_omitted(self, result: Content) -> bool:
+        if not is_stored(result) or (digest := get_digest(result)) in self.blob_sizes:
+            return False
+        return self._options.is_thin or digest in self._excluded_digests
+
+
+def _omit_result(entry: Entry) -> Entry:
+    return replace(entry, flags=entry.flags | DIGEST_ONLY)

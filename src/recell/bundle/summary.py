@@ -1,0 +1,116 @@
+"""What a bundle holds, read from its records without unpickling."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from recell.bundle.manifest import Manifest
+from recell.bundle.records import load_checkpoint_records, load_record
+from recell.cluster.content_client import ContentClient
+from recell.cluster.imports import ImportDetails
+from recell.fingerprint.environment import PYTHON, find_differences
+from recell.formats.content import get_digest, get_size
+from recell.formats.trace import EffectKind, ObservationKind
+from recell.notebook.records import Variable
+from recell.tracing.paths import format_subject
+
+
+class VariableSummary(msgspec.Struct, omit_defaults=True):
+    """`error` says why the bundle lacks the value."""
+
+    digest: str
+    type: str
+    size: int
+    error: str = ""
+
+
+class InputSummary(msgspec.Struct):
+    """`size` is None unless the bundle includes the file."""
+
+    path: str
+    digest: str
+    size: int | None
+
+
+class VersionDifference(msgspec.Struct):
+    bundle: str
+    installed: str | None
+
+
+class BundleSummary(msgspec.Struct):
+    """`deleted_variables` are those that the notebook deleted: the bundle still holds their values.
+
+    `files` has the size of each written file.
+    """
+
+    name: str
+    author: str
+    checkpoint: str
+    notebook: str
+    cell_count: int
+    task_count: int
+    omitted_result_count: int
+    variables: dict[str, VariableSummary]
+    deleted_variables: dict[str, VariableSummary]
+    modules: list[str]
+    files: dict[str, int]
+    inputs: list[InputSummary]
+    settings: list[str]
+    environment: dict[str, str]
+    environment_differences: dict[str, VersionDifference]
+    bases: list[str]
+    bytes: int
+    digest: str = ""
+    warnings: list[str] = []
+
+
+async def summarize_bundle(contents: ContentClient, manifest: Manifest) -> BundleSummary:
+    records = await load_checkpoint_records(contents, manifest.checkpoint)
+    details = await load_record(contents, manifest.details, ImportDetails)
+    variables = records.get_variables()
+    saved = [item for cell in records.cells for group in cell.groups for item in group.variables.items()]
+    written = [item for effects in records.effects for item in effects.files if item.kind == EffectKind.WRITE]
+    included_sizes = {item.path: get_size(item.content) for item in details.input_files}
+    return BundleSummary(
+        name=manifest.name,
+        author=manifest.author,
+        checkpoint=get_digest(manifest.checkpoint).hex(),
+        notebook=records.source.file_name,
+        cell_count=len(records.cells),
+        task_count=manifest.task_count,
+        omitted_result_count=manifest.omitted_result_count,
+        variables={name: _summarize_variable(item) for name, item in variables.items()},
+        deleted_variables={name: _summarize_variable(item) for name, item in saved if name not in variables},
+        modules=sorted(records.source.modules),
+        files={format_subject(item.path): get_size(item.content) for item in written},
+        inputs=[
+            InputSummary(format_subject(item.subject), item.state.hex(), included_sizes.get(item.subject))
+            for item in details.assumed_inputs
+            if item.kind in (ObservationKind.FILE, ObservationKind.URL)
+        ],
+        settings=sorted({name for cell in records.cells for name in cell.settings}),
+        environment=manifest.environment,
+        environment_differences=compare_environment(manifest.environment),
+        bases=manifest.bases,
+        bytes=sum(manifest.get_file_sizes().values()),
+    )
+
+
+def compare_environment(environment: Mapping[str, str]) -> dict[str, VersionDifference]:
+    return {name: VersionDifference(*versions) for name, versions in find_differences(environment).items()}
+
+
+def format_lock_file(environment: Mapping[str, str]) -> str:
+    """Return pip requirements that rebuild `environment`."""
+    lines = [f"# Python {environment.get(PYTHON)}"]
+    for name, version in sorted(environment.items()):
+        release, _, build = version.partition(" ")
+        if name != PYTHON:
+            lines.append(
+                f"{name}=={release}" + (f"  # installed from a URL or directory {build}" if build else "")
+            )
+    return "\n".join(lines) + "\n"
+
+
+def _summarize_variable(variable: Variable) -> VariableSummary:
+    return VariableSummary(variable.digest.hex(), variable.type_name, variable.size, variable.error)

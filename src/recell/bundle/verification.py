@@ -1,0 +1,53 @@
+"""Checks of a bundle that need no cluster."""
+
+import asyncio
+
+from recell.bundle.errors import InvalidBundleError
+from recell.bundle.manifest import Pack
+from recell.bundle.packs import list_records, read_records, verify_blobs
+from recell.bundle.paths import check_effects, check_source
+from recell.bundle.reader import BundleReader
+from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_record, load_records
+from recell.cluster.content_client import ContentClient
+from recell.cluster.imports import ImportDetails
+from recell.cluster.pipeline import map_concurrently
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.entry import EntryKind
+from recell.formats.trace import Effects
+
+_ENTRY_KINDS = {EntryKind.TASK, EntryKind.CELL, EntryKind.CELL_READS}
+
+
+async def load_checked_records(reader: BundleReader) -> tuple[CheckpointRecords, ImportDetails]:
+    """Return the bundle's records, after checking the sizes of its files and that its paths are confined."""
+    await asyncio.to_thread(reader.check_files)
+    records, details = await asyncio.gather(
+        load_checkpoint_records(reader.contents, reader.manifest.checkpoint),
+        load_record(reader.contents, reader.manifest.details, ImportDetails),
+    )
+    check_source(records.source)
+    check_effects([*details.input_files, *(item for effects in records.effects for item in effects.files)])
+    await check_entries(reader.contents, records.checkpoint.index_entries)
+    return records, details
+
+
+async def check_entries(contents: ContentClient, entries: list[IndexedEntry]) -> None:
+    if kinds := {item.kind for item in entries} - _ENTRY_KINDS:
+        raise InvalidBundleError(f"The bundle is unsafe: it has an index entry of kind {min(kinds).name}")
+    records = await load_records(contents, (item.entry.effects for item in entries), Effects)
+    check_effects(item for effects in records.values() for item in effects.files)
+
+
+async def verify_bundle(reader: BundleReader) -> None:
+    """Read every byte of the bundle and verify it against the manifest."""
+
+    def verify_pack(pack: Pack) -> None:
+        location = reader.location
+        verify_blobs(read_records(location, pack.footer.name, list_records(location, pack.footer)))
+
+    await load_checked_records(reader)
+    await reader.verify_table()
+    async for entries in reader.iterate_entries():
+        await check_entries(reader.contents, entries)
+    async for _ in map_concurrently(lambda pack: asyncio.to_thread(verify_pack, pack), reader.manifest.packs):
+        pass

@@ -1,0 +1,155 @@
+"""Writing the files of a bundle, reusing those that an interrupted export left."""
+
+import asyncio
+import functools
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import TypeAlias
+
+import msgspec
+
+from recell.bundle.distribution import distribute_packs
+from recell.bundle.location import BundleLocation
+from recell.bundle.manifest import (
+    INDEX_DIRECTORY,
+    MANIFEST_NAME,
+    MARKER_NAME,
+    PACK_DIRECTORY,
+    Extent,
+    Manifest,
+    Pack,
+    PackKind,
+    write_manifest,
+)
+from recell.bundle.packs import WrittenPack, get_name_prefix, recover_pack, write_pack
+from recell.bundle.reader import map_requests
+from recell.bundle.table_of_contents import write_table
+from recell.bundle.transfer import EXPORT_PACK, ExportRequest, export_pack
+from recell.cluster.content_client import BlobStore
+from recell.cluster.pipeline import map_concurrently, split_by_size
+from recell.cluster.store_client import StoreClient
+from recell.formats.blob import Node, encode_blob
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.merkle import CHUNK_SIZE
+
+# Receives the bytes done and the estimated total.
+ProgressCallback: TypeAlias = Callable[[int, int], None]
+
+PACK_SIZE = 16 * CHUNK_SIZE
+_MIN_LARGE_BLOB_SIZE = CHUNK_SIZE // 4
+
+
+class BundleWriter:
+    """Construction blocks, and marks `location` as belonging to the export `export_id`."""
+
+    def __init__(self, location: BundleLocation, export_id: str) -> None:
+        self.reused_size = 0
+        self._location = location
+        self._export_id = export_id
+        self._packs: dict[str, tuple[Pack, WrittenPack]] = {}
+        self._entries: list[Extent] = []
+        location.create_directory("")
+        location.write_file(MARKER_NAME, [export_id.encode()])
+        location.remove_file(MANIFEST_NAME)
+        location.create_directory(PACK_DIRECTORY)
+        location.create_directory(INDEX_DIRECTORY)
+        files = location.list_files(PACK_DIRECTORY).items()
+        self._existing = {
+            name.partition("-")[0]: (name, size) for name, size in files if name.endswith(".pack")
+        }
+
+    def write_entries(self, entries: list[IndexedEntry]) -> None:
+        data = msgspec.msgpack.encode(entries)
+        digest = hash_parts(data)
+        self._entries.append(Extent(f"{INDEX_DIRECTORY}/{digest.hex()}.entries", 0, len(data), digest))
+        self._location.write_file(self._entries[-1].name, [data])
+
+    async def write_metadata(self, source: BlobStore, sizes: Mapping[Digest, int]) -> None:
+        async def write_batch(digests: list[Digest]) -> None:
+            self._add_pack(
+                PackKind.METADATA, digests, await export_pack(source, self._create_request(digests))
+            )
+
+        async for _ in map_concurrently(write_batch, split_by_size(sizes, sizes.__getitem__, PACK_SIZE), 4):
+            pass
+
+    async def write_data(
+        self, store: StoreClient, sizes: Mapping[Digest, int], on_progress: ProgressCallback
+    ) -> None:
+        # Small blobs keep the order of their tasks, so that reading consecutive results is one request.
+        small = [digest for digest, size in sizes.items() if size < _MIN_LARGE_BLOB_SIZE]
+        large = sorted(digest for digest, size in sizes.items() if size >= _MIN_LARGE_BLOB_SIZE)
+        batches = [
+            batch for items in (small, large) for batch in split_by_size(items, sizes.__getitem__, PACK_SIZE)
+        ]
+        total_estimate, finished_estimate, finished_size = sum(sizes.values()), 0, 0
+
+        def finish_pack(digests: list[Digest], pack: WrittenPack) -> None:
+            nonlocal finished_estimate, finished_size
+            self._add_pack(PackKind.DATA, digests, pack)
+            finished_estimate += sum(map(sizes.__getitem__, digests))
+            finished_size += pack.footer.end
+            on_progress(finished_size, finished_size * total_estimate // max(finished_estimate, 1))
+
+        remaining = []
+        for digests, pack in zip(batches, await map_requests(self._recover_pack, batches), strict=True):
+            if pack is None:
+                remaining.append(digests)
+            else:
+                self.reused_size += pack.footer.end
+                finish_pack(digests, pack)
+        await distribute_packs(
+            store,
+            EXPORT_PACK,
+            [(_get_median(digests), self._create_request(digests)) for digests in remaining],
+            functools.partial(export_pack, store),
+            lambda index, pack: finish_pack(remaining[index], pack),
+        )
+
+    def write_inputs(self, nodes: Iterable[Node]) -> None:
+        def write_batch(batch: list[Node]) -> None:
+            digests = [node.digest for node in batch]
+            pack = self._recover_pack(digests) or write_pack(self._location, list(map(encode_blob, batch)))
+            self._add_pack(PackKind.INPUT, digests, pack)
+
+        async def write_batches() -> None:
+            batches = split_by_size(_skip_duplicates(nodes), lambda node: len(node.body), PACK_SIZE)
+            async for _ in map_concurrently(lambda batch: asyncio.to_thread(write_batch, batch), batches):
+                pass
+
+        # Producing `nodes` blocks, so this pipeline has an event loop of its own.
+        asyncio.run(write_batches())
+
+    def finish_bundle(self, manifest: Manifest) -> str:
+        """Complete and write `manifest`, and return the bundle's digest."""
+        location = self._location
+        packs = [self._packs[name] for name in sorted(self._packs)]
+        manifest.packs, manifest.entries = [pack for pack, _ in packs], self._entries
+        manifest.contents = write_table(location, [written for _, written in packs])
+        # An earlier attempt with other options may have written content that is now excluded.
+        present = location.list_files(PACK_DIRECTORY) | location.list_files(INDEX_DIRECTORY)
+        for name in present.keys() - manifest.get_file_sizes().keys():
+            location.remove_file(name)
+        return write_manifest(location, manifest)
+
+    def _create_request(self, digests: list[Digest]) -> ExportRequest:
+        return ExportRequest(self._location.url, self._export_id, digests)
+
+    def _recover_pack(self, digests: list[Digest]) -> WrittenPack | None:
+        existing = self._existing.get(get_name_prefix(digests))
+        return existing and recover_pack(self._location, *existing, len(digests))
+
+    def _add_pack(self, kind: PackKind, digests: list[Digest], pack: WrittenPack) -> None:
+        self._packs[pack.footer.name + kind.value] = (Pack(kind, pack.footer, _get_median(digests)), pack)
+
+
+def _get_median(digests: Sequence[Digest]) -> Digest:
+    return digests[len(digests) // 2]
+
+
+def _skip_duplicates(nodes: Iterable[Node]) -> Iterator[Node]:
+    seen: set[Digest] = set()
+    for node in nodes:
+        if node.digest not in seen:
+            seen.add(node.digest)
+            yield node

@@ -1,0 +1,93 @@
+"""Terminal output that `export`, `import` and `inspect` share."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Iterator, Mapping, Sequence
+
+import click
+
+from recell.bundle.summary import BundleSummary, VariableSummary, VersionDifference
+from recell.bundle.writer import ProgressCallback
+from recell.notebook.report import format_duration
+
+_MAX_LISTED_FILES = 20
+_TERMINAL_INTERVAL = 0.1
+_LOG_INTERVAL = 5.0
+
+
+def format_size(size: float) -> str:
+    power = min((len(str(int(size))) - 1) // 3, 4)
+    return f"{size / 1000**power:.{min(power, 1)}f} {('B', 'kB', 'MB', 'GB', 'TB')[power]}"
+
+
+def print_line(text: str, is_notice: bool = False) -> None:
+    """Print `text`, which may come from a foreign bundle, with control characters escaped."""
+    click.echo("".join(item if item.isprintable() else ascii(item)[1:-1] for item in text), err=is_notice)
+
+
+@contextlib.contextmanager
+def show_progress(label: str) -> Iterator[ProgressCallback]:
+    """Show bytes, rate and time left on standard error: one updated line, or a line at intervals in a log."""
+    is_terminal = sys.stderr.isatty()
+    start_time = last_time = time.monotonic()
+
+    def update(done_size: int, total_size: int) -> None:
+        nonlocal last_time
+        now = time.monotonic()
+        if done_size and now - last_time >= (_TERMINAL_INTERVAL if is_terminal else _LOG_INTERVAL):
+            last_time, rate = now, done_size / (now - start_time)
+            time_left = format_duration(max(total_size - done_size, 0) / rate)
+            text = f"{label} {format_size(done_size)} of {format_size(total_size)}, {format_size(rate)}/s"
+            text += f", {time_left} left"
+            click.echo(f"\r{text}\x1b[K" if is_terminal else text, err=True, nl=not is_terminal)
+
+    try:
+        yield update
+    finally:
+        if is_terminal:
+            click.echo("\r\x1b[K", err=True, nl=False)
+
+
+def print_section(title: str, lines: Sequence[str], limit: int | None = _MAX_LISTED_FILES) -> None:
+    if lines:
+        print_line(f"{title} ({len(lines)}):")
+        for line in lines[:limit]:
+            print_line(f"  {line}")
+        if limit and len(lines) > limit:
+            print_line(f"  and {len(lines) - limit} more; --json lists all")
+
+
+def print_differences(differences: Mapping[str, VersionDifference]) -> None:
+    lines = [
+        f"{name}: {item.bundle} in the bundle, {item.installed or 'not installed'} here"
+        for name, item in differences.items()
+    ]
+    print_section("Packages that differ here; the work that uses them will rerun", lines, None)
+
+
+def print_summary(summary: BundleSummary) -> None:
+    print_line(f"{summary.name} ({summary.notebook}) by {summary.author}, checkpoint {summary.checkpoint[:12]}")
+    size = format_size(summary.bytes) if summary.digest else f"about {format_size(summary.bytes)} uncompressed"
+    omitted = f" ({summary.omitted_result_count} without their result)" if summary.omitted_result_count else ""
+    print_line(f"{summary.cell_count} cells, {summary.task_count} tasks{omitted}, {size}")
+    if summary.digest:
+        print_line(f"Digest: {summary.digest}")
+    print_section("Extends the bundles", summary.bases)
+    print_section("Variables", _format_variables(summary.variables), None)
+    print_section("Variables that later cells deleted", _format_variables(summary.deleted_variables), None)
+    print_section("Process settings", summary.settings, None)
+    print_section("Local modules", summary.modules, None)
+    print_section("Written files", [f"{path}  {format_size(size)}" for path, size in summary.files.items()])
+    inputs = [f"{item.path}  {'digest only' if item.size is None else format_size(item.size)}" for item in summary.inputs]
+    print_section("Inputs", inputs)
+    print_section("Environment", [f"{name} {version}" for name, version in summary.environment.items()], None)
+    print_differences(summary.environment_differences)
+    print_section("Warnings", summary.warnings)
+
+
+def _format_variables(variables: Mapping[str, VariableSummary]) -> list[str]:
+    return [
+        f"{name}  {item.type}  {f'no value: {item.error}' if item.error else format_size(item.size)}"
+        for name, item in variables.items()
+    ]

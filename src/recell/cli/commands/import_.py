@@ -1,0 +1,60 @@
+"""`recell import`."""
+
+import contextlib
+import os
+
+import click
+
+from recell.bundle.importer import Importer
+from recell.bundle.reader import BundleReader
+from recell.cli.bundle_output import format_size, print_differences, print_line, print_section, show_progress
+from recell.cli.options import cluster_option, json_option, print_json
+from recell.cluster.blocking_store import BlockingStore
+from recell.cluster.embedded import resolve_cluster
+from recell.tracing.view import capture_view
+
+
+@click.command("import")
+@click.argument("bundle")
+@click.option("--name", help="Name to commit under. Default: the name in the bundle.")
+@click.option(
+    "-o",
+    "--output",
+    "output_directory",
+    type=click.Path(file_okay=False),
+    help="Write the notebook, its local modules and included inputs here.",
+)
+@click.option("--attach", "should_attach", is_flag=True, help="Return once the notebook is usable; store nodes copy the results afterwards.")
+@click.option("--expect-digest", "expected_digest", metavar="HEX", help="Refuse a bundle with another digest.")
+@json_option
+@cluster_option
+def command(
+    bundle: str,
+    name: str | None,
+    output_directory: str | None,
+    should_attach: bool,
+    expected_digest: str | None,
+    as_json: bool,
+) -> None:
+    """Verify BUNDLE, a directory or URL, and commit its checkpoint.
+
+    Repeating the command resumes an interrupted import. Importing runs none of the bundle's code.
+    """
+    reader = BundleReader(bundle, expected_digest)
+    view = capture_view(os.path.realpath(output_directory)) if output_directory else None
+    with contextlib.closing(BlockingStore(resolve_cluster())) as store, show_progress("Imported") as on_progress:
+        report = store.run(Importer(store.client, reader, name, on_progress).import_bundle(should_attach, view))
+    print_line("Running this notebook or loading its variables runs its author's code.", is_notice=True)
+    if as_json:
+        print_json(report)
+        return
+    if report.is_attached:
+        print_line(f"Attached {report.name}. Keep {bundle} until `recell list` no longer shows it as attached.")
+    else:
+        print_line(f"Imported {report.name}: {format_size(report.added_bytes)} were new to the store")
+    print_line(f"Digest: {report.digest}")
+    print_section("Wrote", report.written_files)
+    print_section("Absent inputs, taken at their recorded digests", report.absent_inputs)
+    print_differences(report.environment_differences)
+    if report.environment_differences:
+        print_line(f"`recell inspect --lock {bundle}` prints requirements for the author's environment.")

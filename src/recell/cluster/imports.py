@@ -1,0 +1,38 @@
+"""What clients and workers need from an imported bundle: its assumed inputs, and blobs not yet ingested."""
+
+import msgspec
+
+from recell.cluster.catalog_client import CatalogTransport
+from recell.formats.blob import Blob
+from recell.formats.digest import Digest
+from recell.formats.trace import FileEffect, Observation
+from recell.rpc.method import Method
+
+# Both search the attached bundles. The first answers for a prefix of the digests, to bound its size.
+GET_ATTACHED_BLOBS = Method("bundle.get_attached_blobs", list[Digest], list[Blob | None])
+FIND_ATTACHED_BLOBS = Method("bundle.find_attached_blobs", list[Digest], list[bool])
+
+
+class ImportDetails(msgspec.Struct, omit_defaults=True):
+    """`ImportRecord.details`.
+
+    `assumed_inputs` count as unchanged where they are absent. `input_files` are those that the bundle
+    includes; the record does not link to their contents, which never enter the store.
+    """
+
+    assumed_inputs: list[Observation] = []
+    input_files: list[FileEffect] = []
+
+
+async def get_attached_blobs(store: CatalogTransport, digests: list[Digest]) -> list[Blob | None]:
+    """A fallback for ContentClient, which reads through a store node from the attached bundles."""
+    blobs: list[Blob | None] = []
+    while len(blobs) < len(digests):
+        blobs += await store.call_any(GET_ATTACHED_BLOBS, digests[len(blobs) :])
+    return blobs
+
+
+async def exclude_attached(store: CatalogTransport, digests: list[Digest]) -> list[Digest]:
+    """Return those of the missing `digests` that no attached bundle holds either."""
+    is_found = await store.call_any(FIND_ATTACHED_BLOBS, digests) if digests else []
+    return [digest for digest, is_attached in zip(digests, is_found, strict=True) if not is_attached]

@@ -7,8 +7,7 @@ from recell.bundle.distribution import distribute_packs
 from recell.bundle.errors import InvalidBundleError
 from recell.bundle.manifest import Pack
 from recell.bundle.reader import BundleReader
-from recell.bundle.staging import list_required_contents
-from recell.bundle.staging import StagingStore
+from recell.bundle.staging import StagingStore, list_required_contents
 from recell.bundle.transfer import INGEST_PACK, IngestRequest, ingest_pack
 from recell.cluster.store_client import StoreClient
 

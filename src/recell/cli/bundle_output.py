@@ -67,9 +67,15 @@ def print_differences(differences: Mapping[str, VersionDifference]) -> None:
 
 
 def print_summary(summary: BundleSummary) -> None:
-    print_line(f"{summary.name} ({summary.notebook}) by {summary.author}, checkpoint {summary.checkpoint[:12]}")
-    size = format_size(summary.bytes) if summary.digest else f"about {format_size(summary.bytes)} uncompressed"
-    omitted = f" ({summary.omitted_result_count} without their result)" if summary.omitted_result_count else ""
+    print_line(
+        f"{summary.name} ({summary.notebook}) by {summary.author}, checkpoint {summary.checkpoint[:12]}"
+    )
+    size = (
+        format_size(summary.bytes) if summary.digest else f"about {format_size(summary.bytes)} uncompressed"
+    )
+    omitted = (
+        f" ({summary.omitted_result_count} without their result)" if summary.omitted_result_count else ""
+    )
     print_line(f"{summary.cell_count} cells, {summary.task_count} tasks{omitted}, {size}")
     if summary.digest:
         print_line(f"Digest: {summary.digest}")
@@ -79,7 +85,10 @@ def print_summary(summary: BundleSummary) -> None:
     print_section("Process settings", summary.settings, None)
     print_section("Local modules", summary.modules, None)
     print_section("Written files", [f"{path}  {format_size(size)}" for path, size in summary.files.items()])
-    inputs = [f"{item.path}  {'digest only' if item.size is None else format_size(item.size)}" for item in summary.inputs]
+    inputs = [
+        f"{item.path}  {'digest only' if item.size is None else format_size(item.size)}"
+        for item in summary.inputs
+    ]
     print_section("Inputs", inputs)
     print_section("Environment", [f"{name} {version}" for name, version in summary.environment.items()], None)
     print_differences(summary.environment_differences)

@@ -16,6 +16,7 @@ from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
+from recell.cluster.imports import load_assumed_inputs
 from recell.cluster.process_store import set_process_store_factory
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
@@ -82,8 +83,11 @@ class Session:
             self.notify(f"replaced a file whose content was not in the store; its backup is {path}")
 
     def use_namespace(self, namespace: str) -> None:
-        """Consult the entries, assumed inputs and attached bundle of an import before the shared index."""
+        """Consult the entries and assumed inputs of an import before the shared index."""
         self.namespace = namespace
+        self.assumed_inputs = self.store.run(
+            load_assumed_inputs(self.catalog, self.store.contents, namespace)
+        )
         self._install_file_resolver()
 
     def is_superseded(self, task_tree: Content) -> bool:

@@ -2,9 +2,11 @@
 
 import msgspec
 
-from recell.cluster.catalog_client import CatalogTransport
+from recell.cluster.catalog_client import CatalogClient, CatalogTransport
+from recell.cluster.content_client import ContentClient
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
+from recell.formats.records import decode_record
 from recell.formats.trace import FileEffect, Observation
 from recell.rpc.method import Method
 
@@ -22,6 +24,15 @@ class ImportDetails(msgspec.Struct, omit_defaults=True):
 
     assumed_inputs: list[Observation] = []
     input_files: list[FileEffect] = []
+
+
+async def load_assumed_inputs(
+    catalog: CatalogClient, contents: ContentClient, namespace: str
+) -> list[Observation]:
+    for record in await catalog.list_imports():
+        if record.namespace == namespace and record.details:
+            return decode_record((await contents.get([record.details]))[0], ImportDetails).assumed_inputs
+    return []
 
 
 async def get_attached_blobs(store: CatalogTransport, digests: list[Digest]) -> list[Blob | None]:

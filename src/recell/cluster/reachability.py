@@ -1,7 +1,8 @@
-"""Confirms that everything a content references is in the store."""
+"""Confirms that everything a content references is in the store or in an attached bundle."""
 
 from collections.abc import Sequence
 
+from recell.cluster.imports import exclude_attached
 from recell.cluster.store_client import StoreClient
 from recell.formats.content import Content, get_digest, get_roots
 from recell.formats.digest import Digest, split_digests
@@ -22,6 +23,7 @@ async def find_missing_contents(client: StoreClient, contents: Sequence[Content]
                     next_level.append(child)
                 parents.setdefault(child, []).append(digest)
         level = next_level
+    missing = await exclude_attached(client, missing)
     incomplete: set[Digest] = set()
     while missing:
         incomplete.add(digest := missing.pop())

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from recell.bundle.service import BundleService
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator import open_coordinator
@@ -40,6 +41,7 @@ async def add_store_services(
     store = services.add(StoreService(config, node, coordinator, storage))
     services.add(QueueService(store))
     services.add(CatalogService(coordinator))
+    services.add(BundleService(config, node, coordinator))
     services.add(StatusService(get_status))
 
 

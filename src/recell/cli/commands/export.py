@@ -27,11 +27,25 @@ from recell.notebook.checkpoints import find_checkpoint
     help="Where --with-inputs finds the notebook's own inputs. Default: the working directory.",
 )
 @click.option("--since", "base_urls", metavar="BUNDLE", multiple=True, help="Leave out what BUNDLE holds.")
-@click.option("--exclude-variable", "excluded_variables", metavar="PATTERN", multiple=True, help="Leave out matching variables.")
-@click.option("--exclude-file", "excluded_files", metavar="PATTERN", multiple=True, help="Leave out matching written files, inputs and local modules.")
+@click.option(
+    "--exclude-variable",
+    "excluded_variables",
+    metavar="PATTERN",
+    multiple=True,
+    help="Leave out matching variables.",
+)
+@click.option(
+    "--exclude-file",
+    "excluded_files",
+    metavar="PATTERN",
+    multiple=True,
+    help="Leave out matching written files, inputs and local modules.",
+)
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Show what would leave the site; write nothing.")
 @click.option("--list", "should_list", is_flag=True, help="List the unfinished exports.")
-@click.option("--abort", "aborted_id", metavar="ID", help="Abort the unfinished export with this id or location.")
+@click.option(
+    "--abort", "aborted_id", metavar="ID", help="Abort the unfinished export with this id or location."
+)
 @json_option
 @cluster_option
 def command(
@@ -70,7 +84,9 @@ def _export_bundle(session: Session, name: str, url: str, options: ExportOptions
     store = session.store
     exporter = Exporter(store.client, name, url, options, session.get_view())
     if run := store.run(exporter.find_pinned_run()):
-        print_line(f"Resuming the export of checkpoint {get_digest(run.checkpoint).hex()[:12]}", is_notice=True)
+        print_line(
+            f"Resuming the export of checkpoint {get_digest(run.checkpoint).hex()[:12]}", is_notice=True
+        )
     else:
         run = store.run(exporter.pin_run(find_checkpoint(session, name).run))
     with show_progress("Exported") as on_progress:
@@ -80,7 +96,9 @@ def _export_bundle(session: Session, name: str, url: str, options: ExportOptions
     if as_json:
         print_json(report)
         return
-    print_line(f"Exported {report.name} to {report.location}: {format_size(report.bytes)}, {report.task_count} tasks")
+    print_line(
+        f"Exported {report.name} to {report.location}: {format_size(report.bytes)}, {report.task_count} tasks"
+    )
     print_section("Excluded variables", report.excluded_variables, None)
     print_line(f"Digest: {report.digest}")
 
@@ -88,7 +106,13 @@ def _export_bundle(session: Session, name: str, url: str, options: ExportOptions
 def _print_exports(pins: list[Pin], as_json: bool) -> None:
     columns = ("id", "name", "location", "user", "started")
     rows = [
-        (pin.pin_id, pin.run.name, pin.location, pin.user, time.strftime("%Y-%m-%dT%H:%M:%S%z", time.localtime(pin.created_at)))
+        (
+            pin.pin_id,
+            pin.run.name,
+            pin.location,
+            pin.user,
+            time.strftime("%Y-%m-%dT%H:%M:%S%z", time.localtime(pin.created_at)),
+        )
         for pin in pins
     ]
     if as_json:

@@ -24,8 +24,15 @@ from recell.tracing.view import capture_view
     type=click.Path(file_okay=False),
     help="Write the notebook, its local modules and included inputs here.",
 )
-@click.option("--attach", "should_attach", is_flag=True, help="Return once the notebook is usable; store nodes copy the results afterwards.")
-@click.option("--expect-digest", "expected_digest", metavar="HEX", help="Refuse a bundle with another digest.")
+@click.option(
+    "--attach",
+    "should_attach",
+    is_flag=True,
+    help="Return once the notebook is usable; store nodes copy the results afterwards.",
+)
+@click.option(
+    "--expect-digest", "expected_digest", metavar="HEX", help="Refuse a bundle with another digest."
+)
 @json_option
 @cluster_option
 def command(
@@ -42,14 +49,21 @@ def command(
     """
     reader = BundleReader(bundle, expected_digest)
     view = capture_view(os.path.realpath(output_directory)) if output_directory else None
-    with contextlib.closing(BlockingStore(resolve_cluster())) as store, show_progress("Imported") as on_progress:
-        report = store.run(Importer(store.client, reader, name, on_progress).import_bundle(should_attach, view))
+    with (
+        contextlib.closing(BlockingStore(resolve_cluster())) as store,
+        show_progress("Imported") as on_progress,
+    ):
+        report = store.run(
+            Importer(store.client, reader, name, on_progress).import_bundle(should_attach, view)
+        )
     print_line("Running this notebook or loading its variables runs its author's code.", is_notice=True)
     if as_json:
         print_json(report)
         return
     if report.is_attached:
-        print_line(f"Attached {report.name}. Keep {bundle} until `recell list` no longer shows it as attached.")
+        print_line(
+            f"Attached {report.name}. Keep {bundle} until `recell list` no longer shows it as attached."
+        )
     else:
         print_line(f"Imported {report.name}: {format_size(report.added_bytes)} were new to the store")
     print_line(f"Digest: {report.digest}")

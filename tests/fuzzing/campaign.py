@@ -13,7 +13,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.fuzzing.programs import Program
+from tests.fuzzing.programs import PREAMBLE, Program
 from tests.support.notebooks import Project
 
 ORACLE_PATH = Path(__file__).with_name("oracle.py")
@@ -62,7 +62,9 @@ def run_sequence(seed, edit_count):
             try:
                 result, needless = check_run(program, project, seen_inputs)
             except AssertionError as error:
-                cells = "\n".join(f"--- {index}\n{cell}" for index, cell in enumerate(program.cells, 1))
+                cells = "\n".join(
+                    f"--- {index}\n{cell}" for index, cell in [*enumerate(program.cells, 1)][len(PREAMBLE) :]
+                )
                 print(f"FAILED seed={seed} step={step} edit={kind}: {error}\n{cells}", file=sys.stderr)
                 return counts + collections.Counter(failures=1)
             for index in needless:

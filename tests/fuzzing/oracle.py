@@ -115,4 +115,5 @@ if __name__ == "__main__":
     else:
         import recell
 
+        sys.path.insert(0, os.getcwd())
         print(json.dumps(describe_variables(recell.load_checkpoint(sys.argv[2]))))

@@ -9,6 +9,8 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from recell.client.lost_results import SupersededResults
 from recell.client.registration import Registration
 from recell.client.task_log import TaskLog
@@ -69,7 +71,10 @@ class Session:
 
     def get_view(self) -> View:
         """Return the present view. It is the same object for as long as nothing changes."""
-        if (view := capture_view(self.directory)) != self._view:
+        view = capture_view(self.directory)
+        if context := get_task_context():
+            view = replace(context.view, working_directory=view.working_directory, environ=view.environ)
+        if view != self._view:
             self._view = view
         return self._view
 

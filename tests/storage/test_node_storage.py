@@ -228,12 +228,16 @@ def test_second_open_of_a_directory_is_refused(tmp_path):
         NodeStorage(tmp_path)
 
 
-def test_unused_records_are_selected_by_last_put():
-    now = 1000.0
-    engine = SimulatedDisk().open_engine(get_time=lambda: now)
+def test_use_times_follow_puts_and_touches_but_not_moves():
+    now, disk = 1000, SimulatedDisk()
+    engine = disk.open_engine(pack_size=1, get_time=lambda: now)
+    moved, touched = (create_random_blob(random.Random(seed)) for seed in range(2))
     engine.put_records([(KEY, b"")])
-    now = 1100.0
-    assert engine.select_unused([KEY], 50) == [KEY]
-    assert engine.select_unused([KEY], 200) == []
-    now = 0.0
-    assert engine.select_unused([KEY], 0) == [KEY]
+    engine.put_blobs([moved, touched])
+    engine.commit()
+    now = 2000
+    engine.move_blobs([moved])
+    engine.touch_blobs([touched.digest])
+    engine.commit()
+    expected = {KEY: 1000, moved.digest: 1000, touched.digest: 2000}
+    assert disk.open_engine().get_use_times([*expected, bytes(32)]) == expected

@@ -64,6 +64,7 @@ class CatalogClient:
         run_id: str,
         namespace: str = SHARED_NAMESPACE,
         import_record: ImportRecord | None = None,
+        cell_outcomes: tuple[tuple[str, str], ...] = (),
     ) -> None:
         """Make `checkpoint` the head of `name`, in place of any earlier checkpoint of `run_id`.
 
@@ -72,7 +73,9 @@ class CatalogClient:
         """
         if self.session is None:
             raise SessionExpiredError(f"Committing {name!r} needs an open session")
-        run = Run(name, run_id, checkpoint, namespace, self._client_id, next(self._commit_numbers))
+        run = Run(
+            name, run_id, checkpoint, namespace, self._client_id, next(self._commit_numbers), cell_outcomes
+        )
         await self._store.call_any(messages.COMMIT, messages.CommitRequest(self.session, run, import_record))
 
     async def check_writable(self, name: str) -> None:

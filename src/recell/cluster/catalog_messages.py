@@ -41,6 +41,8 @@ class Run(msgspec.Struct, frozen=True):
     namespace: str = SHARED_NAMESPACE
     client_id: str = ""
     commit_number: int = 0
+    cell_outcomes: tuple[tuple[str, str], ...] = ()
+    """The status and reason of each code cell, for display."""
     user: str = ""
     committed_at: float = 0.0
 

@@ -9,6 +9,7 @@ from recell.bundle.service import BundleService
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator import open_coordinator
+from recell.cluster.gc.services import create_maintenance_services
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
 from recell.execution.queue_service import QueueService
@@ -41,6 +42,8 @@ async def add_store_services(
     store = services.add(StoreService(config, node, coordinator, storage))
     services.add(QueueService(store))
     services.add(CatalogService(coordinator))
+    for service in create_maintenance_services(store, coordinator):
+        services.add(service)
     services.add(BundleService(config, node, coordinator))
     services.add(StatusService(get_status))
 

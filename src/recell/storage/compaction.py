@@ -10,7 +10,7 @@ from recell.storage.scans import iterate_locations, split_by_weight, split_reads
 
 MAX_DEAD_FRACTION = 0.1
 # What a blob's index row adds to its group. A copy needs it too, so it counts as live.
-LOGGED_ROW_SIZE = 57
+LOGGED_ROW_SIZE = 61
 MAX_BLOBS_PER_PASS = 250_000
 
 
@@ -50,9 +50,7 @@ async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
                 contents[location.pack][digest] = location
     for pack, locations in contents.items():
         for digests in split_reads(locations):
-            blobs = [blob for blob in await storage.read_blobs(digests) if blob]
-            deleted_digests = set(engine.find_missing(digests))
-            engine.append_blobs(blob for blob in blobs if blob.digest not in deleted_digests)
+            engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
             await storage.sync()
         # A deletion that emptied the pack may not be durable yet.
         await storage.sync()

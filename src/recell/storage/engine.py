@@ -7,7 +7,7 @@ import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from recell.formats.blob import Blob
-from recell.formats.digest import Buffer, Digest
+from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
 from recell.formats.entry import EntryKind, Key
 from recell.formats.errors import CorruptDataError, StorageFullError
 from recell.formats.pack import encode_record_header, parse_record
@@ -86,12 +86,12 @@ class StorageEngine:
             self.commit()
 
     def get_records(self, keys: Sequence[Key]) -> list[bytes | None]:
-        return [value and value[USE_TIME_SIZE:] for value in self.table.get(keys)]
+        return [value and value[:-USE_TIME_SIZE] for value in self.table.get(keys)]
 
     def put_records(self, records: Iterable[tuple[Key, bytes]]) -> None:
         """Insert or overwrite `records`, and set their last-use time."""
-        use_time = int(self.get_time()).to_bytes(USE_TIME_SIZE)
-        self._write({key: use_time + value for key, value in records})
+        use_time = self._encode_time()
+        self._write({key: value + use_time for key, value in records})
 
     def delete_records(self, keys: Iterable[Key]) -> None:
         self._write(dict.fromkeys(keys))
@@ -107,17 +107,21 @@ class StorageEngine:
         rows: list[tuple[bytes, bytes]] = []
         for kind in sorted(kinds):
             rows += self._scan(bytes([kind]), prefixes, after, limit - len(rows))
-        return [(key, value[USE_TIME_SIZE:]) for key, value in rows]
+        return [(key, value[:-USE_TIME_SIZE]) for key, value in rows]
 
-    def select_unused(self, keys: Sequence[Key], duration: float) -> list[Key]:
-        """Return the `keys` whose records exist and were last put at least `duration` seconds ago."""
-        # Times are truncated to seconds. A duration of 0 ignores them, in case the clock went back.
-        cutoff = self.get_time() - duration - 1 if duration else float("inf")
-        return [
-            key
-            for key, value in zip(keys, self.table.get(keys), strict=True)
-            if value and int.from_bytes(value[:USE_TIME_SIZE]) <= cutoff
-        ]
+    def get_use_times(self, names: Sequence[Key | Digest]) -> dict[bytes, int]:
+        """Return when each stored record or blob was last put or touched, truncated to seconds."""
+        rows = self.table.get([BLOB_PREFIX + name if len(name) == DIGEST_SIZE else name for name in names])
+        return {
+            name: int.from_bytes(row[-USE_TIME_SIZE:], "little")
+            for name, row in zip(names, rows, strict=True)
+            if row
+        }
+
+    def touch_blobs(self, digests: Sequence[Digest]) -> None:
+        keys, use_time = [BLOB_PREFIX + digest for digest in digests], self._encode_time()
+        rows = zip(keys, self.table.get(keys), strict=True)
+        self._write({key: row[:-USE_TIME_SIZE] + use_time for key, row in rows if row})
 
     def get_metadata(self, name: str) -> bytes | None:
         return self.table.get([METADATA_PREFIX + name.encode()])[0]
@@ -136,18 +140,23 @@ class StorageEngine:
     def put_blobs(self, blobs: Iterable[Blob]) -> None:
         """Store the absent `blobs`. The caller has verified them, and leaves their buffers unchanged."""
         blobs_by_digest = {blob.digest: blob for blob in blobs}
-        self.append_blobs([blobs_by_digest[digest] for digest in self.find_missing(list(blobs_by_digest))])
+        self._append_blobs(map(blobs_by_digest.__getitem__, self.find_missing(list(blobs_by_digest))), {})
 
-    def append_blobs(self, blobs: Iterable[Blob]) -> None:
-        """Write a new copy of each blob, which replaces any stored one."""
-        group = self._open_group
+    def move_blobs(self, blobs: Sequence[Blob]) -> None:
+        """Copy `blobs` to the end of the log, except those that have been deleted."""
+        use_times = self.get_use_times([blob.digest for blob in blobs])
+        self._append_blobs([blob for blob in blobs if blob.digest in use_times], use_times)
+
+    def _append_blobs(self, blobs: Iterable[Blob], use_times: Mapping[Digest, int]) -> None:
+        group, now = self._open_group, int(self.get_time())
         pack, group_offset = group.start
         changes: Changes = {}
         for blob in blobs:
             header = encode_record_header(blob)
             size = len(header) + len(blob.data)
-            location = LOCATION.pack(pack, group_offset + group.size, size, len(blob.children))
-            changes[BLOB_PREFIX + blob.digest] = location
+            changes[BLOB_PREFIX + blob.digest] = LOCATION.pack(
+                pack, group_offset + group.size, size, len(blob.children), use_times.get(blob.digest, now)
+            )
             group.buffers += (header, blob.data)
             group.size += size
             group.blobs[blob.digest] = blob
@@ -280,6 +289,9 @@ class StorageEngine:
             self.table.apply(changes)
             self.write_position += 1
             self.on_write()
+
+    def _encode_time(self) -> bytes:
+        return int(self.get_time()).to_bytes(USE_TIME_SIZE, "little")
 
     def _write_disk_id(self) -> None:
         self._write({DISK_ID_KEY: self.disk_id.encode()})

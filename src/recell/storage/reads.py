@@ -20,7 +20,7 @@ def read_records(
         extents: list[tuple[int, int]] = []
         slices = []
         for digest in digests:
-            _, offset, size, _ = locations[digest]
+            offset, size = locations[digest].offset, locations[digest].size
             start = extents.pop()[0] if extents and offset - sum(extents[-1]) <= MAX_GAP_SIZE else offset
             slices.append((digest, len(extents), slice(offset - start, offset - start + size)))
             extents.append((start, offset - start + size))

@@ -1,7 +1,7 @@
 """The key spaces and value layouts of index rows.
 
-A record's row key is its index key, whose kind byte is below the other prefixes. Its value is the
-last-use time followed by the caller's bytes.
+A record's row key is its index key, whose kind byte is below the other prefixes. The values
+of record and blob rows end with the last-use time.
 """
 
 import struct
@@ -14,8 +14,8 @@ DISK_ID_KEY = b"s/disk-id"
 LOG_POSITION_KEY = b"s/log-position"
 
 ALL_PREFIXES = range(1 << 16)
-USE_TIME_SIZE = 5
-LOCATION = struct.Struct("<IQII")
+USE_TIME_SIZE = 4
+LOCATION = struct.Struct("<IQIII")
 LOG_POSITION = struct.Struct("<IQ")
 
 
@@ -26,3 +26,4 @@ class Location(NamedTuple):
     offset: int
     size: int
     children_size: int
+    use_time: int

@@ -10,6 +10,7 @@ from recell.storage.engine import StorageEngine
 from recell.storage.rows import ALL_PREFIXES, Location
 
 BATCH_SIZE = 256
+BATCH_PAUSE = 0.001
 BATCH_BYTES = 2 * 1024 * 1024
 
 T = TypeVar("T")
@@ -23,7 +24,7 @@ async def iterate_records(
     while records := engine.scan_records(prefixes, after, BATCH_SIZE, kinds):
         after = records[-1][0]
         yield records
-        await asyncio.sleep(0)
+        await asyncio.sleep(BATCH_PAUSE)
 
 
 async def iterate_locations(
@@ -34,7 +35,7 @@ async def iterate_locations(
     while locations := engine.scan_locations(prefixes, after, BATCH_SIZE):
         after = max(locations)
         yield locations
-        await asyncio.sleep(0)
+        await asyncio.sleep(BATCH_PAUSE)
 
 
 def split_reads(locations: Mapping[Digest, Location]) -> Iterator[list[Digest]]:

@@ -1,1 +1,1 @@
-"""Concurrent garbage collection across the store nodes."""
+"""Garbage collection, fsck and usage accounting: distributed traversals of the whole store."""

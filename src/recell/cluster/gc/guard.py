@@ -1,5 +1,6 @@
 """The epoch stamps that order a primary's confirmations against GC's deletions."""
 
+import array
 from collections.abc import Collection
 
 import msgspec
@@ -9,7 +10,9 @@ from recell.formats.errors import SessionExpiredError
 GC_STATE_KEY = "gc/state"
 # The epoch of a request outside any session. It is never refused, and protects nothing from later cycles.
 NO_SESSION_EPOCH = 0
-MAX_STAMP_COUNT = 2_000_000
+MAX_STAMP_COUNT = 250_000
+MAX_RECENTLY_USED_COUNT = 1_000_000
+_SLOT_BYTES = 3
 
 
 class GcState(msgspec.Struct, frozen=True):
@@ -27,21 +30,23 @@ def decode_gc_state(value: bytes | None) -> GcState:
 class GcGuard:
     """Remembers, in memory only, the highest epoch at which each index key or blob digest was used.
 
-    Every object counts as stamped with at least the floor epoch. Raising the floor is always safe,
-    and covers the stamps that a restart, a promotion or MAX_STAMP_COUNT loses.
+    Every object counts as stamped with at least the floor epoch. That covers the stamps lost in a
+    restart or held by a former primary. Beyond MAX_STAMP_COUNT, stamps move to a fixed array of slots that
+    names share. Both can only overestimate a stamp, which is safe.
     """
 
     def __init__(self) -> None:
         self.state = GcState(epoch=0, horizon=0)
         self._floor = 0
         self._stamps: dict[int, set[bytes]] = {}
+        self._slots = array.array("I")
         self._recently_used: set[bytes] = set()
 
     def observe(self, state: GcState, *, promoted: bool = False) -> None:
         """Adopt `state` from the coordinator snapshot that also gave this node its placement."""
         if promoted or not self._floor:
             self._floor = max(self._floor, state.epoch)
-        if state.epoch > self.state.epoch:
+        if (state.epoch, state.horizon) > (self.state.epoch, self.state.horizon):
             self.state = state
             self._stamps = {epoch: names for epoch, names in self._stamps.items() if epoch >= state.horizon}
 
@@ -51,25 +56,41 @@ class GcGuard:
             raise SessionExpiredError(f"Session epoch {epoch} is below the GC horizon {self.state.horizon}")
 
     def stamp(self, names: Collection[bytes], epoch: int) -> None:
-        """Protect the keys or digests in `names` while a session of `epoch` or lower is registered."""
+        """Protect the keys or digests in `names` while a session of `epoch` or lower is registered.
+
+        `epoch` must not exceed `state.epoch`.
+        """
         self.check_epoch(epoch)
         self._stamps.setdefault(epoch or self.state.epoch, set()).update(names)
-        if len(self._recently_used) < MAX_STAMP_COUNT:
+        if len(self._recently_used) < MAX_RECENTLY_USED_COUNT:
             self._recently_used.update(names)
         if sum(map(len, self._stamps.values())) > MAX_STAMP_COUNT:
-            self._floor = max(self._floor, *self._stamps)
-            self._stamps.clear()
+            self._move_stamps_to_slots()
 
-    def select_unstamped(self, names: Collection[bytes]) -> set[bytes]:
-        """Return the `names` stamped below the horizon. The caller deletes them before it yields."""
-        if self._floor >= self.state.horizon:
+    def select_unstamped(self, names: Collection[bytes], horizon: int) -> set[bytes]:
+        """Return the `names` stamped below `horizon`. The caller deletes them before it yields.
+
+        Nothing is returned for an outdated `horizon`, whose stamps are forgotten.
+        """
+        if horizon <= self._floor or horizon < self.state.horizon:
             return set()
         unstamped = set(names)
-        for stamped in self._stamps.values():
-            unstamped = unstamped - stamped
+        for epoch, stamped in self._stamps.items():
+            if epoch >= horizon:
+                unstamped = unstamped - stamped
+        if self._slots:
+            return {name for name in unstamped if self._slots[int.from_bytes(name[-_SLOT_BYTES:])] < horizon}
         return unstamped
 
     def take_recently_used(self) -> set[bytes]:
         """Return the names stamped since the last call, for updating their last-use times."""
         names, self._recently_used = self._recently_used, set()
         return names
+
+    def _move_stamps_to_slots(self) -> None:
+        slots = self._slots = self._slots or array.array("I", [0]) * 256**_SLOT_BYTES
+        epoch = self.state.epoch
+        for names in self._stamps.values():
+            for name in names:
+                slots[int.from_bytes(name[-_SLOT_BYTES:])] = epoch
+        self._stamps.clear()

@@ -1,0 +1,42 @@
+"""`recell gc`."""
+
+import click
+from rich.filesize import decimal
+
+from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.store_access import run_with_store
+from recell.cli.units import DURATION
+from recell.cluster.gc.client import call_collector
+from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcRequest
+
+
+@click.command("gc")
+@click.option(
+    "--keep-unused",
+    type=DURATION,
+    default=f"{DEFAULT_KEEP_UNUSED / 86400:g}d",
+    show_default=True,
+    help="Keep unreferenced data that was used within this time.",
+)
+@click.option("--dry-run", "is_dry_run", is_flag=True, help="Report without deleting.")
+@json_option
+@cluster_option
+def command(keep_unused: float, is_dry_run: bool, as_json: bool) -> None:
+    """Reclaim data that no checkpoint, export or running session references.
+
+    It is safe at any time, with any duration.
+    """
+    report = run_with_store(lambda store: call_collector(store, COLLECT, GcRequest(keep_unused, is_dry_run)))
+    if as_json:
+        print_json(report)
+        return
+    click.echo(
+        f"{'Would reclaim' if is_dry_run else 'Reclaimed'} {decimal(report.reclaimed_bytes)} "
+        f"({report.reclaimed_entries:,} entries, {report.reclaimed_blobs:,} blobs). "
+        f"{decimal(report.live_bytes)} is live "
+        f"({report.live_entries:,} entries, {report.live_blobs:,} blobs)."
+    )
+    if not is_dry_run:
+        click.echo(f"Compaction freed {decimal(report.freed_disk_bytes)} across all replicas.")
+    if report.open_sessions:
+        click.echo(f"Open sessions: {report.open_sessions}. Data used since the oldest one began is kept.")

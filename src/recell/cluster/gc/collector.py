@@ -1,0 +1,140 @@
+"""GC, fsck and usage accounting as sequences of traversal phases."""
+
+import asyncio
+import uuid
+from collections import defaultdict
+
+import msgspec
+
+from recell.cluster.catalog_messages import AuditEvent, Run
+from recell.cluster.catalog_tables import make_audit_write
+from recell.cluster.coordinator import Coordinator
+from recell.cluster.gc import marks, messages
+from recell.cluster.gc.driver import TraversalDriver
+from recell.cluster.gc.messages import (
+    FsckReport,
+    GcReport,
+    GcRequest,
+    Phase,
+    Problem,
+    TraversalPlan,
+    Usage,
+    UsageReport,
+)
+from recell.cluster.gc.roots import Roots, begin_cycle, read_roots, remove_expired_records
+from recell.cluster.gc.traversal import UNREADABLE_CHECKPOINT
+from recell.cluster.placement import Placement
+from recell.cluster.store_service import StoreService
+from recell.formats.content import get_digest
+from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
+from recell.rpc.connection import Connection
+from recell.rpc.handlers import HandlerTable
+
+# Each phase marks its survivors for the next, so referrers are swept before what they reference.
+SWEEP_PHASES = (Phase.SWEEP_CELL_ENTRIES, Phase.SWEEP_TASK_ENTRIES, Phase.SWEEP_BLOBS)
+
+
+class Collector:
+    """Clients call the primary of partition 0, so that cycles take turns. Overlapping ones are safe too."""
+
+    def __init__(self, store: StoreService, coordinator: Coordinator) -> None:
+        self._store = store
+        self._coordinator = coordinator
+        self._get_time = store.storage.engine.get_time
+        # fsck takes it too, because it would report what a concurrent cycle deletes as missing.
+        self._cycle_lock = asyncio.Lock()
+        self._metrics = {"gc_cycles_total": 0.0, "gc_reclaimed_bytes_total": 0.0}
+
+    def register(self, server: HandlerTable) -> None:
+        server.register(messages.COLLECT, self._collect_garbage)
+        server.register(messages.CHECK, self._check_store)
+        server.register(messages.MEASURE_USAGE, self._measure_usage)
+
+    def get_metrics(self) -> dict[str, float]:
+        return self._metrics
+
+    async def _collect_garbage(self, request: GcRequest, peer: Connection) -> GcReport:
+        if not request.keep_unused >= 0:
+            raise InvalidInputError(f"keep_unused must be at least 0 seconds, got {request.keep_unused}")
+        async with self._cycle_lock:
+            placement = await self._fetch_clean_placement()
+            if request.is_dry_run:
+                roots = await read_roots(self._coordinator)
+                horizon = roots.compute_horizon(roots.state.epoch + 1)
+            else:
+                await remove_expired_records(self._coordinator, self._get_time())
+                roots = await begin_cycle(self._coordinator)
+                horizon = roots.state.horizon
+            async with self._create_driver(placement, roots, request=request, horizon=horizon) as driver:
+                await driver.trace_marks(roots.list_marks())
+                _require_readable_checkpoints(roots, driver.problems)
+                for phase in SWEEP_PHASES:
+                    await driver.run_phase(phase)
+                    await driver.trace_marks()
+                if not request.is_dry_run:
+                    await self._record_cycle(peer, request, driver.counts["reclaimed_bytes"])
+                    await driver.run_phase(Phase.COMPACT)
+        return msgspec.convert({**driver.counts, "open_sessions": len(roots.session_epochs)}, GcReport)
+
+    async def _check_store(self, request: None, peer: Connection) -> FsckReport:
+        async with self._cycle_lock:
+            placement = await self._fetch_clean_placement()
+            roots = await read_roots(self._coordinator)
+            async with self._create_driver(placement, roots) as driver:
+                await driver.run_phase(Phase.VERIFY)
+                await driver.trace_marks(roots.list_marks())
+                await driver.run_phase(Phase.COMPARE_REPLICAS)
+        return msgspec.convert({**driver.counts, "problems": driver.problems}, FsckReport)
+
+    async def _measure_usage(self, request: None, peer: Connection) -> UsageReport:
+        placement = await self._fetch_clean_placement()
+        roots = await read_roots(self._coordinator)
+        runs_by_notebook, runs_by_user = defaultdict(set), defaultdict(set)
+        for run in roots.runs:
+            runs_by_notebook[run.name].add(run)
+            runs_by_user[run.name.partition("/")[0] if "/" in run.name else run.user].add(run)
+
+        async def measure_runs(name: str, runs: set[Run]) -> Usage:
+            # Every mark is optional, so that no blob is traced under two tags and counted twice.
+            async with self._create_driver(placement, roots, tolerates_missing_blobs=True) as driver:
+                await driver.trace_marks(
+                    marks.make_content_mark(marks.OPTIONAL_CHECKPOINT, run.checkpoint) for run in runs
+                )
+            return Usage(name, len(runs), driver.counts["traced_bytes"])
+
+        return UsageReport(
+            notebooks=[await measure_runs(*group) for group in sorted(runs_by_notebook.items())],
+            users=[await measure_runs(*group) for group in sorted(runs_by_user.items())],
+        )
+
+    async def _fetch_clean_placement(self) -> Placement:
+        await self._store.refresh()
+        placement = self._store.placement
+        if degraded_count := sum(not partition.is_clean for partition in placement.partitions):
+            raise ClusterUnavailableError(
+                f"{degraded_count} of {len(placement.partitions)} partitions lack a complete replica"
+            )
+        return placement
+
+    def _create_driver(self, placement: Placement, roots: Roots, **plan_fields: object) -> TraversalDriver:
+        plan = TraversalPlan(
+            uuid.uuid4().hex, placement.version, roots.namespaces, bool(roots.attached_namespaces)
+        )
+        return TraversalDriver(self._store.client, placement, msgspec.structs.replace(plan, **plan_fields))
+
+    async def _record_cycle(self, peer: Connection, request: GcRequest, reclaimed_bytes: int) -> None:
+        self._metrics["gc_cycles_total"] += 1
+        self._metrics["gc_reclaimed_bytes_total"] += reclaimed_bytes
+        if reclaimed_bytes:
+            detail = f"{reclaimed_bytes} bytes unused for {request.keep_unused:.0f} s"
+            event = AuditEvent(self._get_time(), peer.identity.user, "gc", "", detail)
+            await self._coordinator.transact({}, make_audit_write(event))
+
+
+def _require_readable_checkpoints(roots: Roots, problems: list[Problem]) -> None:
+    digests = {problem.name for problem in problems if problem.kind == UNREADABLE_CHECKPOINT}
+    if names := sorted({run.name for run in roots.runs if get_digest(run.checkpoint).hex() in digests}):
+        raise ClusterError(
+            f"Nothing was collected, because a checkpoint of {', '.join(names)} is unreadable; "
+            "see `recell fsck`, then import it again or drop it with `recell prune` or `recell delete`"
+        )

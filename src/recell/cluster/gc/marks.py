@@ -1,0 +1,87 @@
+"""Marks, and the set of them that one node keeps for one traversal.
+
+A mark is a tag byte followed by its subject. It ends with a digest, which routes it to a primary.
+"""
+
+import sqlite3
+from collections.abc import Iterable, Sequence
+from typing import TypeAlias
+
+from recell.formats.content import Content, get_digest, get_roots
+from recell.formats.digest import DIGEST_SIZE
+from recell.formats.entry import DIGEST_ONLY, Entry
+
+Mark: TypeAlias = bytes
+
+ENTRY = b"e"
+BLOB = b"b"
+CHECKPOINT = b"c"
+TASK_TREE = b"t"
+# Absence is not damage for an optional object or its descendants.
+OPTIONAL_BLOB = b"B"
+OPTIONAL_CHECKPOINT = b"C"
+# A key or digest for which fsck saw two replicas differ.
+SUSPECT = b"s"
+
+CACHE_KIB = 32 * 1024
+
+
+def make_content_mark(tag: bytes, content: Content) -> Mark:
+    return tag + content + get_digest(content)
+
+
+def get_marked_content(mark: Mark) -> Content:
+    return mark[1:-DIGEST_SIZE]
+
+
+def make_blob_marks(tag: bytes, contents: Iterable[Content]) -> list[Mark]:
+    return [tag + digest for digest in get_roots(contents)]
+
+
+def make_reference_marks(entry: Entry, blob_tag: bytes) -> list[Mark]:
+    """Return the marks of what `entry` references."""
+    marks = make_blob_marks(OPTIONAL_BLOB if entry.flags & DIGEST_ONLY else blob_tag, [entry.result])
+    marks += make_blob_marks(
+        blob_tag, (content for content in entry.get_contents() if content != entry.result)
+    )
+    return [*marks, make_content_mark(TASK_TREE, entry.tasks)] if entry.tasks else marks
+
+
+class MarkSet:
+    """A set that is also a queue of its new members. Beyond CACHE_KIB it spills to a temporary file."""
+
+    def __init__(self) -> None:
+        self._database = sqlite3.connect("")
+        self._database.executescript(
+            f"PRAGMA journal_mode = OFF; PRAGMA cache_size = -{CACHE_KIB};"
+            "CREATE TABLE marks (position INTEGER PRIMARY KEY, mark BLOB UNIQUE)"
+        )
+        self._position = 0
+
+    def close(self) -> None:
+        self._database.close()
+
+    def add(self, marks: Sequence[Mark]) -> None:
+        if marks:
+            values = ",".join(["(?)"] * len(marks))
+            self._database.execute(f"INSERT OR IGNORE INTO marks (mark) VALUES {values}", marks)
+
+    def take_new(self, limit: int) -> list[Mark]:
+        """Return up to `limit` marks that no earlier call returned."""
+        query = "SELECT position, mark FROM marks WHERE position > ? ORDER BY position LIMIT ?"
+        rows = self._database.execute(query, (self._position, limit)).fetchall()
+        self._position = rows[-1][0] if rows else self._position
+        return [mark for _, mark in rows]
+
+    def select_marked(self, names: Sequence[bytes], *tags: bytes) -> set[bytes]:
+        """Return the `names` that are marked with any of `tags`."""
+        marks = [tag + name for tag in tags for name in names]
+        query = f"SELECT mark FROM marks WHERE mark IN ({','.join('?' * len(marks))})"
+        return {mark[1:] for (mark,) in self._database.execute(query, marks)}
+
+    def scan_names(self, tag: bytes, after: bytes, limit: int) -> list[bytes]:
+        """Return, in order, the first `limit` names marked with `tag` that follow `after`."""
+        query = "SELECT mark FROM marks WHERE mark > ? ORDER BY mark LIMIT ?"
+        return [
+            mark[1:] for (mark,) in self._database.execute(query, (tag + after, limit)) if mark[:1] == tag
+        ]

@@ -1,0 +1,93 @@
+"""What a traversal takes from the coordinator: its roots and, for a GC cycle, a new epoch and horizon."""
+
+from msgspec.msgpack import encode
+
+from recell.cluster.catalog_messages import PinKind
+from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, PINS, RUNS, SESSIONS
+from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Snapshot
+from recell.cluster.gc import marks
+from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
+from recell.formats.entry import SHARED_NAMESPACE
+from recell.formats.errors import ClusterUnavailableError
+
+KERNEL_PIN_LIFETIME = 14 * 86400.0
+MAX_AUDIT_EVENTS = 10_000
+
+_ROOT_PREFIXES = (GC_STATE_KEY, SESSIONS.prefix, RUNS.prefix, PINS.prefix, IMPORTS.prefix)
+
+
+class Roots:
+    """The runs, pins, imports and sessions of one coordinator snapshot."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self.state = decode_gc_state(snapshot.get_value(GC_STATE_KEY))
+        self.runs = [
+            *RUNS.get_records(snapshot).values(),
+            *(pin.run for pin in PINS.get_records(snapshot).values()),
+        ]
+        self.imports = list(IMPORTS.get_records(snapshot).values())
+        self.session_epochs = [session.epoch for session in SESSIONS.get_records(snapshot).values()]
+        self.attached_namespaces = {record.namespace for record in self.imports if record.is_attached}
+        self.namespaces = sorted(
+            {
+                SHARED_NAMESPACE,
+                *(run.namespace for run in self.runs),
+                *(record.namespace for record in self.imports),
+            }
+        )
+
+    def compute_horizon(self, epoch: int) -> int:
+        return min([epoch, *self.session_epochs])
+
+    def list_marks(self) -> list[marks.Mark]:
+        root_marks = marks.make_blob_marks(marks.BLOB, (record.details for record in self.imports))
+        for run in self.runs:
+            tag = marks.OPTIONAL_CHECKPOINT if run.namespace in self.attached_namespaces else marks.CHECKPOINT
+            root_marks.append(marks.make_content_mark(tag, run.checkpoint))
+        return root_marks
+
+
+async def read_roots(coordinator: Coordinator) -> Roots:
+    return Roots(await coordinator.read(*_ROOT_PREFIXES))
+
+
+async def begin_cycle(coordinator: Coordinator) -> Roots:
+    """Increment the epoch, read the roots in the same transaction, and publish their horizon."""
+    previous = await coordinator.read(GC_STATE_KEY)
+    state = decode_gc_state(previous.get_value(GC_STATE_KEY))
+    snapshot = await _replace_state(
+        coordinator, previous, GcState(state.epoch + 1, state.horizon), _ROOT_PREFIXES
+    )
+    roots = Roots(snapshot)
+    roots.state = GcState(state.epoch + 1, roots.compute_horizon(state.epoch + 1))
+    await _replace_state(coordinator, snapshot, roots.state, ())
+    return roots
+
+
+async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
+    """Remove expired sessions and kernel pins, unused imports and the oldest audit events."""
+    snapshot = await coordinator.read(*_ROOT_PREFIXES, AUDIT_EVENTS.prefix)
+    used_namespaces = {run.namespace for run in Roots(snapshot).runs}
+    keys = [key for key, session in SESSIONS.get_records(snapshot).items() if session.expires_at < now]
+    keys += [
+        key
+        for key, pin in PINS.get_records(snapshot).items()
+        if pin.kind is PinKind.KERNEL and pin.created_at + KERNEL_PIN_LIFETIME < now
+    ]
+    keys += [
+        key for key, item in IMPORTS.get_records(snapshot).items() if item.namespace not in used_namespaces
+    ]
+    keys += list(AUDIT_EVENTS.get_records(snapshot))[:-MAX_AUDIT_EVENTS]
+    for start in range(0, len(keys), MAX_OPERATIONS):
+        conditions = {key: snapshot.get_revision(key) for key in keys[start : start + MAX_OPERATIONS]}
+        await coordinator.transact(conditions, dict.fromkeys(conditions))
+
+
+async def _replace_state(
+    coordinator: Coordinator, previous: Snapshot, state: GcState, read_prefixes: tuple[str, ...]
+) -> Snapshot:
+    conditions = {GC_STATE_KEY: previous.get_revision(GC_STATE_KEY)}
+    snapshot = await coordinator.transact(conditions, {GC_STATE_KEY: encode(state)}, read_prefixes)
+    if snapshot is None:
+        raise ClusterUnavailableError("another store node began a GC cycle")
+    return snapshot

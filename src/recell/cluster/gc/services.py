@@ -1,0 +1,20 @@
+"""The maintenance services of one store node."""
+
+from recell.cluster.coordinator import Coordinator
+from recell.cluster.gc.collector import Collector
+from recell.cluster.gc.schedule import GcSchedule
+from recell.cluster.gc.traversal_service import TraversalService
+from recell.cluster.gc.use_times import UseTimes
+from recell.cluster.store_service import StoreService
+from recell.storage.scrub import Scrubber
+
+
+def create_maintenance_services(store: StoreService, coordinator: Coordinator) -> list[object]:
+    use_times = UseTimes(store)
+    return [
+        use_times,
+        TraversalService(store, use_times),
+        Collector(store, coordinator),
+        GcSchedule(store, coordinator),
+        Scrubber(store.storage),
+    ]

@@ -1,0 +1,62 @@
+"""The phases in which a primary deletes what is unmarked, unstamped and unused."""
+
+import asyncio
+from collections.abc import Collection, Mapping
+
+from recell.cluster.gc import marks
+from recell.cluster.gc.traversal import Traversal
+from recell.cluster.gc.use_times import UseTimes
+from recell.cluster.placement import ObjectName
+from recell.formats.entry import EntryKind
+from recell.storage.compaction import compact_packs
+from recell.storage.scans import iterate_locations, iterate_records
+
+CELL_KINDS = (EntryKind.CELL, EntryKind.CELL_READS)
+TASK_KINDS = tuple(kind for kind in EntryKind if kind not in CELL_KINDS)
+
+
+class Sweeper:
+    """A sweep returns only after every replica has fsynced its deletions."""
+
+    def __init__(self, use_times: UseTimes) -> None:
+        self._use_times = use_times
+        self._compaction_lock = asyncio.Lock()
+
+    async def sweep_entries(self, traversal: Traversal, kinds: Collection[EntryKind]) -> None:
+        """Sweep the entries of `kinds` and mark the survivors, which are roots for the later phases."""
+        for prefixes in traversal.list_primary_prefixes():
+            async for records in iterate_records(traversal.store.storage.engine, prefixes, kinds):
+                sizes = {key: len(key) + len(record) for key, record in records}
+                marked = traversal.marks.select_marked(list(sizes), marks.ENTRY)
+                marked.update(key for key in sizes if key[0] == EntryKind.SUPERSEDED)
+                garbage = self._select_garbage(traversal, sizes, marked, "entries")
+                traversal.marks.add([marks.ENTRY + key for key in sizes if key not in garbage])
+                if garbage and not traversal.plan.request.is_dry_run:
+                    await traversal.store.delete(sorted(garbage), [])
+        # The scan did not see what an aborted cycle deleted here, and a backup may still hold that.
+        await traversal.store.delete([], [])
+
+    async def sweep_blobs(self, traversal: Traversal) -> None:
+        for prefixes in traversal.list_primary_prefixes():
+            async for locations in iterate_locations(traversal.store.storage.engine, prefixes):
+                sizes = {digest: location.size for digest, location in locations.items()}
+                marked = traversal.marks.select_marked(list(sizes), marks.BLOB, marks.OPTIONAL_BLOB)
+                garbage = self._select_garbage(traversal, sizes, marked, "blobs")
+                if garbage and not traversal.plan.request.is_dry_run:
+                    await traversal.store.delete([], sorted(garbage))
+
+    async def compact_storage(self, traversal: Traversal) -> None:
+        async with self._compaction_lock:
+            traversal.counts["freed_disk_bytes"] = await compact_packs(traversal.store.storage)
+
+    def _select_garbage(
+        self, traversal: Traversal, sizes: Mapping[ObjectName, int], marked: set[ObjectName], unit: str
+    ) -> set[ObjectName]:
+        """The caller deletes the result before it yields, so that no confirmation can intervene."""
+        traversal.check_placement()
+        unstamped = traversal.store.guard.select_unstamped(sizes.keys() - marked, traversal.plan.horizon)
+        garbage = self._use_times.select_unused(unstamped, traversal.plan.request.keep_unused)
+        for state, names in (("reclaimed", garbage), ("live", sizes.keys() - garbage)):
+            traversal.counts[f"{state}_{unit}"] += len(names)
+            traversal.counts[f"{state}_bytes"] += sum(map(sizes.__getitem__, names))
+        return garbage

@@ -1,0 +1,148 @@
+"""One node's share of a traversal: it follows the references of the objects whose primary it is."""
+
+import asyncio
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.content_client import ContentClient
+from recell.cluster.gc import marks, messages
+from recell.cluster.gc.marks import Mark, MarkSet, make_blob_marks, make_reference_marks
+from recell.cluster.gc.messages import PhaseResult, Problem, TraversalPlan
+from recell.cluster.placement import Placement
+from recell.cluster.replication.records import decode_records
+from recell.cluster.store_client import StoreClient
+from recell.cluster.store_service import StoreService
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.content import Content, get_digest
+from recell.formats.digest import Digest, split_digests
+from recell.formats.entry import Key, make_key
+from recell.formats.errors import ClusterUnavailableError, ContentMissingError
+from recell.formats.records import decode_record
+from recell.formats.task_tree import TaskTable
+from recell.storage.scans import BATCH_PAUSE, BATCH_SIZE
+
+MAX_LISTED_PROBLEMS = 100
+UNREADABLE_CHECKPOINT = "unreadable checkpoint"
+
+
+async def send_marks(
+    client: StoreClient, placement: Placement, traversal_id: str, new_marks: Iterable[Mark]
+) -> None:
+    """Return when the primary of each mark has added it to its set."""
+    remaining = iter(new_marks)
+    while batch := list(itertools.islice(remaining, 8 * BATCH_SIZE)):
+        marks_by_address = defaultdict(list)
+        for mark, index in zip(batch, placement.get_indexes(batch), strict=True):
+            marks_by_address[placement.members[placement.partitions[index].replicas[0]].address].append(mark)
+        await run_concurrently(
+            client.connections.call(
+                address, messages.ADD_MARKS, messages.MarkRequest(traversal_id, node_marks)
+            )
+            for address, node_marks in marks_by_address.items()
+        )
+
+
+class Traversal:
+    """Phases add to `counts` and call `report_problem`. Reading here stamps nothing."""
+
+    def __init__(self, plan: TraversalPlan, store: StoreService) -> None:
+        self.plan = plan
+        self.store = store
+        self.check_placement()
+        self.placement = store.placement
+        self.marks = MarkSet()
+        self.counts: Counter[str] = Counter()
+        self._problems: list[Problem] = []
+        self._contents = ContentClient(store.client)
+
+    def check_placement(self) -> None:
+        """Raise if a partition may have changed its primary, which would not have its marks."""
+        if self.store.placement.version != self.plan.placement_version:
+            raise ClusterUnavailableError("a store node failed or joined during the traversal")
+
+    def list_primary_prefixes(self) -> list[range]:
+        return list(
+            map(self.placement.get_prefixes, self.placement.select_primary_indexes(self.store.node_id))
+        )
+
+    def report_problem(self, kind: str, name: bytes, node_id: str = "") -> None:
+        self.counts["problem_count"] += 1
+        if sum(problem.kind == kind for problem in self._problems) < MAX_LISTED_PROBLEMS:
+            self._problems.append(Problem(kind, name.hex(), node_id or self.store.node_id))
+
+    def take_result(self) -> PhaseResult:
+        result = PhaseResult(dict(self.counts), self._problems)
+        self.counts, self._problems = Counter(), []
+        return result
+
+    async def send_marks(self, new_marks: Iterable[Mark]) -> None:
+        await send_marks(self.store.client, self.placement, self.plan.traversal_id, new_marks)
+
+    async def trace_marks(self) -> None:
+        """Mark what each new mark references, until this node has no new marks."""
+        while new_marks := self.marks.take_new(BATCH_SIZE):
+            self.counts["traced_marks"] += len(new_marks)
+            await self._trace_entries([mark[1:] for mark in new_marks if mark[:1] == marks.ENTRY])
+            for tag in (marks.BLOB, marks.OPTIONAL_BLOB):
+                await self._trace_blobs([mark[1:] for mark in new_marks if mark[:1] == tag], tag)
+            for mark in new_marks:
+                if mark[:1] == marks.TASK_TREE:
+                    await self._trace_task_tree(marks.get_marked_content(mark))
+                elif mark[:1] in (marks.CHECKPOINT, marks.OPTIONAL_CHECKPOINT):
+                    await self._trace_checkpoint(marks.get_marked_content(mark), mark[:1] == marks.CHECKPOINT)
+            await asyncio.sleep(BATCH_PAUSE)
+
+    async def _trace_entries(self, keys: list[Key]) -> None:
+        tag = marks.OPTIONAL_BLOB if self.plan.tolerates_missing_blobs else marks.BLOB
+        entry_lists = decode_records(self.store.storage.engine.get_records(keys))
+        await self.send_marks(
+            [
+                mark
+                for entries in entry_lists
+                for entry in entries
+                for mark in make_reference_marks(entry, tag)
+            ]
+        )
+
+    async def _trace_blobs(self, digests: list[Digest], tag: bytes) -> None:
+        storage = self.store.storage
+        _, locations = storage.engine.locate_blobs(digests)
+        self.counts["traced_bytes"] += sum(location.size for location in locations.values())
+        children = await storage.read_children(digests)
+        # A backup may hold a blob that this node has dropped as corrupt.
+        absent = [digest for digest in digests if digest not in children]
+        for digest, blob in zip(absent, await self.store.client.get_blobs(absent), strict=True):
+            if blob is not None:
+                children[digest] = blob.children
+            elif tag == marks.BLOB:
+                self.report_problem("missing blob", digest)
+        await self.send_marks(tag + child for packed in children.values() for child in split_digests(packed))
+
+    async def _trace_checkpoint(self, content: Content, is_required: bool) -> None:
+        tag = marks.BLOB if is_required else marks.OPTIONAL_BLOB
+        await self.send_marks(make_blob_marks(tag, [content]))
+        try:
+            checkpoint = decode_record((await self._contents.get([content]))[0], Checkpoint)
+        except ContentMissingError:
+            if is_required:
+                self.report_problem(UNREADABLE_CHECKPOINT, get_digest(content))
+            return
+        new_marks = [mark for entry in checkpoint.cells for mark in make_reference_marks(entry, tag)]
+        for indexed in checkpoint.index_entries:
+            new_marks += make_reference_marks(indexed.entry, tag)
+            for namespace in self.plan.namespaces:
+                new_marks.append(marks.ENTRY + make_key(indexed.kind, indexed.fingerprint, namespace))
+        await self.send_marks(new_marks)
+
+    async def _trace_task_tree(self, content: Content) -> None:
+        try:
+            tables = decode_record((await self._contents.get([content]))[0], list[TaskTable])
+        except ContentMissingError:
+            return  # The tree's own blob mark reports this.
+        for table in tables:
+            # An entry may since have been discarded or replaced, so the results are marked directly too.
+            await self.send_marks(make_blob_marks(marks.OPTIONAL_BLOB, table.results))
+            for namespace in self.plan.namespaces:
+                await self.send_marks(marks.ENTRY + key for key in table.iterate_keys(namespace))

@@ -38,6 +38,9 @@ on SIGKILL, it survives `exec`, and forked task processes do not inherit it.
 Stopping all three etcd members at once made `cluster down` take 7.3 s, which matches etcd's timeout for handing leadership
 to another member. They now stop one at a time, and it takes 2.6 s.
 
+The first launch from a host list never formed a quorum: etcd compares a peer's source address with its certificate, and a
+host with several addresses connects from another one. That check is now off, since the separate CA already identifies members.
+
 ## Batch systems
 
 | Library | Why not |

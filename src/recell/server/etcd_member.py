@@ -4,7 +4,9 @@ import http.client
 import logging
 import os
 import platform
+import re
 import shutil
+import subprocess
 import time
 from pathlib import Path
 from typing import Any, NoReturn
@@ -58,6 +60,11 @@ def prepare_member(config: ClusterConfig, node: NodeConfig, listen_host: str) ->
     for prefix in ("", "peer-"):
         options[f"{prefix}client-cert-auth"] = "true"
         options |= {f"{prefix}{name}-file": data_directory / f"{name}.pem" for name in pem_files}
+    # The dedicated CA authenticates members. etcd's additional check of their source addresses fails on
+    # hosts with several interfaces. The option's name depends on the release.
+    usage = subprocess.run([executable, "--help"], capture_output=True, text=True)
+    for name in re.findall(r"--([\w-]*peer-skip-client-san-verification)", usage.stdout + usage.stderr)[:1]:
+        options[name] = "true"
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
 
 

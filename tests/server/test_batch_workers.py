@@ -1,0 +1,132 @@
+"""Scaling decisions, PBS job scripts, and workers under a real SLURM."""
+
+import contextlib
+import os
+import subprocess
+import sys
+
+import pytest
+
+from recell.server.batch.scaling import ScalingPolicy
+from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
+from tests.support.slurm import is_slurm_available, run_slurm
+
+CLIENT_SCRIPT = """
+import json, os, sys, time
+import recell
+
+@recell.task
+def record_execution(index, duration, log_path):
+    with open(log_path, "a") as log:
+        print(index, file=log)
+    time.sleep(duration)
+    return index
+
+count = int(sys.argv[1])
+refs = record_execution.map(range(count), duration=float(sys.argv[2]), log_path=sys.argv[3])
+assert refs.result() == list(range(count))
+"""
+
+
+def test_jobs_follow_the_queue_within_the_limits():
+    policy = ScalingPolicy(slots_per_job=8, min_job_count=0, max_job_count=3)
+    assert policy.decide_changes(0, {}, []) == (0, [])
+    assert policy.decide_changes(9, {}, []) == (2, [])
+    assert policy.decide_changes(9, {"1": "running", "2": "pending"}, []) == (0, [])
+    assert policy.decide_changes(900, {"1": "running", "2": "pending"}, ["1"]) == (1, [])
+    jobs = {"1": "running", "2": "pending", "3": "pending"}
+    assert policy.decide_changes(1, jobs, ["1"]) == (0, ["3"])
+    assert policy.decide_changes(0, jobs, ["1"]) == (0, ["3", "2"])
+    assert policy.decide_changes(1, {"1": "running"}, []) == (1, [])  # Job 1 is draining.
+    assert policy.failed_job_count == 0
+
+
+def test_jobs_that_never_connect_count_as_failed():
+    policy = ScalingPolicy(slots_per_job=1, min_job_count=1, max_job_count=1)
+    policy.record_submission("1")
+    assert policy.decide_changes(0, {}, []) == (1, [])
+    assert policy.failed_job_count == 1
+    policy.record_submission("2")
+    policy.decide_changes(0, {"2": "running"}, ["2"])
+    assert policy.failed_job_count == 0
+
+
+def test_pbs_script_requests_the_resources(tmp_path):
+    run_recell("cluster", "init", "--dir", tmp_path / "a b")
+    options = "--slots 4 --threads 2 --memory 32G --time 26h --queue normal --owner-only --print-script"
+    script = run_recell("workers", "pbs", "--cluster", tmp_path / "a b/cluster.toml", *options.split()).stdout
+    subprocess.run(["bash", "-n"], input=script, text=True, check=True)
+    for expected in (
+        "#PBS -l select=1:ncpus=8:mem=32768mb",
+        "#PBS -l walltime=26:00:00",
+        "#PBS -q normal",
+        "OMP_NUM_THREADS=2",
+        "--lifetime=93000s",
+        "--owner-only",
+        "a b/cluster.toml'",
+    ):
+        assert expected in script
+
+
+@pytest.fixture
+def slurm(monkeypatch):
+    if not is_slurm_available():
+        pytest.skip("needs root, slurmctld, slurmd and munge")
+    with run_slurm() as config_path:
+        monkeypatch.setenv("SLURM_CONF", str(config_path))
+        yield
+
+
+@contextlib.contextmanager
+def run_scaler(cluster_file, options):
+    command = [
+        *RECELL_COMMAND,
+        "workers",
+        "slurm",
+        "--cluster",
+        cluster_file,
+        "--interval=0.5s",
+        "--memory=2G",
+    ]
+    with subprocess.Popen([*command, *options.split()]) as process:
+        try:
+            yield
+            assert process.poll() is None
+        finally:
+            process.terminate()
+
+
+def run_each_task_once(cluster_file, directory, count, duration):
+    log_path = directory / "log" / "executions"
+    log_path.parent.mkdir()
+    environment = {
+        **os.environ,
+        "RECELL_CLUSTER": str(cluster_file),
+        "RECELL_IGNORE_PATHS": str(log_path.parent),
+    }
+    command = [sys.executable, "-c", CLIENT_SCRIPT, str(count), str(duration), log_path]
+    subprocess.run(command, cwd=directory, env=environment, check=True, timeout=200)
+    assert sorted(map(int, log_path.read_text().split())) == list(range(count))
+
+
+def list_job_states():
+    return subprocess.check_output(["squeue", "--noheader", "--states=all", "--format=%T"], text=True).split()
+
+
+def test_slurm_jobs_scale_up_from_zero_and_back(slurm, create_cluster, tmp_path):
+    cluster_file = create_cluster(stores=1, workers=0).issue_credential("alice")
+    with run_scaler(cluster_file, "--slots=1 --max-jobs=3 --idle-timeout=5s --owner-only"):
+        run_each_task_once(cluster_file, tmp_path, count=20, duration=0.2)
+        wait_until(lambda: set(list_job_states()) <= {"COMPLETED", "CANCELLED"})
+    result = run_recell(
+        "workers", "slurm", "--cluster", cluster_file, "--min-jobs=1", "--queue=absent", check=False
+    )
+    assert result.returncode == 1 and "partition" in result.stderr
+
+
+def test_slurm_jobs_drain_before_the_time_limit_and_are_replaced(slurm, create_cluster, tmp_path):
+    cluster_file = create_cluster(stores=1, workers=0).cluster_file
+    with run_scaler(cluster_file, "--slots=1 --max-jobs=1 --time=2m --drain-time=116s"):
+        run_each_task_once(cluster_file, tmp_path, count=6, duration=1.5)
+        wait_until(lambda: set(list_job_states()) <= {"COMPLETED", "CANCELLED"})
+    assert list_job_states().count("COMPLETED") >= 2

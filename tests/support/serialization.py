@@ -2,12 +2,14 @@
 
 import itertools
 import linecache
+import shutil
 import textwrap
 from typing import Any
 
 from recell.fingerprint.values import deserialize, serialize
 from recell.formats.content import Payload, get_digest
 from recell.formats.merkle import build_tree
+from tests.support.notebooks import Project
 
 _cell_numbers = itertools.count()
 
@@ -35,3 +37,18 @@ def compute_digest(value: object) -> str:
 
 def copy_value(value: object) -> Any:
     return deserialize(copy_frames(serialize(value)))
+
+
+def install_library(directory, name, version, source=""):
+    """Install or upgrade a one-module distribution in `directory`."""
+    for previous in directory.glob(f"{name}-*.dist-info"):
+        shutil.rmtree(previous)
+    (directory / f"{name}-{version}.dist-info").mkdir(parents=True)
+    (directory / f"{name}-{version}.dist-info/RECORD").write_text(f"{name}.py,,\n")
+    (directory / f"{name}.py").write_text(source)
+
+
+def run_script(project: Project, source: str) -> str:
+    """Run `source`, which may use COUNT and local modules, and return its standard output."""
+    path = project.write_file("script.py", "import sys; sys.path.insert(0, '')\n" + textwrap.dedent(source))
+    return project.run_python(path).stdout

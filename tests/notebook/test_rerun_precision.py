@@ -161,3 +161,33 @@ def test_reset_magic_deletes_restored_variables(project):
     project.check(["x = 1"])
     project.run(["x = 1", "%reset -f", "y = 2"])
     assert project.run(["x = 1", "%reset -f", "y = 2", "print('x' in globals(), y)"]).texts[3] == "False 2\n"
+
+
+def test_forked_workers_read_restored_variables(project):
+    fan_out = (
+        "import multiprocessing\ndef scale(x): return x * factor\n"
+        "with multiprocessing.Pool(2) as pool:\n    print(pool.map(scale, [1, {}]))"
+    )
+    project.check(["factor = 2", fan_out.format(2)])
+    project.check(["factor = 2", fan_out.format(3)], executed=[2])
+    project.check(["factor = 3", fan_out.format(3)], executed=[1, 2])
+
+
+def test_local_module_that_patches_a_library_affects_later_cells(project):
+    project.write_file("patches.py", "import math\nmath.level = 1")
+    project.check(["import math, patches", "print(math.level)"])
+    project.write_file("patches.py", "import math\nmath.level = 2")
+    project.check(executed=[1, 2])
+
+
+def test_restored_imports_wait_until_their_package_is_used(project):
+    start = ["import sys, matplotlib", "from matplotlib import dates"]
+    project.run(start)
+    assert project.run([*start, "print('matplotlib' in sys.modules)"]).texts[2] == "False\n"
+    project.check([*start, "print(matplotlib.dates.DAYS_PER_WEEK)"], executed=[3])
+
+
+def test_file_that_is_left_open_is_complete_after_the_run(project):
+    for _ in range(2):
+        project.run(["log = open('log.txt', 'w')", "log.write('entry');"])
+        assert (project.directory / "log.txt").read_text() == "entry"

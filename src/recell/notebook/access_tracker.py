@@ -104,6 +104,7 @@ class AccessTracker:
     def handle_code(self, code: CodeType, has_separate_locals: bool) -> None:
         """Account for `code`, which is about to execute."""
         names = find_code_names(code)
+        self._variables.imports.complete_imports(names.imports)
         self.attributes |= names.attributes
         self.imports.update(names.imports)
         self.outer_imports |= dict.fromkeys(names.outer_imports)
@@ -120,10 +121,14 @@ class AccessTracker:
             self._budget = budget
         self._namespace.set_observed(True)
 
-    def _stop_observing(self) -> None:
+    def read_named_globals(self) -> None:
+        """Count as read every global that the cell's code names, before it runs unobserved."""
         names, self._deferred_names = self._deferred_names, set()
         if names:
             self.read_variables(names)
+
+    def _stop_observing(self) -> None:
+        self.read_named_globals()
         if self._needs_observation:
             self._budget = sys.maxsize
         else:

@@ -99,6 +99,7 @@ class CellExecution:
         self._setup.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
         read_names = set(filter(is_tracked_name, tracker.reads))
         modules, imported_modules = self._find_used_modules(read_names)
+        self._setup.record_local_modules(imported_modules)
         local_modules = {name for name in modules | imported_modules if is_local_module(name)}
         uses_plots = has_mime_type(messages, "image/") or not _PLOT_ATTRIBUTES.isdisjoint(tracker.attributes)
         if uses_plots and "matplotlib" in sys.modules:

@@ -16,6 +16,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import SavedCell, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
+from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
 from recell.notebook.outputs import has_live_widgets
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
@@ -170,6 +171,9 @@ class Executor:
     def capture_idle_changes(self, execution: CellExecution) -> CellCapture | None:
         """End an idle period, and describe it if it changed a variable."""
         execution.stop_observing()
+        if any(name.endswith("autoreload") for name in self._shell.extension_manager.loaded):
+            # The extension patches functions in place, without executing their module.
+            self.runtime.modules.reloaded_names += adopt_edited_sources()
         if not execution.has_accessed_state():
             return None
         capture = execution.capture_cell(

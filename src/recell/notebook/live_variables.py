@@ -7,12 +7,13 @@ from typing import Any
 
 from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
+from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.external_variables import install_external_value
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.namespace import Namespace
 from recell.notebook.records import get_owner_module
 from recell.notebook.state import Binding, State
-from recell.notebook.value_description import hash_live_value
+from recell.notebook.value_description import hash_live_values
 from recell.tracing.scope import suspend_tracing
 
 # A smaller value is hashed again when loaded, so that an unstable encoding is not taken for a mutation.
@@ -42,9 +43,11 @@ class LiveVariables:
         namespace: Namespace,
         shell_values: dict[str, Any],
         store: ContentStore,
+        imports: DeferredImports,
         rebuild: Callable[[Binding, str], dict[str, Any]],
     ) -> None:
         self.namespace = namespace
+        self.imports = imports
         self.state = State()
         self._shell_values = shell_values
         self._store = store
@@ -102,6 +105,8 @@ class LiveVariables:
         if all(map(self.is_loaded, bindings)):
             return
         with self._lock, suspend_tracing():
+            members = [variable for binding in bindings for variable in binding.group.variables.values()]
+            self.imports.complete_imports(name for variable in members for name in variable.modules)
             # Rebuilding comes first: it also provides the classes of the rebuilt objects.
             for binding in bindings:
                 if not self.is_loaded(binding) and (cause := self._find_serialization_error(binding)):
@@ -128,14 +133,10 @@ class LiveVariables:
             if is_single_object:
                 values = dict.fromkeys(values, installed)
         self._values[binding] = values
-        self._digests[binding] = {
-            name: hash_live_value(values[name], self.namespace.globals)
-            for name, variable in binding.group.variables.items()
-            if name in values
-            and variable.modules
-            and not variable.error
-            and variable.size <= MAX_REHASHED_SIZE
-        }
+        if all(
+            item.size <= MAX_REHASHED_SIZE and not item.error for item in binding.group.variables.values()
+        ):
+            self._digests[binding] = hash_live_values(values, self.namespace.globals)
         skipped = {*overwritten_names, *self.collect_namespace_values()}
         self.namespace.update(
             {

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from recell.fingerprint.environment import is_library_path
-from recell.fingerprint.modules import is_local_module
+from recell.fingerprint.modules import get_local_modules, is_local_module
 from recell.formats.digest import hash_parts
 from recell.tracing.scope import suspend_tracing
 
@@ -37,6 +37,17 @@ def install_source_loader(on_load: Callable[[str, bool], None]) -> None:
     importlib.machinery.SourceFileLoader.get_code = load_code  # type: ignore[method-assign,assignment]
 
 
+def adopt_edited_sources() -> list[str]:
+    """Return the imported modules whose files were edited, and treat those files as being in effect."""
+    names = []
+    for name, module in get_local_modules().items():
+        path = getattr(module, "__file__", None) or ""
+        if (executed_source := _executed_sources.pop(path, None)) is not None:
+            _executed_sources[path] = read_source(path)
+            names += [name] * (_executed_sources[path] != executed_source)
+    return names
+
+
 def read_source(path: str) -> bytes:
     """Return the source of the module file at `path` that is or will be in effect."""
     if path in _executed_sources:
@@ -58,6 +69,11 @@ def hash_local_module(name: str) -> bytes:
     """Return a digest of the module's source without comments, or b"" if it is not a local file."""
     path = find_source_path(name)
     return _analyze_source(read_source(path))[0] if path else b""
+
+
+def parse_local_module(name: str) -> ast.Module | None:
+    path = find_source_path(name)
+    return _parse_source(read_source(path)) if path else None
 
 
 def find_import_closure(names: Iterable[str]) -> set[str]:
@@ -108,10 +124,7 @@ def _resolve_imports(imports: Iterable[str], package: str) -> list[str]:
 @functools.lru_cache(maxsize=4096)
 def _analyze_source(source: bytes) -> tuple[bytes, list[str]]:
     """Return the digest of `source` and the possibly relative module names that it imports."""
-    try:
-        with warnings.catch_warnings(action="ignore"):
-            tree = ast.parse(source)
-    except (SyntaxError, ValueError):
+    if (tree := _parse_source(source)) is None:
         return hash_parts(source), []
     imports = []
     for node in ast.walk(tree):
@@ -121,3 +134,11 @@ def _analyze_source(source: bytes) -> tuple[bytes, list[str]]:
             base = "." * node.level + (node.module or "")
             imports += [base, *(base + ("." if node.module else "") + alias.name for alias in node.names)]
     return hash_parts(ast.dump(tree).encode()), imports
+
+
+def _parse_source(source: bytes) -> ast.Module | None:
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            return ast.parse(source)
+    except (SyntaxError, ValueError):
+        return None

@@ -6,12 +6,16 @@ subclass that reports each access until a loop exhausts an access budget, and an
 then on. The two types have the same memory layout. See journal/namespace-tracking.md.
 """
 
+import collections
 import ctypes
+import sys
 from collections.abc import Iterator
 from typing import Any, Protocol
 
 _TYPE_POINTER_OFFSET = object.__basicsize__ - ctypes.sizeof(ctypes.c_void_p)
 _MISSING = object()
+# These modules copy the namespace only to look up a few names, as `DataFrame.query` does.
+_LAZY_COPY_CALLERS = frozenset({"pandas.core.computation.scope"})
 
 
 class NamespaceListener(Protocol):
@@ -137,7 +141,9 @@ def _create_observed_type(namespace: Namespace) -> type:
                 namespace.listener.handle_write(name)
             dict.clear(self)
 
-        def copy(self) -> dict[str, Any]:
+        def copy(self) -> Any:
+            if sys._getframe(1).f_globals.get("__name__") in _LAZY_COPY_CALLERS:
+                return collections.ChainMap({}, self)
             names = namespace.listener.handle_listing()
             for name in names:
                 namespace.listener.handle_read(name)

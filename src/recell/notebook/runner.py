@@ -115,7 +115,7 @@ class NotebookRunner:
             cell.report_tasks(report)
         for index, reason in executor.rebuilds.items():
             self.report.cells[index - 1].status, self.report.cells[index - 1].reason = "executed", reason
-        self.report.import_s = executor.runtime.setup_duration
+        self.report.import_s = executor.runtime.imports.duration
         if cell is None or (error is not None and not is_expected):
             self._handle_failure(error, report)
             return

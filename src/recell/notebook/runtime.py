@@ -1,9 +1,8 @@
 """Bringing this process to a state, and rebuilding the values that were not saved."""
 
 import contextlib
-import importlib
+import os
 import sys
-import time
 from collections.abc import Callable, Iterator
 from types import CodeType
 from typing import Any
@@ -12,6 +11,7 @@ from recell.fingerprint.variables import set_variable_resolver
 from recell.formats.content import ContentStore
 from recell.formats.errors import ClusterError, RecellError
 from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, get_open_figures, install_external_value
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.library_options import LibraryOptions
@@ -23,7 +23,7 @@ from recell.notebook.random_state import create_random_states
 from recell.notebook.records import SetupAction, get_owner_module
 from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Binding, Origin, State
-from recell.notebook.value_description import hash_live_value
+from recell.notebook.value_description import hash_live_values
 from recell.tracing.hooks.callers import is_library_import
 
 _AUDITED_EVENTS = frozenset({"exec", "sys._getframe", "os.putenv", "os.unsetenv"})
@@ -52,17 +52,17 @@ class Runtime:
     ) -> None:
         self.shell = shell
         self.process_settings = process_settings
-        self.variables = LiveVariables(shell.namespace, shell.user_ns_hidden, store, self._rebuild_group)
+        self._store = store
+        self.imports = DeferredImports()
+        self.variables = self._create_variables()
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
         self.random_states = create_random_states()
         self.assigned_environment: set[str] = set()
-        self.setup_duration = 0.0
-        self._store = store
         self._on_rebuild = on_rebuild
         self._applied_setup: tuple[SetupAction, ...] = ()
         set_variable_resolver(self._resolve_variable)
-        self._install_audit_hook()
+        self._install_hooks()
 
     def synchronize_process(self, state: State) -> None:
         """Repeat the imports and setup of the cells that were restored, and apply the settings of `state`."""
@@ -73,11 +73,9 @@ class Runtime:
             len(self._applied_setup),
         )
         if state.setup[common_count:]:
-            start_time = time.monotonic()
             with self.shell.mute_outputs():
                 for action in state.setup[common_count:]:
                     self._repeat_action(action)
-            self.setup_duration += time.monotonic() - start_time
         self._applied_setup = state.setup
         self.modules.record_initial_data()
         self.library_options.apply_settings(state.settings)
@@ -94,13 +92,13 @@ class Runtime:
 
     def replay_cell(self, origin: Origin, cause: str) -> tuple[dict[str, Any], Any]:
         """Execute an earlier cell silently on copies of its inputs. Return its variables and its result."""
-        namespace, shell, outer_variables = self.shell.namespace, self.shell, self.variables
+        shell, outer_variables = self.shell, self.variables
         with contextlib.ExitStack() as stack:
             stack.enter_context(shell.mute_outputs())
             stack.enter_context(self._isolate_namespace())
             stack.enter_context(self._use_settings(origin.state.settings))
             stack.callback(setattr, self, "variables", outer_variables)
-            self.variables = LiveVariables(namespace, shell.user_ns_hidden, self._store, self._rebuild_group)
+            self.variables = self._create_variables()
             self.variables.activate_state(origin.state)
             stack.enter_context(shell.use_listener(AccessTracker(self.variables)))
             try:
@@ -113,6 +111,12 @@ class Runtime:
             values = self.variables.get_loaded_values() | self.variables.collect_namespace_values()
         self._on_rebuild(origin, cause)
         return values, result
+
+    def _create_variables(self) -> LiveVariables:
+        shell = self.shell
+        return LiveVariables(
+            shell.namespace, shell.user_ns_hidden, self._store, self.imports, self._rebuild_group
+        )
 
     def _rebuild_group(self, binding: Binding, cause: str) -> dict[str, Any]:
         """Return the values of `binding`, and install the other groups that its cell reproduced."""
@@ -135,17 +139,15 @@ class Runtime:
         return values
 
     def _is_reproduced(self, binding: Binding, values: dict[str, Any]) -> bool:
-        namespace = self.shell.namespace.globals
-        return all(
-            name in values and (variable.error or hash_live_value(values[name], namespace) == variable.digest)
-            for name, variable in binding.group.variables.items()
-        )
+        variables = binding.group.variables
+        if not variables.keys() <= values.keys():
+            return False
+        digests = hash_live_values({name: values[name] for name in variables}, self.shell.namespace.globals)
+        return all(item.error or item.digest == digests[name] for name, item in variables.items())
 
     def _repeat_action(self, action: SetupAction) -> None:
         if action.module:
-            # The import may have needed a `sys.path` entry that is gone. Loading a value reports that.
-            with contextlib.suppress(ImportError):
-                importlib.import_module(action.module)
+            self.imports.add_import(action.module)
             return
         namespace = self.shell.namespace
         with self._isolate_namespace():
@@ -186,7 +188,7 @@ class Runtime:
         self.shell.namespace.listener.handle_read(name)
         return self.shell.namespace.get(name)
 
-    def _install_audit_hook(self) -> None:
+    def _install_hooks(self) -> None:
         namespace, audited_events = self.shell.namespace, _AUDITED_EVENTS
 
         def handle_event(event: str, arguments: tuple[Any, ...]) -> None:
@@ -202,4 +204,13 @@ class Runtime:
                 if caller not in _CODE_GENERATORS and not is_library_import():
                     tracker.handle_code(arguments[0], has_separate_locals=not caller.startswith("IPython."))
 
+        def prepare_fork() -> None:
+            # A shell escape forks too, but its child runs no notebook code.
+            is_shell_escape = sys._getframe(1).f_globals.get("__name__") == "pty"
+            if isinstance(namespace.listener, AccessTracker) and not is_shell_escape:
+                namespace.listener.read_named_globals()
+
         sys.addaudithook(handle_event)
+        os.register_at_fork(
+            before=prepare_fork, after_in_child=lambda: namespace.set_listener(self.shell.passive_listener)
+        )

@@ -9,6 +9,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.live_variables import LiveVariables
+from recell.notebook.local_modules import hash_local_module, parse_local_module
 from recell.notebook.packed_values import pack_values
 from recell.notebook.records import SetupAction
 from recell.notebook.setup_statements import SetupClassifier
@@ -44,8 +45,20 @@ class SetupRecorder:
             self.actions.append(action)
         else:
             self.volatile_reasons.append(f"changed library state in `{source.splitlines()[0]}`")
+        self._extend_digest(scope, source.encode(), action.arguments)
+
+    def record_local_modules(self, module_names: Iterable[str]) -> None:
+        """Make later cells depend on those of `module_names` that configure a library when imported."""
+        for name in sorted(module_names):
+            if name in sys.modules and (tree := parse_local_module(name)):
+                classifier = SetupClassifier(vars(sys.modules[name]).get)
+                for scope in {classifier.classify_statement(statement)[0] for statement in tree.body}:
+                    if scope is not None:
+                        self._extend_digest(scope, hash_local_module(name))
+
+    def _extend_digest(self, scope: SetupScope, *parts: bytes) -> None:
         previous = (self._variables.state.settings | self.settings).get(scope.value, b"")
-        self.settings[scope.value] = hash_parts(previous, source.encode(), action.arguments)
+        self.settings[scope.value] = hash_parts(previous, *parts)
 
     def _create_action(self, statement: ast.stmt, source: str) -> SetupAction:
         """Return `statement` with the present values of the variables that it and its functions name."""

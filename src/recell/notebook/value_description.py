@@ -6,12 +6,14 @@ import os
 import pathlib
 import sys
 import types
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
+
+import msgspec
 
 from recell.fingerprint.code_analysis import analyze_code
 from recell.formats.content import get_digest, get_size
-from recell.formats.digest import DIGEST_SIZE, Buffer
+from recell.formats.digest import DIGEST_SIZE, Buffer, hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.notebook.group_values import serialize_group
@@ -44,25 +46,57 @@ class ValueDescription:
     pickle: Buffer = b""
 
 
+def describe_values(values: dict[str, Any], namespace: dict[str, Any]) -> dict[str, ValueDescription]:
+    """Describe each of `values`.
+
+    Every artist of a matplotlib figure reaches the whole figure, which is slow to serialize. The
+    variables that hold artists of one figure therefore share one description, of all of them together.
+    """
+    joint_names: dict[object, list[str]] = {}
+    for name in sorted(values):
+        joint_names.setdefault(_find_figure(values[name]) or name, []).append(name)
+    descriptions = {}
+    for names in joint_names.values():
+        joint = _describe_together([values[name] for name in names], namespace)
+        for index, name in enumerate(names):
+            digest = hash_parts(joint.variable.digest, b"%d" % index) if index else joint.variable.digest
+            variable = msgspec.structs.replace(
+                joint.variable, digest=digest, type_name=_get_type_name(values[name])
+            )
+            descriptions[name] = replace(joint, variable=variable)
+    return {name: descriptions[name] for name in values}
+
+
 def describe_value(value: object, namespace: dict[str, Any]) -> ValueDescription:
-    type_name = _get_type_name(value)
+    return _describe_together([value], namespace)
+
+
+def hash_live_values(values: dict[str, Any], namespace: dict[str, Any]) -> dict[str, bytes]:
+    return {name: item.variable.digest for name, item in describe_values(values, namespace).items()}
+
+
+def is_widget(value: object) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get("ipywidgets"), "Widget", ()))
+
+
+def _describe_together(values: list[object], namespace: dict[str, Any]) -> ValueDescription:
     try:
-        serialized = serialize_group([value], namespace)
+        serialized = serialize_group(values, namespace)
     except SerializationError as error:
-        return _describe_unserializable(value, str(error))
+        return _describe_unserializable(values[0], str(error))
     if (
         "ipywidgets" in sys.modules
         and serialized.modules
         and any(map(is_widget, serialized.objects.values()))
     ):
-        return _describe_unserializable(value, "it holds a live widget")
+        return _describe_unserializable(values[0], "it holds a live widget")
     tree = build_tree(serialized.payload)
     size = get_size(tree.content)
     variable = Variable(
         get_digest(tree.content),
-        type_name,
+        _get_type_name(values[0]),
         size,
-        _create_preview(value) if size <= _MAX_PREVIEWED_SIZE else "",
+        _create_preview(values[0]) if size <= _MAX_PREVIEWED_SIZE else "",
         global_names=sorted(serialized.global_names),
         modules=sorted(serialized.modules | serialized.local_modules),
         has_notebook_code=serialized.has_code,
@@ -74,12 +108,14 @@ def describe_value(value: object, namespace: dict[str, Any]) -> ValueDescription
     return ValueDescription(variable, objects, serialized.borrowed, tree, serialized.sidecar, pickle)
 
 
-def hash_live_value(value: object, namespace: dict[str, Any]) -> bytes:
-    return describe_value(value, namespace).variable.digest
-
-
-def is_widget(value: object) -> bool:
-    return issubclass(type(value), getattr(sys.modules.get("ipywidgets"), "Widget", ()))
+def _find_figure(value: Any) -> object:
+    """Return the figure of an artist, or of the first artist in a list, tuple or array."""
+    artist_type = getattr(sys.modules.get("matplotlib.artist"), "Artist", ())
+    if type(value) in (list, tuple) and value:
+        value = value[0]
+    elif _get_type_name(value) == "numpy.ndarray" and value.dtype.hasobject and value.size:
+        value = value.flat[0]
+    return getattr(value, "figure", None) if issubclass(type(value), artist_type) else None
 
 
 def _is_stateless_definition(value: object) -> bool:

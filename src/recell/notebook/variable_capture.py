@@ -11,7 +11,7 @@ from recell.notebook.group_values import serialize_group
 from recell.notebook.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
-from recell.notebook.value_description import ValueDescription, describe_value
+from recell.notebook.value_description import ValueDescription, describe_values
 
 _MISSING = object()
 
@@ -57,7 +57,7 @@ def capture_variables(
     inherited = {name for binding in read_bindings for name in state.list_members(binding)} - rebound
     present |= {name: previous[name] for name in inherited if get_owner_module(name)} | external_values
     candidates = rebound | inherited | external_values.keys()
-    descriptions = {name: describe_value(present[name], namespace) for name in present if name in candidates}
+    descriptions = describe_values({name: present[name] for name in present if name in candidates}, namespace)
     for name in external_values:
         if descriptions[name].variable.error and name not in inherited:
             del descriptions[name]
@@ -93,7 +93,7 @@ def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> 
         retry = VariableChanges(values=changes.values, trees=changes.trees)
         _add_group(
             retry,
-            {name: describe_value(changes.values[name], namespace) for name in group.variables},
+            describe_values({name: changes.values[name] for name in group.variables}, namespace),
             namespace,
         )
         group.content, group.sidecar = retry.groups[0].content, retry.groups[0].sidecar
@@ -105,7 +105,7 @@ def _add_group(
 ) -> None:
     stored = [name for name, description in members.items() if description.tree is not None]
     tree, sidecar = (members[stored[0]].tree, members[stored[0]].sidecar) if stored else (None, b"")
-    if len(stored) > 1:
+    if any(members[name].tree is not tree for name in stored):
         serialized = serialize_group([changes.values[name] for name in stored], namespace)
         tree, sidecar = build_tree(serialized.payload), serialized.sidecar
     variables = {name: description.variable for name, description in members.items()}

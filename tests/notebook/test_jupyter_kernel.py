@@ -1,0 +1,207 @@
+"""The recell kernel, driven over the Jupyter protocol."""
+
+import json
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.kernels import TIMEOUT, start_kernel
+from tests.support.notebooks import Project, build_notebook
+
+GATED_TASK = """import os, time, recell
+@recell.task
+def wait_for_gate(index):
+    COUNT(f'task {{index}}')
+    while index and not os.path.exists({gate!r}):
+        time.sleep(0.01)
+    return index"""
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return Project(tmp_path)
+
+
+def open_kernel(project):
+    names = {"RECELL_NAME": project.name, "JPY_SESSION_NAME": str(project.notebook_path)}
+    return start_kernel(project.directory, project.environment | names)
+
+
+def run_cells(kernel, project, cells):
+    return [
+        kernel.execute_cell(project.instrument_cell(cell), f"id{index}") for index, cell in enumerate(cells)
+    ]
+
+
+def save_notebook(project, cells):
+    notebook = build_notebook([project.instrument_cell(cell) for cell in cells]) | {"nbformat_minor": 5}
+    for index, cell in enumerate(notebook["cells"]):
+        cell["id"] = f"id{index}"
+    project.notebook_path.write_text(json.dumps(notebook))
+
+
+def test_restart_restores_cells_with_their_outputs(project):
+    start = [
+        "import matplotlib.pyplot as plt\ndata = [1, 5]",
+        "plt.plot(data);",
+        "%time print('a')\nsum(data)",
+    ]
+    with open_kernel(project) as kernel:
+        first = run_cells(kernel, project, [*start, "limit = 1", "max(data) - limit"])
+    project.take_counts()
+    with open_kernel(project) as kernel:
+        second = run_cells(kernel, project, [*start, "limit = 2", "max(data) - limit"])
+    assert project.take_counts()[0] == [4, 5]
+    assert [execution.text for execution in second] == [*(execution.text for execution in first[:4]), "3"]
+    assert second[1].outputs[0][1]["data"]["image/png"] == first[1].outputs[0][1]["data"]["image/png"]
+    assert "timings replayed" in second[2].status_text
+    assert "limit: 1 -> 2" in second[4].status_text
+    assert [execution.reply["execution_count"] for execution in second] == [1, 2, 3, 4, 5]
+
+
+def test_kernel_and_command_line_share_results(project):
+    cells = ["import numpy as np\nx = np.arange(3)", "print(x.sum())"]
+    project.run(cells[:1])
+    with open_kernel(project) as kernel:
+        assert [execution.status for execution in run_cells(kernel, project, cells)] == [
+            "restored",
+            "executed",
+        ]
+    assert "x" in json.loads(project.run_command("show", project.name, "--json").stdout)["variables"]
+    project.check(cells, executed=[])
+
+
+def test_repeated_and_failed_cells_behave_as_in_ipykernel(project):
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, ["items = []"])
+        kernel.execute_cell("items.append(1)", "append")
+        assert "its own earlier run" in kernel.execute_cell("items.append(1)", "append").status_text
+        kernel.execute_cell("items.append(2)\n1 / 0", expected_status="error")
+        kernel.execute_cell("items = (", expected_status="error")
+        assert kernel.execute_cell("items").text == "[1, 1, 2]"
+        assert kernel.execute_cell("import asyncio\nawait asyncio.sleep(0, len(items))").text == "3"
+
+
+def test_restored_variables_support_completion_inspection_and_tracebacks(project):
+    cells = ["temperatures = {'a': 1}\ntime = 5", "def divide(x):\n    'Divides by zero.'\n    return x / 0"]
+    project.run(cells)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        client = kernel.client
+        assert "temperatures" in client.complete("tempe", reply=True)["content"]["matches"]
+        assert "keys" in str(client.complete("temperatures.ke", reply=True)["content"]["matches"])
+        assert "Divides by zero" in client.inspect("divide", reply=True)["content"]["data"]["text/plain"]
+        assert kernel.execute_cell("time").text == "5"
+        kernel.execute_cell("%colors nocolor")
+        assert "return x / 0" in "".join(
+            kernel.execute_cell("divide(1)", expected_status="error").reply["traceback"]
+        )
+        for _ in range(2):
+            assert kernel.execute_cell("divide?").reply["payload"]
+
+
+def test_input_is_requested_every_time(project):
+    with open_kernel(project) as kernel:
+        for answer in ("first", "second"):
+            request_id = kernel.send_cell("print(input())")
+            kernel.client.get_stdin_msg(timeout=TIMEOUT)
+            kernel.client.input(answer)
+            assert kernel.collect_execution(request_id).text == answer + "\n"
+
+
+def test_r19_widget_is_recreated_and_its_callback_changes_state(project):
+    cells = [
+        "import ipywidgets\nseen = []",
+        "slider = ipywidgets.IntSlider()\n"
+        "slider.observe(lambda change: seen.append(change.new), 'value')\nslider",
+        "print(seen)",
+    ]
+    for value in (3, 4):
+        with open_kernel(project) as kernel:
+            display = run_cells(kernel, project, cells)[1].outputs[-1][1]
+            model_id = display["data"]["application/vnd.jupyter.widget-view+json"]["model_id"]
+            update = {"comm_id": model_id, "data": {"method": "update", "state": {"value": value}}}
+            kernel.client.shell_channel.send(kernel.client.session.msg("comm_msg", update))
+            assert kernel.execute_cell(project.instrument_cell(cells[2])).text == f"[{value}]\n"
+            assert kernel.execute_cell("slider.value").text == str(value)
+
+
+def test_cell_returns_before_its_tasks_and_is_saved_behind_them(project):
+    gate = project.log_directory / "gate"
+    cells = [
+        GATED_TASK.format(gate=str(gate)),
+        "refs = wait_for_gate.map([0, 1])",
+        "other = 1",
+        "refs.result()",
+    ]
+    with open_kernel(project) as kernel:
+        assert run_cells(kernel, project, cells[:3])[1].status == "running"
+        gate.touch()
+        assert kernel.execute_cell(project.instrument_cell(cells[3])).text == "[0, 1]"
+    project.check(cells, executed=[])
+
+
+def test_interrupt_cancels_tasks_and_keeps_saved_results(project):
+    gate = project.log_directory / "gate"
+    fan_out = project.instrument_cell(
+        "wait_for_gate.submit(0).result()\nref = wait_for_gate.submit(1)\nCOUNT('waiting')\nref.result()"
+    )
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, [GATED_TASK.format(gate=str(gate))])
+        request_id = kernel.send_cell(fan_out)
+        wait_until(lambda: "waiting" in (project.log_directory / "executions.log").read_text())
+        kernel.manager.interrupt_kernel()
+        assert kernel.collect_execution(request_id).reply["ename"] == "KeyboardInterrupt"
+        project.take_counts()
+        gate.touch()
+        assert kernel.execute_cell(fan_out).text == "1"
+        assert "task 0" not in project.take_counts()[1]
+
+
+def test_restore_undo_and_explain(project):
+    project.run(["x = [1]", "x.append(2)", "x.append(3)"])
+    with open_kernel(project.copy_for_colleague()) as kernel:
+        kernel.execute_cell("leftover = 1")
+        kernel.execute_cell(f"%recell restore {project.name} 2")
+        assert kernel.execute_cell("x, 'leftover' in globals()").text == "([1, 2], False)"
+        kernel.execute_cell("x.clear()")
+        assert "reads: x = [1, 2]" in kernel.execute_cell("%recell explain").text
+        kernel.execute_cell("%recell undo")
+        assert kernel.execute_cell("x").text == "[1, 2]"
+        assert (
+            "no notebook named" in kernel.execute_cell("%recell restore absent", expected_status="error").text
+        )
+
+
+def test_update_follows_the_saved_notebook(project):
+    cells = ["x = 1", "y = x + 1\ny;", "x = 10"]
+    save_notebook(project, cells)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        assert "a cell below it" in kernel.execute_cell(project.instrument_cell(cells[1]), "id1").status_text
+        cells[0] = "x = 2\nprint('hidden')"
+        save_notebook(project, cells)
+        assert "hidden" not in kernel.execute_cell("%recell update").text
+        assert kernel.execute_cell("x, y").text == "(10, 3)"
+    project.check(cells, executed=[])
+
+
+def test_force_replaces_the_saved_result(project):
+    cell = project.instrument_cell("import os\nos.urandom(8)")
+    with open_kernel(project) as kernel:
+        texts = [kernel.execute_cell(code).text for code in (cell, cell, "%%recell force\n" + cell, cell)]
+    assert texts[0] == texts[1] != texts[2] == texts[3]
+
+
+def test_autoreload_invalidates_cells_that_use_the_module(project):
+    project.write_file("helpers.py", "def get_value(): return 1")
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, ["%load_ext autoreload\n%autoreload 2", "from helpers import get_value"])
+        assert kernel.execute_cell("get_value()").text == "1"
+        project.write_file("helpers.py", "def get_value(): return 22")
+        assert kernel.execute_cell("get_value()").text == "22"
+
+
+def test_missing_cluster_file_is_reported_under_the_cell(tmp_path):
+    with start_kernel(tmp_path, {"RECELL_CLUSTER": str(tmp_path / "absent.toml")}) as kernel:
+        assert "absent.toml" in kernel.execute_cell("1", expected_status="error").reply["evalue"]

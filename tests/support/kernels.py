@@ -1,0 +1,101 @@
+"""A client of one Jupyter kernel process."""
+
+import contextlib
+import os
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from jupyter_client.kernelspec import KernelSpecManager
+from jupyter_client.manager import KernelManager
+
+JUPYTER_DATA_DIRECTORY = Path(__file__).parents[2] / "share" / "jupyter"
+TIMEOUT = 120
+
+
+@dataclass
+class Execution:
+    """`outputs` has (message type, content) pairs, and `status_lines` the contents of recell's own displays."""
+
+    reply: dict
+    outputs: list[tuple[str, dict]]
+    status_lines: list[dict]
+
+    @property
+    def text(self) -> str:
+        return "".join(
+            content.get("text") or content.get("data", {}).get("text/plain", "")
+            for _, content in self.outputs
+        )
+
+    @property
+    def status(self) -> str:
+        return self.status_lines[-1]["metadata"]["recell"].get("status", "running")
+
+    @property
+    def status_text(self) -> str:
+        return self.status_lines[-1]["data"]["text/plain"]
+
+
+class Kernel:
+    def __init__(self, manager: KernelManager) -> None:
+        self.manager = manager
+        self.client = manager.client()
+
+    def send_cell(self, code: str, cell_id: str = "") -> str:
+        content = {
+            "code": code,
+            "silent": False,
+            "store_history": True,
+            "allow_stdin": True,
+            "stop_on_error": False,
+        }
+        message = self.client.session.msg("execute_request", content, metadata={"cellId": cell_id})
+        self.client.shell_channel.send(message)
+        return message["header"]["msg_id"]
+
+    def collect_execution(self, request_id: str) -> Execution:
+        execution = Execution({}, [], [])
+        while True:
+            message = self.client.get_iopub_msg(timeout=TIMEOUT)
+            content = message["content"]
+            if message["parent_header"].get("msg_id") != request_id:
+                continue
+            if content.get("execution_state") == "idle":
+                execution.reply = self.client.get_shell_msg(timeout=TIMEOUT)["content"]
+                return execution
+            if "recell" in content.get("metadata", {}):
+                execution.status_lines.append(content)
+            elif message["msg_type"] not in ("status", "execute_input"):
+                execution.outputs.append((message["msg_type"], content))
+
+    def execute_cell(self, code: str, cell_id: str = "", expected_status: str = "ok") -> Execution:
+        execution = self.collect_execution(self.send_cell(code, cell_id))
+        assert execution.reply["status"] == expected_status, (
+            "\n".join(execution.reply.get("traceback", ())) + execution.text
+        )
+        return execution
+
+
+@contextlib.contextmanager
+def start_kernel(
+    directory: Path, environment: dict[str, str], kernel_name: str = "recell"
+) -> Iterator[Kernel]:
+    specifications = KernelSpecManager(kernel_dirs=[str(JUPYTER_DATA_DIRECTORY / "kernels")])
+    with tempfile.TemporaryDirectory() as socket_directory:
+        manager = KernelManager(
+            kernel_name=kernel_name,
+            kernel_spec_manager=specifications,
+            transport="ipc",
+            ip=f"{socket_directory}/kernel",
+        )
+        manager.start_kernel(cwd=str(directory), env={**os.environ, **environment})
+        kernel = Kernel(manager)
+        try:
+            kernel.client.start_channels()
+            kernel.client.wait_for_ready(TIMEOUT)
+            yield kernel
+        finally:
+            kernel.client.stop_channels()
+            manager.shutdown_kernel()

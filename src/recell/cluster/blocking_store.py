@@ -1,6 +1,7 @@
 """The store client for synchronous code, on an I/O thread of its own."""
 
 import asyncio
+import functools
 import threading
 from collections.abc import Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ import uvloop
 
 from recell.cluster.config import ClusterConfig
 from recell.cluster.content_client import ContentClient
+from recell.cluster.imports import get_attached_blobs
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.formats.content import Content, Payload, get_roots
@@ -39,6 +41,7 @@ class BlockingStore:
             self._stop_loop()
             raise
         self.contents = ContentClient(self.client)
+        self.contents.fallbacks.append(functools.partial(get_attached_blobs, self.client))
 
     def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
         """Run `coroutine` on the I/O thread and return its result."""

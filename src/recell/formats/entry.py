@@ -33,6 +33,7 @@ class EntryKind(enum.IntEnum):
     FILE_DIGEST = 4
     SUPERSEDED = 5
     SUMMARY = 6
+    RETIRED = 7  # Discarded entries, which keep their blobs alive for sessions that already hit them.
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):

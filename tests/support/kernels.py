@@ -16,7 +16,7 @@ TIMEOUT = 120
 
 @dataclass
 class Execution:
-    """`outputs` has (message type, content) pairs, and `status_lines` the contents of recell's own displays."""
+    """`outputs` has (message type, content) pairs, and `status_lines` recell's own displays."""
 
     reply: dict
     outputs: list[tuple[str, dict]]

@@ -171,7 +171,7 @@ class Executor:
     def capture_idle_changes(self, execution: CellExecution) -> CellCapture | None:
         """End an idle period, and describe it if it changed a variable."""
         execution.stop_observing()
-        if any(name.endswith("autoreload") for name in self._shell.extension_manager.loaded):
+        if "IPython.extensions.autoreload" in sys.modules:
             # The extension patches functions in place, without executing their module.
             self.runtime.modules.reloaded_names += adopt_edited_sources()
         if not execution.has_accessed_state():

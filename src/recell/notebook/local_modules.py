@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from recell.fingerprint.environment import is_library_path
-from recell.fingerprint.modules import get_local_modules, is_local_module
+from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.tracing.scope import suspend_tracing
 
@@ -40,8 +40,8 @@ def install_source_loader(on_load: Callable[[str, bool], None]) -> None:
 def adopt_edited_sources() -> list[str]:
     """Return the imported modules whose files were edited, and treat those files as being in effect."""
     names = []
-    for name, module in get_local_modules().items():
-        path = getattr(module, "__file__", None) or ""
+    for name, module in list(sys.modules.items()):
+        path = getattr(module, "__file__", "") if is_local_module(name) else ""
         if (executed_source := _executed_sources.pop(path, None)) is not None:
             _executed_sources[path] = read_source(path)
             names += [name] * (_executed_sources[path] != executed_source)

@@ -12,7 +12,7 @@ from recell.notebook.live_variables import LiveVariables
 from recell.notebook.local_modules import hash_local_module, parse_local_module
 from recell.notebook.packed_values import pack_values
 from recell.notebook.records import SetupAction
-from recell.notebook.setup_statements import SetupClassifier
+from recell.notebook.setup_statements import SetupClassifier, SetupScope
 
 
 class SetupRecorder:

@@ -16,7 +16,6 @@ from recell.client.refs import Ref, RefList
 from recell.client.resolver import Resolver
 from recell.client.results import ResultColumn, Segment
 from recell.fingerprint.values import deserialize
-from recell.formats.errors import ContentMissingError
 
 if TYPE_CHECKING:
     from recell.client.session import Session
@@ -117,11 +116,7 @@ class Evaluator:
 
     async def _resolve_splits(self, splits: list[tuple[Ref, ResultColumn]]) -> None:
         contents = RefList(ref for ref, _ in splits).get_contents()
-        try:
-            payloads = await self._store.contents.get(contents)
-        except ContentMissingError as error:
-            await self.lineage.recover_results(error)
-            payloads = await self._store.contents.get(contents)
+        payloads = await self.lineage.fetch_contents(contents)
         for (_, column), frames in zip(splits, payloads, strict=True):
             self.lineage.add_column(column)
             column.set_results(range(len(column.results)), RefList(deserialize(frames)).get_contents())

@@ -9,7 +9,8 @@ from recell.client.failures import ResultDivergedError
 from recell.client.lost_results import discard_tasks, flag_tasks
 from recell.client.results import ResultColumn
 from recell.cluster.blocking_store import BlockingStore
-from recell.formats.content import get_digest, is_stored
+from recell.formats.content import Content, get_digest, is_stored
+from recell.formats.digest import Buffer
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import ContentMissingError
 
@@ -23,6 +24,14 @@ class Lineage:
 
     def add_column(self, column: ResultColumn) -> None:
         self._columns.add(column)
+
+    async def fetch_contents(self, contents: list[Content]) -> list[list[Buffer]]:
+        """Return the frames of `contents`, recomputing those that are lost."""
+        try:
+            return await self._store.contents.get(contents)
+        except ContentMissingError as error:
+            await self.recover_results(error)
+        return await self._store.contents.get(contents)
 
     async def recover_results(self, error: ContentMissingError) -> None:
         """Rerun the producers of `error.digests`. Raises `error` if one has no repeatable producer."""

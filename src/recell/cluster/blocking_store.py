@@ -18,6 +18,7 @@ from recell.formats.content import Content, Payload, get_roots
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterError
+from recell.formats.memory import retain_freed_buffers
 from recell.formats.merkle import ContentTree, build_tree
 from recell.tracing.scope import is_recording, mark_volatile, suspend_thread, suspend_tracing
 
@@ -30,6 +31,7 @@ class BlockingStore:
     """A ContentStore with index access. Any thread except the I/O thread may call it."""
 
     def __init__(self, config: ClusterConfig) -> None:
+        retain_freed_buffers()
         with suspend_tracing():
             self.loop = uvloop.new_event_loop()
         self.loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT, "recell-io", suspend_thread))

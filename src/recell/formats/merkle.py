@@ -21,6 +21,7 @@ from recell.formats.blob import Node, create_node
 from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload, make_stored_content
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
 from recell.formats.errors import FormatVersionError
+from recell.formats.memory import allocate_buffer
 
 CHUNK_SIZE = 1024 * 1024
 MIN_LARGE_FRAME_SIZE = 64 * 1024
@@ -149,7 +150,7 @@ class FrameAssembler:
                 self.frames.append(self._first_segment[offset : offset + size])
                 offset += size
             else:
-                self.frames.append(bytearray(size))
+                self.frames.append(allocate_buffer(size))
                 destinations += _split_segment(memoryview(self.frames[-1]))
         self._destinations = iter(destinations)
 

@@ -33,7 +33,7 @@ class Execution:
 
     def describe_changes(self, view: View | None = None) -> list[str]:
         """Assert that the work is reusable, and return what has changed since it ran."""
-        assert not self.trace.volatile_reasons
+        assert not self.trace.volatile_reasons, self.trace.volatile_reasons
         validator = Validator(view or self.view, FileDigests())
         return [validator.describe_change(item) for item in validator.find_changes(self.trace.observations)]
 

@@ -78,7 +78,7 @@ class AuditBackend:
         # The "open" event omits dir_fd, so rmtree has to use whole paths.
         vars(shutil).update(_use_fd_functions=False, _rmtree_impl=vars(shutil)["_rmtree_unsafe"])
         for name in ("stat", "lstat", "access"):
-            self._wrap_probe(name)
+            wrap_function("os", name, self._probe_path)
         wrap_function("h5py", "File.__init__", self._open_native_file)
         call_after_import("netCDF4", self._adapt_netcdf)
 
@@ -119,13 +119,6 @@ class AuditBackend:
                     handler(self._recorder, *arguments)
                 except (OSError, ValueError) as error:
                     self._recorder.mark_volatile(f"made a call that could not be observed ({error!a})")
-
-    def _wrap_probe(self, name: str) -> None:
-        original = getattr(os, name)
-        wrap_function("os", name, self._probe_path)
-        for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
-            if original in functions:
-                functions.add(getattr(os, name))
 
     def _probe_path(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
         if self.thread_modes[threading.get_native_id()] == Mode.RECORD:

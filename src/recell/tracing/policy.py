@@ -20,7 +20,8 @@ _HOME_NAMES = (
     *(".aws", ".boto", ".netrc", ".ssh", "Library"),
 )
 _IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection settings
-_SHARED_MEMORY_PREFIXES = ("/dev/shm/sem.", "/dev/shm/psm_", "/dev/shm/pym-", "/dev/shm/__KMP")
+# What process pools create in /dev/shm and the temporary directory.
+_POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapping_folder_")
 
 
 class PathPolicy(msgspec.Struct, frozen=True):
@@ -69,14 +70,15 @@ def create_policy(view: View, internal_directories: Iterable[str]) -> PathPolicy
         resolve_links=False,
     ) | _make_prefixes([*internal_directories, *filter(None, cache_directories)])
     search_path = {os.path.normpath(entry) for entry in os.get_exec_path(view.environ) if entry[:1] == "/"}
+    temporary_prefix = os.path.join(os.path.realpath(tempfile.gettempdir()), "")
     return PathPolicy(
         notebook_prefix=os.path.join(view.directory, ""),
-        temporary_prefix=os.path.join(os.path.realpath(tempfile.gettempdir()), ""),
+        temporary_prefix=temporary_prefix,
         tracked_prefixes=(*roots, "/dev/shm/", "/run/media/"),
         ignored_prefixes=(
             *default_prefixes - roots,
             *_make_prefixes(view.ignored_paths),
-            *_SHARED_MEMORY_PREFIXES,
+            *(parent + name for parent in ("/dev/shm/", temporary_prefix) for name in _POOL_NAME_PREFIXES),
         ),
         program_directories=frozenset(
             path for path in search_path if not f"{path}/".startswith(tuple(roots))

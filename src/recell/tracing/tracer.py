@@ -14,6 +14,7 @@ from recell.tracing.hooks.imports import install_import_hooks
 from recell.tracing.hooks.libraries import install_library_hooks
 from recell.tracing.hooks.network import install_network_hooks
 from recell.tracing.hooks.path_functions import install_path_hooks
+from recell.tracing.hooks.signals import install_signal_hooks
 from recell.tracing.open_handles import OpenHandles
 from recell.tracing.paths import iterate_ancestors
 from recell.tracing.policy import PathPolicy, create_policy
@@ -117,6 +118,7 @@ def install_hooks() -> None:
     install_path_hooks()
     install_library_hooks()
     install_network_hooks()
+    install_signal_hooks()
 
 
 def _create_tracer(supervisor: Supervisor | None) -> Tracer:

@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import os
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -27,6 +28,9 @@ def wrap_function(module_name: str, qualified_name: str, wrapper: Function) -> N
             if inspect.isbuiltin(original):
                 # Pickling by name must find the replacement, not the original in the C module.
                 replacement.__module__ = module_name
+            for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
+                if original in functions:
+                    functions.add(replacement)
             setattr(owner, name, replacement)
 
     call_after_import(module_name, patch_module)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 from collections.abc import Callable
 
 import msgspec
@@ -16,6 +17,9 @@ from recell.tracing.seccomp.protocol import NOTE_PREFIX
 from recell.tracing.seccomp.syscalls import AT_REMOVEDIR, RENAME_NOREPLACE
 from recell.tracing.seccomp.tentative_opens import TentativeOpens
 
+# The processes of a pool are idle between the observations that give them work.
+_POOL_PROCESS = re.compile(r"\b(multiprocessing|loky)\.")
+
 
 class SyscallHandler:
     """Handles the calls of one observation. `_handle_<operation>` serves each `Syscall.operation`."""
@@ -29,11 +33,18 @@ class SyscallHandler:
         self._is_staging = bool(recorder.overlay.directory)
         self._streams = DirectoryStreams(recorder.overlay)
         self._tentative_opens = TentativeOpens(recorder)
+        self._programs: dict[int, str] = {}
         # The kernel reports a descriptor's physical path; this is the path by which it was opened.
         self._logical_directories: dict[str, str] = {}
 
     def has_staged_entries(self) -> bool:
         return self._is_staging and bool(self.recorder.outputs)
+
+    def report_running_programs(self) -> None:
+        """Make the work volatile if a program that it started is still running, unobserved from now on."""
+        for process_id, name in self._programs.items():
+            if os.path.exists(f"/proc/{process_id}/exe"):
+                self.recorder.mark_volatile(f"left the program {name!a} running")
 
     def handle_call(self, call: Call) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
@@ -120,7 +131,10 @@ class SyscallHandler:
             path = self._read_any_path(call, 0)
             if self._is_staged(path):
                 self._stop_staging(f"executed {path}, which it had written")
-            self.recorder.record_execution(path, call.read_program_arguments())
+            arguments = call.read_program_arguments()
+            self.recorder.record_execution(path, arguments)
+            if not _POOL_PROCESS.search(" ".join(arguments)):
+                self._programs[call.thread_id] = os.path.basename(path)
 
     def _handle_mkdir(self, call: Call) -> int | None:
         if not (path := self._read_path(call)):

@@ -39,6 +39,7 @@ class _Tracee:
             raise ConnectionResetError(f"process {process_id} installed no filter")
         self.listener = Listener(descriptors[0])
         self._handler: SyscallHandler | None = None
+        self._handler_number = 0
         self._update_journal = UpdateJournal(staging_root, process_id)
 
     def answer_notification(self) -> None:
@@ -59,12 +60,14 @@ class _Tracee:
             self._configuration = request
             self.channel.send_message(SUCCESS)
             return
-        recorder = self._get_handler(request.observation_number).recorder
+        handler = self._get_handler(request.observation_number)
+        recorder = handler.recorder
         self._handler = None
         self._update_journal.save_signatures({})
         try:
             for note in request.notes:
                 recorder.record_note(note)
+            handler.report_running_programs()
             reply = msgspec.msgpack.encode(recorder.finish_log())
         except Exception as error:
             reply = msgspec.msgpack.encode(AccessLog(failure=ascii(error)))
@@ -79,7 +82,9 @@ class _Tracee:
         self._handler = None
 
     def _get_handler(self, observation_number: int) -> SyscallHandler:
-        if self._handler is None:
+        # A background thread's call can start a handler just as its observation ends uncollected.
+        if self._handler is None or observation_number != self._handler_number:
+            self._handler_number = observation_number
             prefix = self._configuration.staging_prefix
             recorder = Recorder(self._configuration.policy, prefix and f"{prefix}{observation_number}")
             self._handler = SyscallHandler(recorder, self.listener, self.channel.thread_modes)

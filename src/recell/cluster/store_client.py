@@ -118,7 +118,7 @@ class StoreClient(StoreRouter):
         """Change a store node's membership. This needs an admin credential.
 
         "drain" starts moving its partitions away; it is done when no partition lists the node in `holders`.
-        "resume" cancels that. "remove" forgets a node that is down, and gives up the data on its disk.
+        "resume" cancels that. "remove" forgets a node that is drained, or down and whose data is given up.
         """
         await self.call_any(messages.CHANGE_MEMBER, messages.MemberRequest(node_id, action))
 

@@ -138,6 +138,7 @@ async def test_nodes_are_added_and_drained_online():
             await asyncio.sleep(1)
             assert not node.storage.engine.scan_records() and not node.storage.engine.scan_digests()
             node.crash()
+            await client.change_member(node_id, "remove")
         await cluster.wait_until_stable()
         assert list(cluster.placement.members) == ["store-2", "store-3"]
         await data.verify()

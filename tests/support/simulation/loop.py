@@ -123,7 +123,7 @@ def run_simulation(main: Coroutine):
         runner.get_loop().set_exception_handler(lambda loop, report: reports.append(report))
         result = runner.run(main)
         if reports:
-            raise AssertionError(reports[0]["message"]) from reports[0].get("exception")
+            raise RuntimeError(reports[0]["message"]) from reports[0].get("exception")
         return result
 
 

@@ -17,7 +17,6 @@ from tests.support.simulation.faults import FaultInjector
 from tests.support.simulation.linearizability import Operation, find_violation
 from tests.support.simulation.loop import get_time, run_simulation
 
-CLIENT_COUNT = 4
 FAULT_DURATION = 40.0
 
 
@@ -146,7 +145,10 @@ async def simulate_faults(seed: int) -> StoreWorkload:
     store_count, replica_count = [(3, 2), (4, 2), (3, 2), (5, 3), (2, 2), (6, 2)][seed % 6]
     async with SimulatedCluster(seed, store_count, replica_count) as cluster:
         workload, injector = StoreWorkload(cluster), FaultInjector(cluster)
-        admin, *clients = [await cluster.connect_client() for _ in range(1 + CLIENT_COUNT)]
+        # Two clients share the partitions of a store node's host, and one never updates its routing table.
+        admin, *clients = [await cluster.connect_client(host) for host in ("", "", "store-0", "store-1")]
+        clients.append(StoreClient(cluster.config, cluster.create_client_pool(), cluster.random))
+        clients[-1].routes = admin.routes
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(workload.run_client(client)) for client in clients]

@@ -42,6 +42,7 @@ class Election:
         self._peers = peers
         self._seed_ids = seed_ids
         self._get_time = asyncio.get_running_loop().time
+        self._heartbeat_timeout: asyncio.Timeout | None = None
         self._lease = Lease()
         self._lease_revision = 0
         # When this node last had a heartbeat answered, saw the lease renewed, and saw its holder change.
@@ -78,18 +79,21 @@ class Election:
             await asyncio.sleep(_POLL_INTERVAL + _POLL_INTERVAL_PER_MEMBER * member_count)
 
     async def _call_controller(self, heartbeat: messages.Heartbeat) -> int:
-        call = asyncio.create_task(
-            self._peers.connections.call(self._lease.address, messages.HEARTBEAT, heartbeat, LEASE_TIMEOUT)
-        )
-        change = asyncio.create_task(self.controller_changed.wait())
         try:
-            await asyncio.wait([call, change], return_when=asyncio.FIRST_COMPLETED)
-            if not call.done():
-                raise ClusterUnavailableError("the controller has changed")
-            return call.result()
+            async with asyncio.timeout(None) as self._heartbeat_timeout:
+                return await self._peers.connections.call(
+                    self._lease.address, messages.HEARTBEAT, heartbeat, LEASE_TIMEOUT
+                )
+        except TimeoutError:
+            raise ClusterUnavailableError("the controller has changed") from None
         finally:
-            call.cancel()
-            change.cancel()
+            self._heartbeat_timeout = None
+
+    def _announce_controller(self) -> None:
+        """Abandon the heartbeat in flight, so that the next one reaches the new controller at once."""
+        if self._heartbeat_timeout is not None and not self._heartbeat_timeout.expired():
+            self._heartbeat_timeout.reschedule(self._get_time())
+        self.controller_changed.notify_all()
 
     async def _receive_heartbeat(self, heartbeat: messages.Heartbeat, peer: Connection | None) -> int:
         if self.controller is None:
@@ -104,7 +108,7 @@ class Election:
             self._renewal_time = self._get_time()
         if (lease.node_id, lease.address) != (self._lease.node_id, self._lease.address):
             self._election_time = self._get_time()
-            self.controller_changed.notify_all()
+            self._announce_controller()
         self._lease, self._lease_revision = lease, revision
 
     async def _is_lease_available(self) -> bool:
@@ -126,7 +130,7 @@ class Election:
         _logger.info("%s is the controller", self._tracker.node_id)
         self._lease = Lease(self._tracker.node_id)
         self.controller = controller
-        self.controller_changed.notify_all()
+        self._announce_controller()
         try:
             await controller.run()
         finally:

@@ -39,13 +39,7 @@ def plan_placement(
         ]
     elif partitions == placement.partitions:
         return placement
-    holders = {node_id for partition in partitions for node_id in partition.holders}
-    remaining = {
-        node_id: member
-        for node_id, member in members.items()
-        if member.is_up or not member.is_draining or node_id in holders
-    }
-    return Placement(version, placement.replica_count, remaining, partitions)
+    return Placement(version, placement.replica_count, dict(members), partitions)
 
 
 def plan_member_change(placement: Placement, node_id: NodeId, action: MemberAction) -> Placement:
@@ -57,8 +51,9 @@ def plan_member_change(placement: Placement, node_id: NodeId, action: MemberActi
             return placement
         raise InvalidInputError(f"There is no store node {node_id!r}; the nodes are {', '.join(members)}")
     if action == "remove":
-        if member.is_up:
-            raise InvalidInputError(f"Store node {node_id} is up; drain it instead of removing it")
+        is_drained = member.is_draining and not any(node_id in p.holders for p in placement.partitions)
+        if member.is_up and not is_drained:
+            raise InvalidInputError(f"Store node {node_id} is up; drain it before removing it")
         del members[node_id]
     else:
         members[node_id] = replace(member, is_draining=action == "drain")

@@ -96,7 +96,7 @@ class Primary:
 
     async def get_children(self, digests: Sequence[Digest], gc_epoch: int) -> list[bytes | None]:
         saved = list(itertools.compress(digests, await self.confirm_blobs(digests, gc_epoch)))
-        children = {blob.digest: blob.children for blob in await self._storage.read_blobs(saved) if blob}
+        children = await self._storage.read_children(saved)
         if any(digest not in children for digest in saved):
             raise ClusterUnavailableError("a blob was moved or found corrupt after its confirmation")
         return list(map(children.get, digests))

@@ -17,6 +17,7 @@ _IMPORT_MODULES = frozenset(
     {
         *("importlib", "importlib.util", "importlib._bootstrap", "importlib._bootstrap_external"),
         *("_frozen_importlib", "_frozen_importlib_external", "recell.tracing.import_hooks"),
+        "recell.execution.child.libraries",
     }
 )
 
@@ -47,8 +48,9 @@ def _find_module(original: Function, finder: Any, name: str, target: Any = None)
 
 def _load_code(original: Function, loader: Any, name: str) -> Any:
     is_local = _is_local(loader.path)
-    if is_local and b"__file__" in call_untraced(loader.get_data, loader.path) and state.view:
-        state.derived_paths.add(state.view.directory)
+    directory = state.view.directory if state.view else os.devnull
+    if is_local and loader.path.startswith(directory) and b"__file__" in call_untraced(loader.get_data, loader.path):
+        state.derived_paths.add(directory)
     if not (state.staging_directory and is_local and is_recording()):
         return call_untraced(original, loader, name)
     state.derived_paths.add(loader.path)

@@ -35,12 +35,22 @@ def open_notebook(
     return session, document, get_default_name(session, path) if name is None else name
 
 
-def describe_run(run: Run) -> dict[str, Any]:
-    """Return the JSON fields of one committed checkpoint."""
-    committed_at = datetime.datetime.fromtimestamp(run.committed_at).astimezone()
-    return {
-        "name": run.name,
-        "checkpoint": get_digest(run.checkpoint).hex(),
-        "user": run.user,
-        "committed_at": committed_at.isoformat(timespec="seconds"),
-    }
+def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]:
+    """Return the JSON fields of committed checkpoints. An attached one still reads from its bundle."""
+    imports = session.store.run(session.catalog.list_imports()) if any(run.namespace for run in runs) else []
+    attached_namespaces = {record.namespace for record in imports if record.is_attached}
+    return [
+        {
+            "name": run.name,
+            "checkpoint": get_digest(run.checkpoint).hex(),
+            "user": run.user,
+            "committed_at": datetime.datetime.fromtimestamp(int(run.committed_at)).astimezone().isoformat(),
+            "is_attached": run.namespace in attached_namespaces,
+        }
+        for run in runs
+    ]
+
+
+def format_checkpoint(fields: dict[str, Any]) -> str:
+    """Return the short form of one result of `describe_runs`."""
+    return f"{fields['checkpoint'][:12]}{' (attached)' if fields['is_attached'] else ''}"

@@ -8,33 +8,44 @@ from recell.client.session import get_session
 from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
+from recell.notebook.external_variables import install_external_values
 from recell.notebook.group_values import deserialize_group
+from recell.notebook.state import Binding
 from recell.tracing.scope import mark_volatile
 
 
 class CheckpointMapping(Mapping[str, Any]):
-    """Read-only. Reading a function also loads the variables that it uses."""
+    """Read-only. Reading a function also loads the variables and the module data that it uses."""
 
     def __init__(self, checkpoint: StoredCheckpoint, last_index: int | None, store: ContentStore) -> None:
         self._checkpoint = checkpoint
         self._state = checkpoint.build_state(last_index)
         self._variables = self._state.get_variables()
         self._store = store
+        self._loaded_bindings: set[Binding] = set()
         self._namespace: dict[str, Any] = {"__name__": "__main__", "__builtins__": builtins}
 
     def __getitem__(self, name: str) -> Any:
         if error := self._variables[name].error:
             index = self._state.bindings[name].origin.index
             raise SerializationError(f"The variable {name!r} of cell {index} was not saved: {error}")
-        for required_name in sorted(self._state.find_global_closure([name]) & self._variables.keys()):
-            if required_name not in self._namespace and not self._variables[required_name].error:
-                binding = self._state.bindings[required_name]
-                frames = self._store.get([binding.group.content])[0]
-                values = deserialize_group(binding.group, frames, self._namespace)
-                self._namespace |= {
-                    key: values[key] for key in self._state.list_members(binding) if key in values
-                }
+        names = sorted(self._state.find_global_closure([name]) & self._variables.keys())
+        modules = {module for required_name in names for module in self._variables[required_name].modules}
+        for required_name in [
+            *(item for module in modules for item in self._state.list_names(module)),
+            *names,
+        ]:
+            self._load_group(self._state.bindings[required_name])
         return self._namespace[name]
+
+    def _load_group(self, binding: Binding) -> None:
+        if binding not in self._loaded_bindings and binding.group.content:
+            values = deserialize_group(
+                binding.group, self._store.get([binding.group.content])[0], self._namespace
+            )
+            members = {name: values[name] for name in self._state.list_members(binding) if name in values}
+            self._namespace |= install_external_values(members)
+            self._loaded_bindings.add(binding)
 
     def __contains__(self, name: object) -> bool:
         return name in self._variables

@@ -104,7 +104,9 @@ class Engine:
         """Discard the entries of the steps whose values are lost. Return the position of the first."""
         missing = set(self.session.store.find_missing([step.cell.entry.result for step in self.steps]))
         positions = [
-            position for position, step in enumerate(self.steps) if step.cell.entry.result in missing
+            position
+            for position, step in enumerate(self.steps)
+            if step.cell.entry.result in missing or self.session.is_superseded(step.cell.entry.tasks)
         ]
         for position in positions:
             self.index.discard_cell(self.steps[position].cell)

@@ -32,26 +32,33 @@ def get_open_figures() -> tuple[Any, ...]:
     return tuple(manager.canvas.figure for manager in managers)
 
 
-def install_external_value(name: str, value: Any, can_keep_identity: bool) -> Any:
-    """Give the external variable `name` the loaded `value`, and return the object that now holds it.
+def set_open_figures(figures: tuple[Any, ...]) -> None:
+    pyplot = importlib.import_module(PYPLOT)
+    for figure in get_open_figures():
+        if figure not in figures:
+            pyplot.close(figure)
+    for figure in figures:
+        pyplot.figure(figure)
 
-    If `can_keep_identity`, the module's own object is updated in place, because default arguments
-    and other modules may reference it.
+
+def install_external_values(values: dict[str, Any]) -> dict[str, Any]:
+    """Assign the external variables among the loaded `values` of one group. Return the group's objects.
+
+    If the group is one object, the module's own object is updated in place and takes its role, because
+    default arguments and other modules may reference it.
     """
-    module_name, _, attribute = name.partition(":")
-    module = importlib.import_module(module_name)
-    if name == OPEN_FIGURES:
-        for figure in get_open_figures():
-            if figure not in value:
-                module.close(figure)
-        for figure in value:
-            module.figure(figure)
-        return value
-    present = vars(module).get(attribute)
-    if present is value or (can_keep_identity and _copy_in_place(value, present)):
-        return present
-    setattr(module, attribute, value)
-    return value
+    is_single_object = len(set(map(id, values.values()))) == 1
+    for name in list(values):
+        module_name, _, attribute = name.partition(":")
+        if name == OPEN_FIGURES:
+            set_open_figures(values[name])
+        elif attribute:
+            module = importlib.import_module(module_name)
+            present = vars(module).get(attribute)
+            if is_single_object and present is not values[name] and _copy_in_place(values[name], present):
+                values = dict.fromkeys(values, present)
+            setattr(module, attribute, values[name])
+    return values
 
 
 def _is_data(value: object) -> bool:

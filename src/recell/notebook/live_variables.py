@@ -8,7 +8,7 @@ from typing import Any
 from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
 from recell.notebook.deferred_imports import DeferredImports
-from recell.notebook.external_variables import install_external_value
+from recell.notebook.external_variables import install_external_values
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.namespace import Namespace
 from recell.notebook.records import get_owner_module
@@ -126,12 +126,7 @@ class LiveVariables:
         """Make `values` the objects of `binding`, unless it has some."""
         if self.is_loaded(binding):
             return
-        values = {name: values[name] for name in self.state.list_members(binding)}
-        is_single_object = len(set(map(id, values.values()))) == 1
-        for name in filter(get_owner_module, list(values)):
-            installed = install_external_value(name, values[name], is_single_object)
-            if is_single_object:
-                values = dict.fromkeys(values, installed)
+        values = install_external_values({name: values[name] for name in self.state.list_members(binding)})
         self._values[binding] = values
         if all(
             item.size <= MAX_REHASHED_SIZE and not item.error for item in binding.group.variables.values()

@@ -1,9 +1,11 @@
 """Bringing every cell of a notebook up to date, top to bottom, in this process."""
 
+import collections
 import functools
+import gc
 import os
 import time
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 from recell.client.session import Session
 from recell.formats.content import get_digest
@@ -17,6 +19,7 @@ from recell.notebook.engine import Engine, describe_volatility
 from recell.notebook.outputs import OutputConverter, OutputRecorder
 from recell.notebook.records import CellRecord, Message
 from recell.notebook.report import CellReport, RunReport
+from recell.notebook.state import State
 from recell.tracing.paths import format_subject
 
 if TYPE_CHECKING:
@@ -26,6 +29,9 @@ if TYPE_CHECKING:
     from recell.notebook.cell_execution import CellExecution
     from recell.notebook.executor import Executor, RunningCell
     from recell.notebook.headless_shell import HeadlessShell
+
+# How often one cell may send the run back because a value that it needs is lost.
+MAX_RESTARTS = 3
 
 
 class RunObserver(Protocol):
@@ -55,7 +61,8 @@ class NotebookRunner:
         self._file_name, self._notebook = os.path.basename(path), document.encode()
         self._observer = observer
         self._messages: dict[int, list[Message]] = {}
-        self._restarted_indexes: set[int] = set()
+        self._lost_indexes: set[int] = set()
+        self._restart_counts: collections.Counter[int] = collections.Counter()
         session.on_notice = self._handle_notice
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
         self._writer = CheckpointWriter(session, name)
@@ -80,6 +87,16 @@ class NotebookRunner:
         if engine.steps or not self._sources:
             self.report.checkpoint = get_digest(self._commit_steps().result()).hex()
 
+    def close(self) -> None:
+        """Release the notebook's values, so that the files that they hold are flushed."""
+        if "_executor" in vars(self):
+            self._executor.runtime.variables.activate_state(State())
+            if not any(
+                step.cell.record.volatile_reasons for step in self._engine.steps
+            ) and not self.report.count_cells("failed"):
+                # No file is open for writing, so the exit can skip collecting the libraries' objects.
+                gc.freeze()
+
     def _run_next_cell(self) -> bool:
         index, start_time = len(self._engine.steps) + 1, time.monotonic()
         source = self._sources[index - 1]
@@ -90,7 +107,7 @@ class NotebookRunner:
             return True
         step = self._engine.restore_cell(index, source)
         if isinstance(step, Miss):
-            step.reason = LOST_RESULTS if index in self._restarted_indexes else step.reason
+            step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
             if not self.report.count_cells("executed"):
                 self._engine.suggest_import(source)
             report.status, report.reason = "failed", self._engine.explain_miss(source, step)
@@ -153,14 +170,23 @@ class NotebookRunner:
         """Report `error`. If it is due to lost values, go back to the cell that produces them instead."""
         if isinstance(error, KeyboardInterrupt):
             raise error
-        position = self._engine.discard_lost_steps() if isinstance(error, ContentMissingError) else None
-        if position is None or position + 1 in self._restarted_indexes:
-            report.error = f"{type(error).__name__}: {error}"
+        if isinstance(error, ContentMissingError) and self._restart_counts[report.index] < MAX_RESTARTS:
+            position = self._engine.discard_lost_steps()
+            position = report.index - 1 if position is None else position
+            self._restart_counts[report.index] += 1
+            self._lost_indexes.add(position + 1)
+            self._engine.truncate_steps(position)
+            self._handle_notice(f"{error}. The run continues from cell {position + 1}")
+            report.status = "skipped"
             return
-        self._restarted_indexes.add(position + 1)
-        self._engine.truncate_steps(position)
-        self._handle_notice(f"Saved results of cell {position + 1} were lost, so it is executed again")
-        report.status = "skipped"
+        report.error = f"{type(error).__name__}: {error}"
+        for message in self._messages[report.index]:
+            if message.type == "error":
+                self._observer.handle_message(message)
+
+    def _forward_message(self, message_type: str, content: dict[str, Any]) -> None:
+        if message_type != "error":  # A traceback is shown once the failure is final.
+            self._observer.handle_message(Message(message_type, content))
 
     def _commit_steps(self) -> "Future[bytes]":
         return self._writer.commit_steps(self._engine.steps, self._file_name, self._notebook)
@@ -174,7 +200,7 @@ class NotebookRunner:
     def _shell(self) -> "HeadlessShell":
         from recell.notebook.headless_shell import HeadlessShell
 
-        return HeadlessShell.create(lambda *fields: self._observer.handle_message(Message(*fields)))
+        return HeadlessShell.create(self._forward_message)
 
     @functools.cached_property
     def _executor(self) -> "Executor":

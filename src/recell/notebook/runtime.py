@@ -12,7 +12,7 @@ from recell.formats.content import ContentStore
 from recell.formats.errors import ClusterError, RecellError
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.deferred_imports import DeferredImports
-from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, get_open_figures, install_external_value
+from recell.notebook.external_variables import PYPLOT, get_open_figures, set_open_figures
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.library_options import LibraryOptions
 from recell.notebook.live_variables import LiveVariables
@@ -182,7 +182,7 @@ class Runtime:
                 stack.enter_context(random_state.use_settings(settings))
             yield
         if PYPLOT in sys.modules:
-            install_external_value(OPEN_FIGURES, figures, False)
+            set_open_figures(figures)
 
     def _resolve_variable(self, name: str) -> Any:
         self.shell.namespace.listener.handle_read(name)

@@ -47,7 +47,8 @@ class TerminalObserver:
 
     def handle_finish(self, cell: CellReport) -> None:
         self._is_finished.set()
-        self.write_line(f"{self._format_position(cell.index)} {cell.describe()}")
+        if cell.status != "skipped":
+            self.write_line(f"{self._format_position(cell.index)} {cell.describe()}")
 
     def write_line(self, text: str) -> None:
         self._write_text(self._stderr, "\n" * self._has_partial_line + text + "\n")

@@ -3,7 +3,7 @@
 import click
 
 from recell.cli.cluster_options import print_table
-from recell.cli.notebook_options import describe_run
+from recell.cli.notebook_options import describe_runs, format_checkpoint
 from recell.cli.options import cluster_option, json_option, print_json
 from recell.client.session import get_session
 
@@ -15,11 +15,12 @@ def command(as_json: bool) -> None:
     """List the notebooks of the cluster with their latest checkpoints."""
     session = get_session()
     references = session.store.run(session.catalog.list_notebooks())
-    notebooks = [{**describe_run(reference.head), "owner": reference.owner} for reference in references]
+    heads = describe_runs(session, [reference.head for reference in references])
+    notebooks = [head | {"owner": item.owner} for head, item in zip(heads, references, strict=True)]
     if as_json:
         print_json({"notebooks": notebooks})
     else:
         rows = [
-            (item["name"], item["owner"], item["checkpoint"][:12], item["committed_at"]) for item in notebooks
+            (item["name"], item["owner"], format_checkpoint(item), item["committed_at"]) for item in notebooks
         ]
         print_table(["NAME", "OWNER", "CHECKPOINT", "COMMITTED"], rows)

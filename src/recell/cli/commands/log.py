@@ -3,7 +3,7 @@
 import click
 
 from recell.cli.cluster_options import print_table
-from recell.cli.notebook_options import describe_run
+from recell.cli.notebook_options import describe_runs, format_checkpoint
 from recell.cli.options import cluster_option, json_option, print_json
 from recell.client.session import get_session
 from recell.formats.checkpoint import Checkpoint
@@ -26,11 +26,11 @@ def command(name: str, as_json: bool) -> None:
     manifests = load_records(session.store, [run.checkpoint for run in runs], Checkpoint)
     items = [
         {
-            **describe_run(run),
+            **fields,
             "revision": f"{name}~{age}" if age else name,
             "cell_count": len(manifests[age].cells),
         }
-        for age, run in enumerate(runs)
+        for age, fields in enumerate(describe_runs(session, runs))
     ]
     if as_json:
         print_json({"name": name, "checkpoints": items})
@@ -38,7 +38,7 @@ def command(name: str, as_json: bool) -> None:
         rows = [
             (
                 item["revision"],
-                item["checkpoint"][:12],
+                format_checkpoint(item),
                 item["cell_count"],
                 item["user"],
                 item["committed_at"],

@@ -61,6 +61,7 @@ def command(
     try:
         runner.run_cells()
     finally:
+        runner.close()
         runner.report.wall_s = time.monotonic() - start_time
         if output:
             write_file_atomically(output, document.encode())

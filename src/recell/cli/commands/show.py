@@ -3,7 +3,7 @@
 import click
 
 from recell.cli.cluster_options import print_table
-from recell.cli.notebook_options import describe_run
+from recell.cli.notebook_options import describe_runs, format_checkpoint
 from recell.cli.options import cluster_option, json_option, print_json
 from recell.client.session import get_session
 from recell.notebook.cell_description import describe_cell
@@ -33,10 +33,11 @@ def command(name: str, cell: int | None, as_json: bool) -> None:
         }
         for variable_name, variable in state.get_variables().items()
     }
+    (fields,) = describe_runs(session, [checkpoint.run])
     if as_json:
-        print_json({**describe_run(checkpoint.run), "variables": variables})
+        print_json({**fields, "variables": variables})
         return
-    click.echo(f"{checkpoint.run.name}@{checkpoint.hex_digest[:12]}, cell {cell or len(checkpoint.cells)}")
+    click.echo(f"{checkpoint.run.name}@{format_checkpoint(fields)}, cell {cell or len(checkpoint.cells)}")
     if cell is not None:
         click.echo("\n".join(describe_cell(session.store, checkpoint.cells[cell - 1])))
     rows = [

@@ -6,7 +6,6 @@ The embedded cluster has one store node, and one worker for each Python environm
 import hashlib
 import os
 import stat
-import sys
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,6 +15,7 @@ from recell.cluster.deployment import machine
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
 from recell.cluster.deployment.processes import get_node_pid, start_nodes, stop_nodes
+from recell.fingerprint.environment import get_library_directories
 from recell.formats.errors import InvalidInputError
 
 STORE_ID = "store-0"
@@ -61,7 +61,7 @@ def get_embedded_directory() -> ClusterDirectory:
 
 def _start_embedded_cluster() -> ClusterConfig:
     directory = get_embedded_directory()
-    node_ids = [STORE_ID, f"worker-{_hash_text(sys.prefix)}"]
+    node_ids = [STORE_ID, f"worker-{_hash_text(os.pathsep.join(get_library_directories()))}"]
     with hold_lock(directory.lock_file):
         os.utime(directory.lock_file)  # Restarts the idle timeout, which nodes check under the same lock.
         if all(get_node_pid(directory, node_id) for node_id in node_ids):

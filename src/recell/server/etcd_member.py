@@ -7,6 +7,7 @@ import platform
 import re
 import shutil
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Any, NoReturn
@@ -27,7 +28,8 @@ _logger = logging.getLogger(__name__)
 
 def prepare_member(config: ClusterConfig, node: NodeConfig, listen_host: str) -> list[str]:
     """Write the member's TLS files, rejoin the cluster if its disk is empty, and return its command."""
-    executable = shutil.which("etcd")
+    # A remote shell does not activate the conda environment, so its programs are not on PATH.
+    executable = shutil.which("etcd") or shutil.which("etcd", path=os.path.dirname(sys.executable))
     if executable is None:
         raise InvalidInputError("etcd is not on PATH; install Debian's etcd-server or conda-forge's etcd")
     data_directory = Path(node.data_dir)

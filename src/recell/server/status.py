@@ -125,8 +125,11 @@ class StatusReporter:
     async def _send_reports(self, connection: Connection) -> None:
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
-        connection.notify(REPORT_ENVIRONMENT, get_installed_versions())
+        reported_versions = None
         while True:
+            if (versions := get_installed_versions()) != reported_versions:
+                connection.notify(REPORT_ENVIRONMENT, versions)
+                reported_versions = versions
             status = self._get_status()
             self._server.revoke_serials(await connection.call(REPORT_STATUS, status, _REPORT_TIMEOUT))
             interval = _STARTING_REPORT_INTERVAL if status.state == "starting" else REPORT_INTERVAL

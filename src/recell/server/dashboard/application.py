@@ -1,0 +1,116 @@
+"""The read-only dashboard. Pages have no scripts, escape all text and use only relative URLs."""
+
+import asyncio
+import hashlib
+import hmac
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+from prometheus_client import CONTENT_TYPE_LATEST
+from rich.filesize import decimal as format_size
+from tornado import web
+
+from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.content_client import ContentClient
+from recell.cluster.store_client import StoreClient
+from recell.formats.errors import RecellError
+from recell.server.cluster_status import STATUS_TIMEOUT, fetch_cluster_status
+from recell.server.dashboard.cell_graph import load_cell_graph
+from recell.server.metrics import render_metrics
+from recell.server.queue_status import fetch_queue_status
+
+_QUERY_TIMEOUT = 3 * STATUS_TIMEOUT
+
+
+def create_application(store: StoreClient, token: str) -> web.Application:
+    store.retry_timeout = 1.0
+    handlers = {"/": _OverviewHandler, "/notebook": _NotebookHandler, "/metrics": _MetricsHandler}
+    return web.Application(
+        [(path, handler, {"store": store, "token": token}) for path, handler in handlers.items()],
+        template_path=str(Path(__file__).with_name("templates")),
+        log_function=lambda handler: None,  # An access log would contain the token.
+    )
+
+
+class _AuthenticatedHandler(web.RequestHandler):
+    def initialize(self, store: StoreClient, token: str) -> None:
+        self.store = store
+        self._token = token
+
+    def set_default_headers(self) -> None:
+        self.set_header(
+            "Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'self'"
+        )
+        self.set_header("X-Content-Type-Options", "nosniff")
+        self.set_header("Referrer-Policy", "no-referrer")
+        self.set_header("Cache-Control", "no-store")
+
+    def prepare(self) -> None:
+        # Cookies ignore ports, so each dashboard on a host needs its own cookie name.
+        cookie_name = f"recell-{hashlib.sha256(self._token.encode()).hexdigest()[:8]}"
+        bearer_token = self.request.headers.get("Authorization", "").removeprefix("Bearer ")
+        if self._is_valid(self.get_query_argument("token", "")):
+            # With no Path attribute, the browser limits the cookie to the proxy's URL prefix.
+            self.set_cookie(cookie_name, self._token, path="", httponly=True, samesite="Lax")
+            arguments = {
+                name: values for name, values in self.request.query_arguments.items() if name != "token"
+            }
+            self.redirect(f".{self.request.path}?{urlencode(arguments, doseq=True)}".removesuffix("?"))
+        elif not self._is_valid(self.get_cookie(cookie_name) or "") and not self._is_valid(bearer_token):
+            self.set_status(403)
+            self.render("page.html", errors=["Open the URL that `recell dashboard` printed, with its token."])
+
+    def _is_valid(self, token: str) -> bool:
+        return hmac.compare_digest(token.encode(), self._token.encode())
+
+
+class _OverviewHandler(_AuthenticatedHandler):
+    async def get(self) -> None:
+        """Each section is shown if its query succeeds, because the page matters most during an outage."""
+        queries = {
+            "nodes": fetch_cluster_status(self.store.config, self.store.pool),
+            "placement": self.store.fetch_placement(),
+            "queue": fetch_queue_status(self.store),
+            "notebooks": CatalogClient(self.store).list_notebooks(),
+        }
+        sections: dict[str, Any] = dict.fromkeys(queries)
+        errors = []
+
+        async def load_section(name: str) -> None:
+            try:
+                sections[name] = await asyncio.wait_for(queries[name], _QUERY_TIMEOUT)
+            except (RecellError, TimeoutError) as error:
+                errors.append(f"Cannot load the {name}: {str(error) or 'timeout'}")
+
+        await asyncio.gather(*map(load_section, queries))
+        await self.render(
+            "overview.html", errors=errors, config=self.store.config, format_size=format_size, **sections
+        )
+
+
+class _NotebookHandler(_AuthenticatedHandler):
+    async def get(self) -> None:
+        name = self.get_query_argument("name", "", strip=False)
+        try:
+            async with asyncio.timeout(_QUERY_TIMEOUT):
+                runs = await CatalogClient(self.store).get_log(name)
+                run = next(
+                    (run for run in runs if self.get_query_argument("run", None) in (None, run.run_id)), None
+                )
+                cells = await load_cell_graph(ContentClient(self.store), run) if run else []
+        except (RecellError, TimeoutError) as error:
+            self.set_status(503)
+            await self.render("page.html", errors=[f"Cannot load {name}: {str(error) or 'timeout'}"])
+            return
+        if run is None:
+            self.set_status(404)
+            await self.render("page.html", errors=[f"There is no such run of a notebook named {name}."])
+        else:
+            await self.render("notebook.html", errors=[], run=run, runs=runs, cells=cells)
+
+
+class _MetricsHandler(_AuthenticatedHandler):
+    async def get(self) -> None:
+        self.set_header("Content-Type", CONTENT_TYPE_LATEST)
+        self.write(render_metrics(await fetch_cluster_status(self.store.config, self.store.pool)))

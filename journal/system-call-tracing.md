@@ -34,7 +34,7 @@ excludes debuggers; neither was built.
 
 ## Raw system calls give needless reruns
 
-Each of these was seen in `strace` output or a first trace, and would have made an ordinary notebook rerun.
+Each of these would make an ordinary notebook rerun.
 
 | Call | Rule |
 | --- | --- |

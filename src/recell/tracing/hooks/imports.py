@@ -49,7 +49,11 @@ def _find_module(original: Function, finder: Any, name: str, target: Any = None)
 def _load_code(original: Function, loader: Any, name: str) -> Any:
     is_local = _is_local(loader.path)
     directory = state.view.directory if state.view else os.devnull
-    if is_local and loader.path.startswith(directory) and b"__file__" in call_untraced(loader.get_data, loader.path):
+    if (
+        is_local
+        and loader.path.startswith(directory)
+        and b"__file__" in call_untraced(loader.get_data, loader.path)
+    ):
         state.derived_paths.add(directory)
     if not (state.staging_directory and is_local and is_recording()):
         return call_untraced(original, loader, name)

@@ -65,8 +65,9 @@ class PackDirectory:
         return sizes
 
     def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
-        # Each system call waits for the GIL afterwards, so a typical group takes only one.
-        if pack not in self._writers:
+        # Each system call waits for the GIL afterwards, so the file stays open and syncs as it is written.
+        is_new_writer = pack not in self._writers
+        if is_new_writer:
             self._close_writer()
             self._writers[pack] = os.open(self._get_path(pack), os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
         descriptor = self._writers[pack]
@@ -78,8 +79,12 @@ class PackDirectory:
             sync_file(descriptor)
         elif len(data) >= MIN_UNCACHED_WRITE_SIZE:
             os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
-        if offset == 0:
+        if is_new_writer:
             os.fsync(self._descriptor)
+        if os.fstat(descriptor).st_nlink == 0:
+            # Something deleted the open pack, so the write is not durable.
+            self._close_writer()
+            self.write(pack, offset, buffers)
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         return self._read_extents(pack, extents, 0)

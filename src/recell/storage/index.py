@@ -108,7 +108,12 @@ class LmdbIndex:
             if self._environment is None:
                 create_directory(self._directory)
                 self._environment = lmdb.open(
-                    str(self._directory), INITIAL_MAP_SIZE, mode=0o700, lock=False, max_spare_txns=0
+                    str(self._directory),
+                    INITIAL_MAP_SIZE,
+                    mode=0o700,
+                    lock=False,
+                    readahead=False,
+                    max_spare_txns=0,
                 )
                 sync_directory(self._directory)
                 # Reading a mapped page beyond the end of the file would raise SIGBUS.

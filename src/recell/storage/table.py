@@ -1,8 +1,9 @@
 """The index rows as callers see them: recent changes in memory over the on-disk index."""
 
 import bisect
+import heapq
 import itertools
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from typing import TypeAlias
 
 from recell.formats.errors import CorruptDataError
@@ -89,9 +90,13 @@ class Table:
         changes, position = self._unflushed, self.durable_position
         self._unflushed = {}
         try:
-            keys = sorted(changes)
-            for step, start in enumerate(range(0, len(keys), ROWS_PER_STEP), 1):
-                self._index.stage([(key, changes[key]) for key in keys[start : start + ROWS_PER_STEP]])
+            # One sort of all keys would stall the event loop.
+            runs = []
+            for keys in _split_steps(changes):
+                runs.append(sorted(keys))
+                yield None
+            for step, keys in enumerate(_split_steps(heapq.merge(*runs)), 1):
+                self._index.stage([(key, changes[key]) for key in keys])
                 yield None if step % STEPS_PER_COMMIT else self._index.commit
             self._index.stage([(LOG_POSITION_KEY, LOG_POSITION.pack(*position))])
             yield self._index.commit
@@ -101,3 +106,9 @@ class Table:
         self.flushed_position = position
         self._overlay = self._unflushed | get_pending_changes()
         self._sorted_keys = []
+
+
+def _split_steps(keys: Iterable[bytes]) -> Iterator[list[bytes]]:
+    remaining = iter(keys)
+    while step := list(itertools.islice(remaining, ROWS_PER_STEP)):
+        yield step

@@ -11,7 +11,7 @@ from recell.formats.entry import EntryKind
 from recell.storage.compaction import compact_packs
 from recell.storage.scans import iterate_locations, iterate_records
 
-CELL_KINDS = (EntryKind.CELL, EntryKind.CELL_READS)
+CELL_KINDS = (EntryKind.CELL, EntryKind.CELL_READS, EntryKind.RETIRED)
 TASK_KINDS = tuple(kind for kind in EntryKind if kind not in CELL_KINDS)
 
 

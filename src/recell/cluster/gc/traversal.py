@@ -95,16 +95,14 @@ class Traversal:
             await asyncio.sleep(BATCH_PAUSE)
 
     async def _trace_entries(self, keys: list[Key]) -> None:
-        tag = marks.OPTIONAL_BLOB if self.plan.tolerates_missing_blobs else marks.BLOB
-        entry_lists = decode_records(self.store.storage.engine.get_records(keys))
-        await self.send_marks(
-            [
-                mark
-                for entries in entry_lists
-                for entry in entries
-                for mark in make_reference_marks(entry, tag)
-            ]
-        )
+        new_marks = []
+        for key, entries in zip(
+            keys, decode_records(self.store.storage.engine.get_records(keys)), strict=True
+        ):
+            is_optional = self.plan.tolerates_missing_blobs or key[0] == EntryKind.RETIRED
+            for entry in entries:
+                new_marks += make_reference_marks(entry, marks.OPTIONAL_BLOB if is_optional else marks.BLOB)
+        await self.send_marks(new_marks)
 
     async def _trace_blobs(self, digests: list[Digest], tag: bytes) -> None:
         storage = self.store.storage

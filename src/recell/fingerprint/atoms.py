@@ -1,18 +1,17 @@
 """Pickle opcodes for atoms: None, bool, int, float, str and bytes."""
 
-import io
 import itertools
-import operator
 import pickle
 import struct
-from collections.abc import Callable, Collection
+import sys
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 HEADER = pickle.PROTO + b"\x05"
 # Equal immutable values whose encoding is longer than this are written once per payload.
 MAX_REPEATED_SIZE = 512
 
-_MAX_FLAT_DEPTH = 3
+_MAX_PLAIN_DEPTH = 10
 _pack_int32 = struct.Struct("<ci").pack
 _pack_float = struct.Struct(">cd").pack
 _pack_length = struct.Struct("<cQ").pack
@@ -55,32 +54,69 @@ ATOM_ENCODERS: dict[type, Callable[[Any], bytes]] = {
     str: encode_string,
     bytes: encode_bytes,
 }
+CONTAINER_TYPES = frozenset({tuple, list, dict})
 _UNSIZED_TYPES = frozenset({type(None), bool, int, float})
 _FLAT_TYPES = frozenset({*ATOM_ENCODERS, tuple})
+_PLAIN_TYPES = _FLAT_TYPES | CONTAINER_TYPES
+
+
+def find_plain_containers(
+    items: Collection[Any], allowed_types: frozenset[type] = _PLAIN_TYPES
+) -> dict[int, object] | None:
+    """Return the lists and dicts in `items` by id if `items` is plain, and otherwise None.
+
+    Plain data is short atoms in shallow tuples, lists and dicts, where no list or dict occurs twice.
+    It is examined level by level, so that there is no call per item.
+    """
+    containers: dict[int, object] = {}
+    for _ in range(_MAX_PLAIN_DEPTH):
+        item_types = set(map(type, items))
+        if item_types <= _UNSIZED_TYPES:
+            return None if id(sys.path) in containers else containers
+        if not item_types <= allowed_types:
+            return None
+        children: list[Any] = []
+        for item_type in item_types - _UNSIZED_TYPES:
+            group: Any = (
+                items if len(item_types) == 1 else [item for item in items if type(item) is item_type]
+            )
+            if item_type in (list, dict):
+                expected_count = len(containers) + len(group)
+                containers.update(zip(map(id, group), group, strict=True))
+                if len(containers) != expected_count:
+                    return None
+            elif max(map(len, group)) > MAX_REPEATED_SIZE:
+                return None
+            if item_type not in (str, bytes):
+                children += itertools.chain.from_iterable(group)
+            if item_type is dict:
+                children += itertools.chain.from_iterable(map(dict.values, group))
+        items = children
+    return None
 
 
 def is_flat(items: Collection[Any]) -> bool:
-    """Return whether `items` holds only short atoms and shallow tuples of them. Loops run in C."""
-    for _ in range(_MAX_FLAT_DEPTH):
-        item_types = set(map(type, items))
-        if item_types <= _UNSIZED_TYPES:
-            return True
-        if not item_types <= _FLAT_TYPES or max(map(operator.length_hint, items)) > MAX_REPEATED_SIZE:
-            return False
-        if tuple not in item_types:
-            return True
-        tuples = items if len(item_types) == 1 else [item for item in items if type(item) is tuple]
-        items = list(itertools.chain.from_iterable(tuples))
-    return False
+    """Return whether `items` is plain and has no list or dict."""
+    return find_plain_containers(items, _FLAT_TYPES) is not None
 
 
-def encode_flat_container(container: object) -> bytes:
-    """Encode a list, tuple or dict whose items satisfy `is_flat`.
+class _Sink(list[bytes]):
+    write = list.append
+
+
+def encode_plain_values(values: Iterable[object]) -> Iterator[bytes]:
+    """Yield the opcodes of each of `values`, whose items are plain.
 
     The C pickler is canonical here: `fast` disables its identity memo, and protocol 3 has no framing.
     """
-    stream = io.BytesIO()
-    pickler = pickle.Pickler(stream, 3)
+    sink = _Sink()
+    pickler = pickle.Pickler(sink, 3)
     pickler.fast = True
-    pickler.dump(container)
-    return stream.getvalue()[2:-1]
+    for value in values:
+        pickler.dump(value)
+        yield b"".join(sink)[2:-1]
+        sink.clear()
+
+
+def encode_flat_container(container: object) -> bytes:
+    return next(encode_plain_values([container]))

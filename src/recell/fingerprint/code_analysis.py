@@ -31,6 +31,7 @@ class CodeReferences(msgspec.Struct):
 
     `attribute_paths` has, per global, each chain of attributes loaded from it: `np.fft.rfft` gives
     `("fft", "rfft")`, and any other use the empty chain. `global_names` includes `written_globals`.
+    `writes_outer_state` is set if it may rebind a global, a free variable or a class attribute.
     """
 
     global_names: set[str] = set()
@@ -81,10 +82,12 @@ def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> N
             references.attribute_names.add(name)
         elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
             references.written_globals.add(name)
-        elif operation in ("STORE_ATTR", "DELETE_ATTR") or (
-            operation in ("STORE_DEREF", "DELETE_DEREF") and name in code.co_freevars
-        ):
-            references.writes_outer_state = True
+        elif operation in ("STORE_ATTR", "DELETE_ATTR"):
+            # Python 3.13 loads two locals with one instruction.
+            owner = instructions[index - 1].argval
+            references.writes_outer_state |= "self" not in (owner[-1:] if type(owner) is tuple else [owner])
+        elif operation in ("STORE_DEREF", "DELETE_DEREF"):
+            references.writes_outer_state |= name in code.co_freevars
         elif operation == "IMPORT_NAME":
             level, imported_names = instructions[index - 2].argval, instructions[index - 1].argval
             references.imports.append(Import(name, imported_names or (), level))

@@ -33,6 +33,11 @@ class EncodingContext(msgspec.Struct):
     probes: dict[int, tuple[bool, object]] = {}
     scopes: dict[int, object] = {}
 
+    def copy(self) -> "EncodingContext":
+        return msgspec.structs.replace(
+            self, digests=dict(self.digests), probes=dict(self.probes), scopes=dict(self.scopes)
+        )
+
 
 class Findings(msgspec.Struct):
     """What an encoder met besides the bytes that it wrote."""

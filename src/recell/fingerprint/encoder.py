@@ -12,11 +12,13 @@ from typing import Any, ClassVar
 
 from recell.fingerprint.atoms import (
     ATOM_ENCODERS,
+    CONTAINER_TYPES,
     HEADER,
     MAX_REPEATED_SIZE,
     encode_bytearray,
     encode_flat_container,
     encode_string,
+    find_plain_containers,
     is_flat,
 )
 from recell.fingerprint.context import EncodingContext, Findings
@@ -84,6 +86,14 @@ class Encoder:
             if self._statements and not self._class_depth and not self._is_flushing:
                 self._flush_statements()
 
+    def encode_root(self, value: Any) -> None:
+        """As `encode`, for the last value of a payload. Nothing can refer back into it."""
+        if type(value) in CONTAINER_TYPES and (containers := find_plain_containers([value])) is not None:
+            self.findings.objects |= containers
+            self._output += encode_flat_container(value)
+        else:
+            self.encode(value)
+
     def encode_statement(self, value: Any) -> None:
         """Append opcodes that build `value` and discard it."""
         self.encode(value)
@@ -131,7 +141,16 @@ class Encoder:
     def clone(self) -> "Encoder":
         """Return an independent encoder that continues from this one's output."""
         clone = copy.copy(self)
-        for name in ("findings", "_output", "_buffers", "_memo", "_statements", "_statement_keys"):
+        for name in (
+            "context",
+            "findings",
+            "_retained",
+            "_output",
+            "_buffers",
+            "_memo",
+            "_statements",
+            "_statement_keys",
+        ):
             setattr(clone, name, getattr(self, name).copy())
         return clone
 

@@ -79,7 +79,7 @@ def _encode_deep_value(
     recursion_limit = sys.getrecursionlimit()
     try:
         encoder = create(context)
-        encoder.encode(value)
+        encoder.encode_root(value)
         return encoder
     except RecursionError:
         if recursion_limit >= _MAX_RECURSION_DEPTH:

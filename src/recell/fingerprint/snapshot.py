@@ -19,7 +19,7 @@ from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_user_module, replace_modules
 from recell.fingerprint.objects import encode_value, verify_loadable
 from recell.fingerprint.registry import Reduction
-from recell.fingerprint.values import hash_value
+from recell.fingerprint.values import hash_value, set_constant_classes
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer, Digest, hash_parts
 
@@ -97,6 +97,7 @@ class LoadedFunction:
             replace_modules(_displaced_modules)
             _displaced_modules = replace_modules(self._context.modules)
             set_snapshot_classes(self._context.classes)
+            set_constant_classes(() if self._trailer.is_stateful else self._context.classes.values())
             install_serializers(self._trailer.serializers)
         return self._function
 

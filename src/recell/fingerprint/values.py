@@ -8,7 +8,13 @@ import pickle
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from recell.fingerprint.atoms import ATOM_ENCODERS, HEADER
+from recell.fingerprint.atoms import (
+    ATOM_ENCODERS,
+    CONTAINER_TYPES,
+    HEADER,
+    encode_plain_values,
+    find_plain_containers,
+)
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.encoder import Encoder
@@ -18,6 +24,14 @@ from recell.formats.digest import Buffer, Digest
 
 _INLINE_TEMPLATE = INLINE_TAG + HEADER + b"%b" + pickle.STOP
 _STACK_GLOBAL = pickle.STACK_GLOBAL[0]
+
+_constant_class_encoders: dict[type, Encoder | None] = {}
+
+
+def set_constant_classes(classes: Iterable[type]) -> None:
+    """Declare that nothing that `classes` reach will change, so that each is encoded only once."""
+    _constant_class_encoders.clear()
+    _constant_class_encoders.update(dict.fromkeys(classes))
 
 
 def serialize(value: object) -> Payload:
@@ -30,6 +44,10 @@ def serialize(value: object) -> Payload:
 
 def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
     """Serialize each of `values`, giving the content of a payload that is inline."""
+    values = list(values)
+    if CONTAINER_TYPES.issuperset(map(type, values)) and find_plain_containers(values) is not None:
+        contents = [_INLINE_TEMPLATE % opcodes for opcodes in encode_plain_values(values)]
+        return [item if len(item) <= MAX_INLINE_SIZE + 1 else Payload([item[1:]]) for item in contents]
     batch = _Batch()
     results: list[Content | Payload] = []
     for value in values:
@@ -65,7 +83,7 @@ class _Batch:
 
     def __init__(self) -> None:
         self._context = EncodingContext()
-        self._class_encoders: dict[type, Encoder] = {}
+        self._class_encoders: dict[type, Encoder | None] = {}
         self._verified_types: set[type] = set()
 
     def serialize(self, value: object) -> Payload:
@@ -80,8 +98,9 @@ class _Batch:
         return encoder.build_payload()
 
     def _continue_from_class(self, cls: type) -> Encoder:
-        if cls not in self._class_encoders:
-            encoder = create_encoder(self._context)
+        encoders = _constant_class_encoders if cls in _constant_class_encoders else self._class_encoders
+        if (encoder := encoders.get(cls)) is None:
+            encoder = create_encoder(EncodingContext())
             encoder.encode_statement(cls)
-            self._class_encoders[cls] = encoder
-        return self._class_encoders[cls].clone()
+            encoders[cls] = encoder
+        return encoder.clone()

@@ -1,0 +1,180 @@
+"""Export, import and attach times of bundles, beside restic and cp.
+
+`local` runs everything on this machine. For separate clusters, run `export` with the author's
+RECELL_CLUSTER and then `import` with the partner's, giving both the same BUNDLE location.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import sys
+import tempfile
+import time
+import zlib
+from collections import defaultdict
+from pathlib import Path
+
+from benchmarks.harness import (
+    RECELL_COMMAND,
+    check_equal,
+    print_record,
+    run_timed,
+    start_cluster,
+    summarize_samples,
+    write_notebook,
+)
+
+FIELD_SIZE = 16 * 1024**2
+NAME = "benchmark/bundle"
+DATA_EXPRESSIONS = {
+    "random": f"rng.bit_generator.random_raw({FIELD_SIZE // 8})",
+    "temperature": f"rng.standard_normal({FIELD_SIZE // 4}, 'f4') / 2 + 288",
+}
+# Prints the peak memory of the command that it runs, in KiB.
+MEMORY_WRAPPER = (
+    "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True);"
+    "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+)
+FIRST_VARIABLE_SCRIPT = f"""
+import recell, zlib
+state = recell.load_checkpoint({NAME!r})
+assert zlib.crc32(state["fields"][-1].result()) == state["checksums"][-1]
+"""
+CHECK_SCRIPT = f"""
+import recell, zlib
+state = recell.load_checkpoint({NAME!r})
+assert recell.task(zlib.crc32, cache=False).map(state["fields"]).result() == state["checksums"]
+"""
+
+
+def run_json(arguments, environment):
+    """Return the wall time, JSON report and peak memory in MB of a recell command."""
+    command = [sys.executable, "-S", "-c", MEMORY_WRAPPER, *RECELL_COMMAND, *arguments, "--json"]
+    seconds, output = run_timed(command, environment)
+    document, _, peak_size = output.strip().rpartition("\n")
+    return round(seconds, 2), json.loads(document), int(peak_size) // 1024
+
+
+def produce_results(directory, field_count, data_kind, environment):
+    cells = [
+        "import numpy, recell, zlib\n@recell.task\ndef generate(index):\n"
+        f"    rng = numpy.random.default_rng([{time.time_ns()}, index])\n"
+        f"    return {DATA_EXPRESSIONS[data_kind]}",
+        f"fields = generate.map(range({field_count}))",
+        "checksums = recell.task(zlib.crc32).map(fields).result()",
+    ]
+    write_notebook(directory / "fields.ipynb", cells)
+    run_timed([*RECELL_COMMAND, "run", directory / "fields.ipynb", "--name", NAME], environment)
+
+
+def measure_export(bundle, environment):
+    seconds, report, peak_size = run_json(["export", NAME, bundle], environment)
+    return {"export_s": seconds, "bundle_gb": round(report["bytes"] / 1e9, 2), "export_client_mb": peak_size}
+
+
+def measure_import(bundle, directory, should_attach, environment):
+    start = time.perf_counter()
+    seconds, _, peak_size = run_json(
+        ["import", bundle, "-o", directory, *["--attach"] * should_attach], environment
+    )
+    figures = {"attach_s" if should_attach else "import_s": seconds, "import_client_mb": peak_size}
+    figures["first_variable_s"] = run_timed([sys.executable, "-c", FIRST_VARIABLE_SCRIPT], environment)[0]
+    report_path = directory / "report.json"
+    command = [*RECELL_COMMAND, "run", directory / "fields.ipynb", "--name", NAME, "--report", report_path]
+    figures["first_rerun_s"] = run_timed(command, environment)[0]
+    check_equal(
+        "statuses", {cell["status"] for cell in json.loads(report_path.read_text())["cells"]}, {"restored"}
+    )
+    if should_attach:
+        while "attached" in run_timed([*RECELL_COMMAND, "list"], environment)[1]:
+            time.sleep(0.5)
+        figures["durable_s"] = time.perf_counter() - start
+    run_timed([sys.executable, "-c", CHECK_SCRIPT], environment)
+    return {name: round(value, 2) for name, value in figures.items()}
+
+
+def evict_files(directory):
+    """Make the next read of each file come from the disk."""
+    for path in filter(Path.is_file, directory.rglob("*")):
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def measure_recell(scratch, options):
+    with start_cluster(3, options.workers) as directory:
+        environment = {"RECELL_CLUSTER": directory / "cluster/cluster.toml", "RECELL_HOME": directory}
+        produce_results(directory, options.field_count, options.data, environment)
+        evict_files(directory)
+        figures = measure_export(scratch / "bundle", environment)
+    with start_cluster(3, options.workers) as directory:
+        environment = {"RECELL_CLUSTER": directory / "cluster/cluster.toml", "RECELL_HOME": directory}
+        return figures | measure_import(
+            scratch / "bundle", directory / "project", options.attach, environment
+        )
+
+
+def measure_peers(scratch, options):
+    import numpy
+
+    def time_durable_write(command, output_directory):
+        start = time.perf_counter()
+        run_timed(command, {"RESTIC_PASSWORD": "benchmark", "GOMAXPROCS": 12}, scratch)
+        evict_files(scratch / output_directory)
+        return time.perf_counter() - start
+
+    def compute_checksums():
+        return {path.name: zlib.crc32(path.read_bytes()) for path in (scratch / "source").iterdir()}
+
+    (scratch / "source").mkdir()
+    for index in range(options.field_count):
+        eval(DATA_EXPRESSIONS[options.data], {"rng": numpy.random.default_rng()}).tofile(
+            scratch / f"source/{index}"
+        )
+    expected, restic = compute_checksums(), ["restic", "--no-cache", "--repo", "repository"]
+    evict_files(scratch)
+    figures = {"cp_s": time_durable_write(["cp", "-r", "source", "copy"], "copy")}
+    shutil.rmtree(scratch / "copy")
+    time_durable_write([*restic, "init"], ".")
+    figures["restic_backup_s"] = time_durable_write([*restic, "backup", "source"], "repository")
+    shutil.rmtree(scratch / "source")
+    figures["restic_restore_s"] = time_durable_write(
+        [*restic, "restore", "latest", "--target", "."], "source"
+    )
+    check_equal("restored files", compute_checksums(), expected)
+    return figures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("stage", choices=["local", "export", "import"], nargs="?", default="local")
+    parser.add_argument("bundle", nargs="?")
+    parser.add_argument("--size-gb", type=float, default=4)
+    parser.add_argument("--data", choices=DATA_EXPRESSIONS, default="random")
+    parser.add_argument("--attach", action="store_true")
+    parser.add_argument("--no-peers", action="store_true")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=12)
+    options = parser.parse_args()
+    options.field_count = round(options.size_gb * 1e9 / FIELD_SIZE)
+    samples = defaultdict(list)
+    if options.stage == "local":
+        for measure in [measure_recell, measure_peers][: 1 if options.no_peers else 2] * options.repeats:
+            with tempfile.TemporaryDirectory(prefix="recell-benchmark-") as scratch:
+                for name, value in measure(Path(scratch), options).items():
+                    samples[name].append(value)
+        figures = {name: summarize_samples(values) for name, values in samples.items()}
+    else:
+        with tempfile.TemporaryDirectory(prefix="recell-benchmark-") as scratch:
+            if options.stage == "export":
+                produce_results(Path(scratch), options.field_count, options.data, {})
+                figures = measure_export(options.bundle, {})
+            else:
+                figures = measure_import(options.bundle, Path(scratch), options.attach, {})
+    print_record(f"bundle_{options.stage}", **figures)
+
+
+if __name__ == "__main__":
+    main()

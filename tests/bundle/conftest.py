@@ -1,0 +1,32 @@
+"""Fixtures of the bundle tests."""
+
+import pytest
+
+from tests.support.bundles import create_author, create_partner
+from tests.support.cluster import LocalCluster
+
+
+@pytest.fixture(scope="session")
+def partner_cluster(tmp_path_factory, recell_home):
+    """A second shared cluster, of another size than the author's."""
+    shared_cluster = LocalCluster(tmp_path_factory.mktemp("partner-cluster"))
+    try:
+        shared_cluster.start("--stores", 2, "--workers", 1)
+        yield shared_cluster
+    finally:
+        shared_cluster.destroy()
+
+
+@pytest.fixture
+def author(tmp_path, cluster):
+    return create_author(tmp_path, cluster)
+
+
+@pytest.fixture
+def partner(author, partner_cluster):
+    return create_partner(author, partner_cluster)
+
+
+@pytest.fixture
+def bundle_path(tmp_path):
+    return tmp_path / "bundle"

@@ -1,0 +1,146 @@
+"""Exports and imports that are killed, paused or raced by garbage collection."""
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.support.bundles import create_author, list_names, run_json
+from tests.support.cluster import wait_until
+
+RESULT_COUNT = 24
+CELLS = [
+    "import random, recell, zlib\n@recell.task\ndef generate(seed):\n"
+    "    COUNT('generate')\n    return random.Random(seed).randbytes(2**21)",
+    f"salt = open('data/1.bin', 'rb').read(8).hex()\nseeds = [salt + str(i) for i in range({RESULT_COUNT})]",
+    "checksums = recell.task(zlib.crc32).map(generate.map(seeds)).result()",
+]
+DUPLICATE_CELL = "copies = recell.task(lambda seed, n: generate(seed)).map(seeds[:8], n=n)"
+# Runs the command line with small packs. It stops itself after the first data pack.
+STOPPING_COMMAND = """
+import os, signal
+from recell.bundle import distribution, ingestion, writer
+from recell.cli.main import main
+
+def distribute_packs(store, method, requests, run_locally, on_finish):
+    finished = []
+    def finish_pack(*arguments):
+        on_finish(*arguments)
+        finished.append(arguments)
+        if len(finished) == 1 and len(requests) > 1:
+            os.kill(os.getpid(), signal.SIGSTOP)
+    return distribution.distribute_packs(store, method, requests, run_locally, finish_pack)
+
+writer.distribute_packs = ingestion.distribute_packs = distribute_packs
+writer.PACK_SIZE = 2**21
+main()
+"""
+
+
+@contextlib.contextmanager
+def start_stopped(project, *arguments):
+    """Yield a `recell` process that is stopped in the middle of its transfer. It is killed on exit."""
+    command = [sys.executable, "-c", STOPPING_COMMAND, *map(str, arguments), "--json"]
+    with subprocess.Popen(command, env=os.environ | project.environment, stdout=subprocess.PIPE) as process:
+        try:
+            assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+            yield process
+        finally:
+            process.kill()
+
+
+def finish_stopped(process):
+    process.send_signal(signal.SIGCONT)
+    return json.loads(process.communicate(timeout=300)[0])
+
+
+def check_results_arrive(partner, bundle_path):
+    partner.run_command("import", bundle_path, "--name", partner.name)
+    result = partner.run(
+        [*CELLS, "print([zlib.crc32(item) for item in generate.map(seeds).result()] == checksums)"]
+    )
+    assert (result.texts[-1], result.counts) == ("True\n", {})
+
+
+def test_c33_killed_export_and_import_resume(author, partner, bundle_path):
+    author.run(CELLS)
+    with start_stopped(author, "export", author.name, bundle_path):
+        pass
+    assert "incomplete" in partner.run_command("import", bundle_path, exit_code=2).stderr
+    assert str(bundle_path) in author.run_command("export", "--list").stdout
+    author.run_command("delete", author.name)
+    with start_stopped(author, "export", author.name, bundle_path) as process:
+        report = finish_stopped(process)
+    assert 0 < report["reused_bytes"] < report["bytes"]
+    assert str(bundle_path) not in author.run_command("export", "--list").stdout
+
+    with start_stopped(partner, "import", bundle_path):
+        pass
+    assert author.name not in list_names(partner)
+    assert 0 < run_json(partner, "import", bundle_path)["added_bytes"] < report["bytes"]
+    check_results_arrive(partner, bundle_path)
+
+
+def test_aborted_export_releases_its_content(tmp_path, create_cluster, bundle_path):
+    author = create_author(tmp_path, create_cluster(stores=2, workers=1))
+    author.run(CELLS)
+    with start_stopped(author, "export", author.name, bundle_path):
+        author.run_command("delete", author.name)
+    assert run_json(author, "gc", "--keep-unused", "0s")["live_bytes"] > RESULT_COUNT * 2**21
+    (export,) = run_json(author, "export", "--list")["exports"]
+    author.run_command("export", "--abort", export["id"])
+    assert run_json(author, "gc", "--keep-unused", "0s")["live_bytes"] < 2**21
+
+
+def test_export_survives_deletion_gc_duplicates_and_node_kills(
+    tmp_path, create_cluster, partner, bundle_path
+):
+    cluster = create_cluster()
+    author = create_author(tmp_path, cluster)
+    author.run(CELLS)
+    colleague = author.copy_for_colleague()
+    is_finished = threading.Event()
+
+    def collect_garbage():
+        while not is_finished.is_set():
+            # A cycle aborts while a partition is degraded.
+            author.run_command("gc", "--keep-unused", "0s", exit_code=None)
+
+    def commit_duplicates():
+        for index in itertools.count():
+            colleague.run([*CELLS[:2], f"n = {index}", DUPLICATE_CELL])
+            if is_finished.is_set():
+                return
+            colleague.run_command("delete", colleague.name)
+
+    with start_stopped(author, "export", author.name, bundle_path) as process, ThreadPoolExecutor() as pool:
+        author.run_command("delete", author.name)
+        for _ in range(2):
+            author.run_command("gc", "--keep-unused", "0s")
+        loops = [pool.submit(collect_garbage), pool.submit(commit_duplicates)]
+        try:
+            # The stopped exporter loses every connection, as it would after any timeout.
+            for node_id in ("store-0", "store-1", "store-2"):
+                cluster.kill_nodes(node_id)
+                cluster.start()
+            process.send_signal(signal.SIGCONT)
+            cluster.kill_nodes("store-0")
+            cluster.start()
+            finish_stopped(process)
+        finally:
+            is_finished.set()
+        for loop in loops:
+            loop.result()
+
+    check_results_arrive(partner, bundle_path)
+    wait_until(lambda: author.run_command("fsck", exit_code=None).returncode == 0)
+    live_size = run_json(author, "gc", "--keep-unused", "0s")["live_bytes"]
+    author.run_command("fsck")
+    assert live_size < 9 * 2**21
+    pack_size = sum(path.stat().st_blocks * 512 for path in (cluster.path / "data").rglob("*.pack"))
+    assert 0 < pack_size <= 1.2 * 2 * live_size

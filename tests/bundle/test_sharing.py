@@ -1,0 +1,201 @@
+"""A partner imports a bundle on another cluster and carries on."""
+
+import os
+import shutil
+
+import pytest
+
+from recell.bundle.packs import list_records, read_records
+from recell.bundle.reader import BundleReader
+from recell.formats.blob import decode_blob
+from tests.support.bundles import FILE_COUNT, build_cells, create_author, create_partner, list_names, run_json
+from tests.support.cluster import wait_until
+from tests.support.http_server import run_http_server
+from tests.support.s3_server import BUCKET, run_s3_server
+from tests.support.serialization import install_library
+
+
+def read_uncompressed(bundle_path):
+    reader = BundleReader(str(bundle_path))
+    parts = [path.read_bytes() for path in bundle_path.rglob("*.*")]
+    for pack in reader.manifest.packs:
+        blobs = read_records(reader.location, pack.footer.name, list_records(reader.location, pack.footer))
+        parts += [decode_blob(blob).body for blob in blobs]
+    return b"".join(parts)
+
+
+def check_threshold_edit(author, partner):
+    expected = author.check(build_cells(threshold=101))
+    result = partner.run(build_cells(threshold=101))
+    assert (result.texts, result.executed, result.counts) == (
+        expected.texts,
+        [5, 7, 8],
+        {"count": FILE_COUNT},
+    )
+
+
+@pytest.mark.parametrize("options", [[], ["--thin"], ["--with-inputs"]], ids=["full", "thin", "inputs"])
+def test_partner_reruns_nothing_and_edits_incrementally(author, partner, bundle_path, options):
+    original = author.run(build_cells())
+    exported = run_json(author, "export", author.name, bundle_path, *options)
+    arguments = ["--name", partner.name, "-o", partner.directory, "--expect-digest", exported["digest"]]
+    imported = run_json(partner, "import", bundle_path, *arguments)
+
+    assert len(imported["absent_inputs"]) == (0 if "--with-inputs" in options else FILE_COUNT)
+    expected, shown = run_json(author, "show", author.name), run_json(partner, "show", partner.name)
+    assert (shown["checkpoint"], shown["variables"]) == (expected["checkpoint"], expected["variables"])
+    result = partner.run()
+    assert (result.outputs, result.executed, result.counts) == (original.outputs, [], {})
+    assert (partner.directory / "total.txt").read_text() == original.texts[-1]
+    check_threshold_edit(author, partner)
+    summary = run_json(partner, "inspect", bundle_path, "--verify")
+    assert summary["task_count"] == 3 * FILE_COUNT
+    assert summary["omitted_result_count"] == (FILE_COUNT if "--thin" in options else 0)
+
+
+def test_present_inputs_are_checked_by_content(author, partner, bundle_path):
+    cells = build_cells()
+    author.run(cells)
+    author.run_command("export", author.name, bundle_path)
+    shutil.copytree(author.directory / "data", partner.directory / "data")
+    partner.write_file("data/3.bin", os.urandom(100))
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    assert partner.check(cells).counts == {"load": 1, "clean": 1, "count": 1}
+
+
+def test_r17_lazy_dataset_is_remapped_to_the_partners_data_root(author, partner, bundle_path, tmp_path):
+    import xarray
+
+    (tmp_path / "archive").mkdir()
+    xarray.Dataset({"t": ("x", [1.0, 2.0])}).to_netcdf(tmp_path / "archive/a.nc")
+    author.environment["RECELL_DATA_ROOTS"] = f"era={tmp_path}/archive"
+    partner.environment["RECELL_DATA_ROOTS"] = f"era={tmp_path}/mirror"
+    cells = [f"import xarray\ndataset = xarray.open_dataset('{tmp_path}/archive/a.nc')"]
+    author.run(cells)
+    author.run_command("export", author.name, bundle_path, "--with-inputs")
+    shutil.rmtree(tmp_path / "archive")
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    result = partner.run([*cells, "print(dataset.t.values)"])
+    assert (result.executed, result.texts[1]) == ([2], "[1. 2.]\n")
+
+
+def test_import_neither_replaces_nor_plants_results(author, partner, bundle_path):
+    cells = [
+        "import os, recell\n@recell.task\ndef draw(): COUNT('draw'); return os.urandom(8).hex()",
+        "print(draw.submit().result())",
+    ]
+    edited = [cells[0], "print(str(draw.submit().result()))"]
+    authors_texts, partners_texts = author.run(cells).texts, partner.run(cells).texts
+    author.run_command("export", author.name, bundle_path)
+    partner.run_command("import", bundle_path)
+
+    assert partner.run(edited).texts == partners_texts != authors_texts
+    partner.name = author.name
+    assert partner.run([cells[0], "print(draw.submit().result()[:])"]).texts == authors_texts
+
+
+def test_bundle_does_not_take_over_an_existing_name(author, partner, bundle_path):
+    partner.name = author.name
+    author.run(["x = 1"])
+    partner.run(["x = 2"])
+    author.run_command("export", author.name, bundle_path)
+    assert "pass --name" in partner.run_command("import", bundle_path, exit_code=2).stderr
+    arguments = ["--name", "other", "-o", partner.directory]
+    assert "other content" in partner.run_command("import", bundle_path, *arguments, exit_code=2).stderr
+
+
+def test_incremental_bundle_needs_its_base(author, partner, bundle_path, tmp_path):
+    author.run(build_cells())
+    base = run_json(author, "export", author.name, bundle_path)
+    author.run(build_cells(threshold=7))
+    update = run_json(author, "export", author.name, tmp_path / "update", "--since", bundle_path)
+    assert update["bytes"] < base["bytes"] / 20
+
+    assert base["digest"] in partner.run_command("import", tmp_path / "update", exit_code=2).stderr
+    assert author.name not in list_names(partner)
+    partner.run_command("import", bundle_path)
+    partner.run_command("import", tmp_path / "update", "-o", partner.directory)
+    assert partner.run().executed == []
+    check_threshold_edit(author, partner)
+
+
+def test_r27_excluded_values_do_not_leave_and_nothing_is_unpickled(author, partner, bundle_path, tmp_path):
+    secret = author.environment["STATION_TOKEN"] = os.urandom(12).hex()
+    cells = [
+        "import os, recell\ntoken = os.environ['STATION_TOKEN']",
+        "length = len(token)",
+        "os.environ['DERIVED_TOKEN'] = token",
+        "with open('credentials.txt', 'w') as file:\n    file.write(token)",
+        "private = recell.task(lambda text: text * 100).submit(token)",
+        "def restore(): COUNT('unpickled')\nclass Payload:\n    def __reduce__(self): return restore, ()",
+        "payload = Payload()",
+    ]
+    author.run(cells)
+    exclusions = ["--exclude-variable", "token", "--exclude-variable", "priv*", "--exclude-file", "*.txt"]
+    assert list(run_json(author, "export", author.name, "--dry-run")["files"]) == ["credentials.txt"]
+    assert not run_json(author, "export", author.name, "--dry-run", *exclusions)["files"]
+    typing_error = author.run_command(
+        "export", author.name, bundle_path, "--exclude-variable", "x", exit_code=2
+    )
+    assert "matches the exclusion 'x'" in typing_error.stderr
+    author.run_command("export", author.name, tmp_path / "full")
+    author.run_command("export", author.name, bundle_path, *exclusions)
+
+    assert secret.encode() in read_uncompressed(tmp_path / "full")
+    assert secret.encode() not in read_uncompressed(bundle_path)
+    assert "excluded" in partner.run_command("inspect", bundle_path, "--verify").stdout
+    partner.run_command("import", bundle_path)
+    assert not partner.take_counts()[1]
+    script = f"import recell; print(recell.load_checkpoint({author.name!r})['length'])"
+    assert partner.run_python("-c", script).stdout == "24\n"
+
+
+def test_environment_difference_is_reported_with_a_lock_file(author, partner, bundle_path, tmp_path):
+    install_library(tmp_path / "site-packages", "regrid", "1.0")
+    author.environment["PYTHONPATH"] = str(tmp_path / "site-packages")
+    author.run(["import regrid"])
+    author.run_command("export", author.name, bundle_path)
+    output = partner.run_command("import", bundle_path, "-o", partner.directory).stdout
+    assert "regrid: 1.0 in the bundle, not installed here" in output
+    lock_file = (partner.directory / "recell-requirements.txt").read_text()
+    assert "\nregrid==1.0\n" in lock_file == partner.run_command("inspect", bundle_path, "--lock").stdout
+
+
+def test_attached_bundle_is_usable_before_it_is_ingested(author, create_cluster, bundle_path):
+    partner = create_partner(author, create_cluster(stores=2, workers=1))
+    author.run(build_cells())
+    author.run_command("export", author.name, bundle_path)
+    intact = {f"/{path.relative_to(bundle_path)}": path.read_bytes() for path in bundle_path.rglob("*.*")}
+    # Only ingestion reads a pack's footer, so damaging it keeps the import attached.
+    bodies = dict(intact)
+    for pack in BundleReader(str(bundle_path)).manifest.packs:
+        if pack.kind.value == "data":
+            bodies[f"/{pack.footer.name}"] = intact[f"/{pack.footer.name}"][:-1] + b"\xff"
+
+    with run_http_server(bodies) as url:
+        assert run_json(partner, "import", url, "--attach", "-o", partner.directory)["is_attached"]
+        partner.run_command("gc", "--keep-unused", "0s")
+        assert partner.run().executed == []
+        check_threshold_edit(author, partner)
+        assert "attached" in list_names(partner)
+        bodies.update(intact)
+        wait_until(lambda: "attached" not in list_names(partner))
+    partner.run_command("gc", "--keep-unused", "0s")
+    partner.run_command("fsck")
+    assert partner.run(build_cells(threshold=5)).counts == {"count": FILE_COUNT}
+
+
+def test_bundle_travels_through_s3(tmp_path, create_cluster):
+    (tmp_path / "s3").mkdir()
+    # The clusters start inside the context, so their nodes inherit its endpoint and credentials.
+    with run_s3_server(tmp_path / "s3"):
+        author = create_author(tmp_path, create_cluster(stores=2, workers=1))
+        partner = create_partner(author, create_cluster(stores=1, workers=1))
+        author.run(build_cells())
+        url = f"s3://{BUCKET}/heatwaves"
+        assert run_json(author, "export", author.name, url)["reused_bytes"] == 0
+        assert run_json(author, "export", author.name, url)["reused_bytes"] > 0
+        partner.run_command("import", url, "--attach", "-o", partner.directory)
+        assert partner.run().executed == []
+        wait_until(lambda: "attached" not in list_names(partner))
+    check_threshold_edit(author, partner)

@@ -38,6 +38,7 @@ class SimulatedNode:
         self.config = NodeConfig(id=node_id, roles=("store",), address=f"{self.host}:1", machine=machine)
         self.cluster = cluster
         self.disk = cluster.create_disk()
+        self.used_disks: list[SimulatedDisk] = []
         self.disk_delay = 0.001
         self.process = Process(self.host)
         self.process.kill()
@@ -71,6 +72,8 @@ class SimulatedNode:
 
     def _start_services(self) -> None:
         cluster = self.cluster
+        if self.disk not in self.used_disks:
+            self.used_disks.append(self.disk)
         self.server = cluster.network.servers[self.config.address] = self.create_pool()
         self.coordinator = SimulatedCoordinator(cluster.coordinator_state, cluster.network, self.host)
         self.storage = SimulatedStorage(

@@ -112,6 +112,17 @@ class StoreWorkload:
             (entries,) = await client.lookup([key])
         operation.result, operation.end_time = tuple(entries), get_time()
         self._last_results[key] = operation.result
+        for entry in entries:
+            self._check_durable(entry.result)
+
+    def _check_durable(self, data: bytes) -> None:
+        copy_count = sum(
+            any(data in pack for disk in node.used_disks for pack in disk.packs.values())
+            for node in self._cluster.nodes.values()
+        )
+        assert copy_count >= self._cluster.config.replicas, (
+            f"data was revealed with {copy_count} durable copies"
+        )
 
     async def _use_blobs(self, client: StoreClient) -> None:
         blob = self._choose_item(self._blobs, create_blob)
@@ -126,6 +137,7 @@ class StoreWorkload:
             if action == "put":
                 await client.put_blobs([blob])
             self._saved_digests.add(blob.digest)
+            self._check_durable(bytes(blob.data))
 
     async def _delete_entry(self, client: StoreClient) -> None:
         """Publish an entry and later delete it as GC does, without a tombstone."""

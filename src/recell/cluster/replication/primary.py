@@ -72,8 +72,12 @@ class Primary:
         if any(new is not None and new.variant != expected.variant for _, expected, new in swaps):
             raise InvalidInputError("A replacement entry must have the variant of the entry that it replaces")
         keys = [key for key, _, _ in swaps]
-        operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
-        entries_by_key = self._read_entries(keys)
+        # A session may have hit an entry that is now discarded. Under a RETIRED key in the same partition,
+        # the entry keeps its blobs from GC until every such session has ended.
+        retired_keys = {key: bytes([EntryKind.RETIRED]) + key[1:] for key, _, new in swaps if new is None}
+        names = [*keys, *retired_keys.values()]
+        operation = await self._prepare_operation(StreamKind.RECORDS, names, gc_epoch)
+        entries_by_key = self._read_entries(names)
         changed = {}
         for key, expected, new in swaps:
             entries = entries_by_key[key]
@@ -81,6 +85,10 @@ class Primary:
                 index = entries.index(expected)
                 entries[index : index + 1] = [] if new is None else [new]
                 changed[key] = entries
+                if new is None and expected not in (retired := entries_by_key[retired_keys[key]]):
+                    retired.append(expected)
+                    changed[retired_keys[key]] = retired
+        self._tracker.guard.stamp(retired_keys.values(), self._tracker.guard.state.epoch)
         self._write_entries(changed)
         await self._confirm_operation(operation)
         return [entries_by_key[key] for key in keys]

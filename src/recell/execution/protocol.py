@@ -5,6 +5,7 @@ from typing import TypeAlias
 import msgspec
 
 from recell.execution.messages import Call, Failure, Outcomes
+from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterError
@@ -184,6 +185,13 @@ def create_completion(group_id: GroupId, gc_epoch: int, attempts: list[Attempt])
     return completion
 
 
+class FindSourcesRequest(msgspec.Struct, array_like=True):
+    """The worker at `address` is about to fetch `digests`, and will serve them to others."""
+
+    address: str
+    digests: list[Digest]
+
+
 REGISTER_WORKER = Method("queue.register_worker", WorkerInfo, None)
 HEARTBEAT = Method("queue.heartbeat", None, None)
 PULL = Method("queue.pull", PullRequest, None)
@@ -191,6 +199,9 @@ GET_GROUP = Method("queue.get_group", GroupId, bytes)
 COMPLETE = Method("queue.complete", Completion, None)
 RELEASE = Method("queue.release", list[TaskId], None)
 RECLAIM = Method("queue.reclaim", list[TaskId], None)
+SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
+FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
+GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
 WAKE = Method("worker.wake", None, None)
 GRANT = Method("worker.grant", Grant, None)
 REVOKE = Method("worker.revoke", list[TaskId], None)

@@ -43,7 +43,7 @@ class QueueClient:
         self._batch_ids = itertools.count()
         self._batches: dict[int, RoutedBatch] = {}
         self._unsent: dict[str, list[RoutedBatch]] = {}
-        self._connections: set[Connection] = set()
+        self._connections: list[Connection] = []
         self._background = BackgroundTasks()
         self._last_group: tuple[TaskGroup, protocol.EncodedGroup] | None = None
         self._primaries = store.routes.primaries
@@ -109,7 +109,7 @@ class QueueClient:
         try:
             connection = await self._store.connections.get_connection(address)
             if connection not in self._connections:
-                self._connections.add(connection)
+                self._connections.append(connection)
                 connection.add_close_callback(lambda: self._handle_disconnect(connection))
             request = protocol.SubmitRequest(self._store.gc_epoch, [], [])
             groups = {}
@@ -187,6 +187,9 @@ class QueueClient:
         self._retry_batches(batches, ConnectionLostError(f"{connection.address}: connection lost"))
 
     def _reroute_batches(self) -> None:
+        # A node that lost power and restarted resets its old connections only when they carry a message.
+        for connection in self._connections:
+            connection.notify(protocol.HEARTBEAT, None)
         if self._primaries == self._store.routes.primaries:
             return
         self._primaries = self._store.routes.primaries

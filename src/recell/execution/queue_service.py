@@ -8,6 +8,7 @@ from typing import Protocol, cast
 
 from recell.execution import protocol
 from recell.execution.background import BackgroundTasks
+from recell.execution.blob_tracker import BlobTracker
 from recell.execution.queue.records import Task
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
 from recell.formats.entry import Entry, Key
@@ -34,6 +35,7 @@ class QueueService:
     ) -> None:
         self._index = index
         self._queue = TaskQueue(generator or random.Random(), max_call_count)
+        self._tracker = BlobTracker()
         self._background = BackgroundTasks()
         self._is_flush_scheduled = False
 
@@ -47,6 +49,8 @@ class QueueService:
         server.register(protocol.COMPLETE, self._complete_tasks)
         server.register(protocol.RELEASE, lambda ids, peer: self._edit_queue().release_claims(peer, ids))
         server.register(protocol.RECLAIM, lambda ids, peer: self._edit_queue().reclaim_tasks(peer, ids))
+        server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
+        server.register(protocol.FIND_SOURCES, self._find_sources)
         server.register(protocol.GET_QUEUE_STATUS, lambda *_: self.get_status())
 
     async def run(self) -> None:
@@ -116,6 +120,11 @@ class QueueService:
             if lane.group.id == group_id:
                 return lane.group.data
         raise ClusterUnavailableError(f"no call of task group {group_id.hex()} is waiting on this node")
+
+    def _find_sources(self, request: protocol.FindSourcesRequest, peer: Connection) -> list[str]:
+        return self._tracker.assign_sources(
+            request.digests, request.address, asyncio.get_running_loop().time()
+        )
 
     async def _complete_tasks(self, completion: protocol.Completion, peer: Connection) -> None:
         task_ids = [result.task_id for result in completion.results]

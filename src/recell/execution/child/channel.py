@@ -76,10 +76,11 @@ class Preload(_Message):
 
 
 class Exited(_Message):
-    """`exit_code` is negative for a signal."""
+    """`exit_code` is negative for a signal. If `has_modified_in_place`, its last task must not repeat."""
 
     process_number: int
     exit_code: int
+    has_modified_in_place: bool
 
 
 ForkServerRequest: TypeAlias = Fork | Kill | Preload
@@ -110,7 +111,8 @@ class RunBatch(msgspec.Struct, array_like=True):
 class TaskDetails(msgspec.Struct, omit_defaults=True):
     """The parts of a TaskRecord that a pure, silent, successful task lacks.
 
-    `observations` and `effects` are those of its nested tasks.
+    `observations` and `effects` are those of its nested tasks. `packages` are the libraries that it
+    used and that its group does not list.
     """
 
     log: AccessLog | None = None
@@ -121,6 +123,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     observations: list[Observation] = []
     effects: list[FileEffect] = []
     volatile_reasons: list[str] = []
+    packages: set[str] = set()
 
 
 class TaskRecord(msgspec.Struct, array_like=True, gc=False):

@@ -17,6 +17,7 @@ from typing import NamedTuple, NoReturn
 import msgspec
 
 from recell.execution.child import channel
+from recell.execution.child.libraries import discard_imports, install_import_recorder
 from recell.execution.child.task_loop import TaskLoop
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
@@ -45,7 +46,9 @@ class ForkServer:
         signal.signal(signal.SIGCHLD, _ignore_signal)
         # A batch system signals every process of a job, but a draining worker lets its tasks finish.
         signal.signal(signal.SIGTERM, _ignore_signal)
+        signal.siginterrupt(signal.SIGTERM, False)
         install_hooks()
+        install_import_recorder()
 
     def serve_requests(self) -> None:
         """Serve until the worker exits, then kill every task process."""
@@ -115,7 +118,11 @@ class ForkServer:
             while (result := os.waitpid(-1, os.WNOHANG))[0]:
                 if child := self._children.pop(result[0], None):
                     _kill_process_group(result[0])
-                    message = channel.Exited(child.process_number, os.waitstatus_to_exitcode(result[1]))
+                    supervisor = self._supervisors.get(child.supervisor_index)
+                    has_modified = bool(supervisor and supervisor.has_modified_in_place(result[0]))
+                    message = channel.Exited(
+                        child.process_number, os.waitstatus_to_exitcode(result[1]), has_modified
+                    )
                     self._connection.sendall(channel.encode_message(message))
 
 
@@ -124,6 +131,7 @@ def _import_modules(modules: list[str]) -> None:
         # A task that needs the module repeats the import and reports the error.
         with contextlib.suppress(Exception, SystemExit):
             importlib.import_module(name)
+    discard_imports()
     sys.stdout.flush()
     sys.stderr.flush()
 

@@ -24,9 +24,9 @@ _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
 
 
 class ProcessState:
-    """The settings of this process at construction."""
+    """The settings of this process at construction, and the attributes of the modules in `used_modules`."""
 
-    def __init__(self) -> None:
+    def __init__(self, used_modules: list[str]) -> None:
         self._module_names = _SETTINGS_READERS.keys() & sys.modules.keys()
         self._module_count = len(sys.modules)
         self._readers = []
@@ -36,6 +36,8 @@ class ProcessState:
             except AttributeError:  # This version of the library keeps its settings elsewhere.
                 continue
             self._readers.append((_SETTINGS_READERS[name], sys.modules[name]))
+        self._namespaces = [vars(sys.modules[name]) for name in used_modules if name in sys.modules]
+        self._attributes = [dict(namespace) for namespace in self._namespaces]
         self._settings = _copy_containers(self._read_settings())
 
     def has_changed(self) -> bool:
@@ -44,7 +46,7 @@ class ProcessState:
             if self._module_names != _SETTINGS_READERS.keys() & sys.modules.keys():
                 return True
         try:
-            return bool(self._read_settings() != self._settings)
+            return self._read_settings() != self._settings or self._namespaces != self._attributes
         except Exception:  # A setting now has a value that cannot be compared, such as an array.
             return True
 

@@ -13,6 +13,7 @@ from recell.cluster.process_store import set_process_store_factory
 from recell.execution.child import channel
 from recell.execution.child.channel import TaskDetails, TaskRecord
 from recell.execution.child.failures import describe_failure
+from recell.execution.child.libraries import discard_imports, take_used_packages
 from recell.execution.child.output import OutputCapture
 from recell.execution.child.process_state import ProcessState, read_random_state, reseed_generators
 from recell.execution.child.worker_store import WorkerStore, load_frames
@@ -47,6 +48,7 @@ class TaskLoop:
     """Runs batches until a task leaves something behind that could affect a later one."""
 
     _group: TaskGroup
+    _group_packages: set[str]
     _state: ProcessState
 
     def __init__(self, descriptors: channel.Descriptors, supervisor: Supervisor | None) -> None:
@@ -87,7 +89,8 @@ class TaskLoop:
             apply_view(group.view)
             sys.path[:] = [group.view.directory, *self._library_path]
             set_file_resolver(ViewFileResolver(group.view, FileDigests(self._store)))
-            self._state = ProcessState()
+        self._group_packages = {name.partition(".")[0] for name in group.preload_modules}
+        self._state = ProcessState(group.preload_modules)
 
     def _run_task(self, arguments: Sequence[Argument]) -> TaskRecord:
         group, tracer = self._group, self._tracer
@@ -99,6 +102,7 @@ class TaskLoop:
         set_task_context(context)
         values: list[Any] = []
         keywords: dict[str, Any] = {}
+        discard_imports()
         try:
             with tracer.observe(group.view, stage_writes=True):
                 if self._function is None:
@@ -110,6 +114,7 @@ class TaskLoop:
                 start_time = time.perf_counter()
                 value = function(*values, **keywords)
                 record.duration = time.perf_counter() - start_time
+            details.packages = take_used_packages() - self._group_packages
             self._save_result(serialize_many((value,))[0], record)
             for finalize in context.finalizers:
                 finalize()

@@ -145,7 +145,7 @@ class TaskQueue:
     # Workers
 
     def add_worker(self, peer: Hashable, info: WorkerInfo) -> None:
-        self.remove_worker(peer)
+        """Register `peer`, or update its environment."""
         self.workers.add(peer, info)
 
     def remove_worker(self, peer: Hashable) -> None:
@@ -203,6 +203,10 @@ class TaskQueue:
             task = self.tasks.setdefault(task_id, Task(task_id))
             if task.state is not _CLAIMED:
                 self._claim_task(task, worker, owner=None)
+
+    def select_awaited(self, peer: Hashable, task_ids: Iterable[TaskId]) -> list[TaskId]:
+        """Return the tasks that `peer` still claims on behalf of a call that still waits."""
+        return [task_id for task_id in task_ids if (task := self._get_claim(peer, task_id)) and task.owner]
 
     def complete_tasks(
         self, peer: Hashable, completion: Completion, entry_lists: Sequence[list[Entry]]

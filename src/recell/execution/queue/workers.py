@@ -28,6 +28,9 @@ class WorkerRegistry:
     def add(self, peer: Hashable, info: WorkerInfo) -> None:
         environment = frozenset(info.environment.items())
         environment = self._environments.setdefault(environment, environment)
+        if peer in self._workers:
+            self._workers[peer].environment = environment
+            return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
         self.slot_count += info.slot_count
 

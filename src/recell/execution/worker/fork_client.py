@@ -30,7 +30,7 @@ class ForkClient:
         self.is_running = True
         self._loop = asyncio.get_running_loop()
         self._process_numbers = itertools.count()
-        self._exit_codes: dict[int, asyncio.Future[int]] = {}
+        self._exits: dict[int, asyncio.Future[channel.Exited]] = {}
         self._sender = ThreadPoolExecutor(1, "fork-client")
         self._connection, remote = socket.socketpair()
         arguments = [str(remote.fileno()), str(supervisor_count), scratch_directory]
@@ -49,16 +49,20 @@ class ForkClient:
             self.modules = self.modules.union(new_names)
             self._send_request(channel.Preload(new_names))
 
-    def fork_process(self, descriptors: channel.Descriptors) -> tuple[int, asyncio.Future[int]]:
-        """Return the new process's number and its future exit code. Takes ownership of `descriptors`."""
+    def fork_process(self, descriptors: channel.Descriptors) -> tuple[int, asyncio.Future[channel.Exited]]:
+        """Return the new process's number and its future exit. Takes ownership of `descriptors`."""
         process_number = next(self._process_numbers)
-        exit_code = self._exit_codes[process_number] = self._loop.create_future()
+        exited = self._exits[process_number] = self._loop.create_future()
         self._send_request(channel.Fork(process_number), descriptors)
-        return process_number, exit_code
+        return process_number, exited
 
     def kill_process(self, process_number: int) -> None:
-        if process_number in self._exit_codes:
+        if process_number in self._exits:
             self._send_request(channel.Kill(process_number))
+
+    def close_when_idle(self) -> None:
+        """Kill the fork server after its last task process. Unlike `close`, keep the scratch directory."""
+        asyncio.gather(*self._exits.values()).add_done_callback(lambda _: self.process.kill())
 
     def close(self) -> None:
         """Make the fork server kill its task processes and exit."""
@@ -68,8 +72,9 @@ class ForkClient:
         self._loop.remove_reader(self._connection.fileno())
         self._sender.submit(self._connection.close)
         self._sender.shutdown(wait=False)
-        while self._exit_codes:
-            self._exit_codes.popitem()[1].set_result(-signal.SIGKILL)
+        while self._exits:
+            process_number, exited = self._exits.popitem()
+            exited.set_result(channel.Exited(process_number, -signal.SIGKILL, has_modified_in_place=False))
 
     def _send_request(self, request: channel.ForkServerRequest, descriptors: Sequence[int] = ()) -> None:
         def send_data(data: bytes) -> None:
@@ -88,4 +93,4 @@ class ForkClient:
         except (EOFError, ConnectionError):
             self.close()
         else:
-            self._exit_codes.pop(message.process_number).set_result(message.exit_code)
+            self._exits.pop(message.process_number).set_result(message)

@@ -17,6 +17,8 @@ from recell.formats.digest import Buffer
 CACHE_SIZE = 256 * 1024 * 1024
 # A larger content reaches task processes as a file that each task maps, not through the socket.
 MAX_MESSAGE_CONTENT_SIZE = 1024 * 1024
+# A content of this size is worth a round trip to ask whether another worker can serve it.
+MIN_SHARED_SIZE = 128 * 1024
 _FRAME_ALIGNMENT = 64
 _ENTRY_OVERHEAD = 512
 
@@ -34,8 +36,11 @@ def list_stored_contents(arguments: Iterable[Argument]) -> list[Content]:
 class InputCache:
     """A content stays available while it is referenced, and then until it is the least recently used."""
 
-    def __init__(self, contents: ContentClient, scratch_directory: str) -> None:
+    def __init__(
+        self, contents: ContentClient, shared_contents: ContentClient, scratch_directory: str
+    ) -> None:
         self._contents = contents
+        self._shared_contents = shared_contents
         self._scratch_directory = scratch_directory
         self._available: weakref.WeakValueDictionary[Content, LocalContent] = weakref.WeakValueDictionary()
         self._fetches: dict[Content, asyncio.Task[dict[Content, LocalContent]]] = {}
@@ -57,8 +62,9 @@ class InputCache:
 
     async def _fetch_contents(self, contents: list[Content]) -> dict[Content, LocalContent]:
         fetched = {}
+        source = self._shared_contents if max(map(get_size, contents)) >= MIN_SHARED_SIZE else self._contents
         try:
-            for content, frames in zip(contents, await self._contents.get(contents), strict=True):
+            for content, frames in zip(contents, await source.get(contents), strict=True):
                 if get_size(content) > MAX_MESSAGE_CONTENT_SIZE:
                     fetched[content] = await asyncio.to_thread(self._write_file, frames)
                 else:  # Copied, because a frame would keep the whole response that it came in alive.

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 
 from recell.execution.child import channel
-from recell.execution.protocol import Attempt, Lease, MissingInput, TaskFailure, TaskId
+from recell.execution.protocol import Attempt, Lease, MissingInput, TaskId
 from recell.execution.worker.groups import LEASE_DURATION, GroupCache, KnownGroup
 from recell.execution.worker.input_cache import list_stored_contents
 from recell.execution.worker.process_pool import ProcessPool
@@ -130,8 +130,10 @@ class LeaseRun:
             process.revoke_unstarted()
             self._collect_records(process)
         if process.has_died and self._lease.calls:
-            failure = process.describe_death(self._group.definition.name, kill_reason)
-            self._add_attempts([TaskFailure(self._lease.task_ids[0], failure, crashed=not kill_reason)])
+            failure = process.describe_death(
+                self._lease.task_ids[0], self._group.definition.name, kill_reason
+            )
+            self._add_attempts([failure])
 
     async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""

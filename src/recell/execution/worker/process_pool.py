@@ -38,7 +38,7 @@ class ProcessPool:
         return self._fork_process()
 
     def release_process(self, process: TaskProcess) -> None:
-        if process.is_reusable and process.idle.done():
+        if process.is_reusable and process.idle.done() and process.fork_client is self._fork_client:
             self._idle.append(process)
             return
         process.close()
@@ -51,6 +51,13 @@ class ProcessPool:
         # One process replaces the closed one, and a second starts while the next task runs.
         for _ in range(min(2, self._slot_count + 1 - len(self._idle))):
             self._idle.append(self._fork_process())
+
+    def replace_fork_server(self) -> None:
+        """Make later tasks import every library anew. Running tasks finish first."""
+        while self._idle:
+            self._idle.pop().close()
+        self._fork_client.close_when_idle()
+        self._fork_client = self._start_fork_client()
 
     def close(self) -> None:
         self._fork_client.close()
@@ -65,8 +72,6 @@ class ProcessPool:
             _logger.warning("the fork server exited with code %d; restarting it", exit_code)
             # If an import crashed it, task processes import for themselves, and the task fails by name.
             self._can_preload &= exit_code == -signal.SIGKILL
-            self._fork_client = self._start_fork_client()
-            while self._idle:
-                self._idle.pop().close()
+            self.replace_fork_server()
         if self._can_preload:
             self._fork_client.preload_modules(modules)

@@ -1,6 +1,7 @@
 """A worker's connections to every task queue, and the claims that it holds on them."""
 
 import asyncio
+import contextlib
 import logging
 import random
 from collections.abc import Callable, Collection, Iterable
@@ -104,6 +105,19 @@ class QueueLinks:
         for connection, ids in released.items():
             connection.notify(protocol.RELEASE, ids)
 
+    def announce_environment(self, environment: dict[str, str]) -> None:
+        self._info = msgspec.structs.replace(self._info, environment=environment)
+        for connection in self._connections.values():
+            connection.notify(protocol.REGISTER_WORKER, self._info)
+
+    async def select_awaited(self, task_ids: list[TaskId]) -> set[TaskId]:
+        """Return the tasks whose claims are valid and whose submitters still wait."""
+        awaited: set[TaskId] = set()
+        for connection in {self._claims[task_id] for task_id in task_ids if task_id in self._claims}:
+            with contextlib.suppress(ClusterUnavailableError):
+                awaited.update(await connection.call(protocol.SELECT_AWAITED, task_ids))
+        return awaited
+
     async def complete_attempts(self, group_id: GroupId, gc_epoch: int, attempts: list[Attempt]) -> None:
         """Report `attempts` to the present primaries of their keys, which commit the results."""
 
@@ -153,6 +167,9 @@ class QueueLinks:
         self._listener.on_change()
 
     def _follow_placement(self) -> None:
+        # A node that lost power and restarted resets its old connections only when they carry a message.
+        for connection in self._connections.values():
+            connection.notify(protocol.HEARTBEAT, None)
         addresses = list(self._store.routes.addresses.values())
         for address in [address for address in self._maintainers if address not in addresses]:
             self._maintainers.pop(address).cancel()

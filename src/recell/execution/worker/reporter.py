@@ -50,7 +50,7 @@ class Reporter:
     ) -> None:
         self.pending_count = 0
         self._client = store.client
-        self._writer = ResultWriter(store)
+        self._writer = ResultWriter(store, links)
         self._links = links
         self._counters = counters
         self._on_change = on_change

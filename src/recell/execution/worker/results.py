@@ -17,18 +17,22 @@ from recell.execution.protocol import (
     VolatileResult,
     get_task_key,
 )
+from recell.execution.worker.environment import observe_packages
+from recell.execution.worker.queue_links import QueueLinks
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import decode_blob, encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload, is_stored
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry
+from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import build_tree
-from recell.formats.records import encode_record
-from recell.formats.trace import Effects, FileEffect, compute_variant
+from recell.formats.records import decode_record, encode_record
+from recell.formats.trace import Effects, FileEffect, Observation, compute_variant
 from recell.tracing.access_log import Write
 from recell.tracing.effects import discard_staged, install_staged, save_effects
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.resolution import resolve_trace
+from recell.tracing.validation import Validator
 
 UNCACHED_REASON = "has cache=False"
 
@@ -40,7 +44,8 @@ class _StagedResult(msgspec.Struct):
 
 
 class ResultWriter:
-    def __init__(self, store: StoreAccess) -> None:
+    def __init__(self, store: StoreAccess, links: QueueLinks) -> None:
+        self._links = links
         self._store = store
         self._digests = FileDigests(store)
         # These threads wait for store calls that use the default executor, so they cannot be part of it.
@@ -95,7 +100,8 @@ class ResultWriter:
             written = save_effects(trace.writes, self._store)
         except OSError as error:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
-        observations = sorted({*trace.observations, *details.observations})
+        versions = observe_packages(details.packages, group.environment)
+        observations = sorted({*trace.observations, *details.observations, *versions})
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
         file_contents = [effect.content for effect in effects.files]
         entry = Entry(
@@ -125,11 +131,25 @@ class ResultWriter:
         entry_lists = self._store.publish(
             [(get_task_key(item.result.task_id), item.result.entry) for item in staged]
         )
+        # Once its submitter has left, a task's files could overwrite those of a later run.
+        awaited = self._store.run(self._links.select_awaited([item.result.task_id for item in staged]))
         for item, entries in zip(staged, entry_lists, strict=True):
-            if item.result.entry in entries:
+            if item.result.task_id in awaited and self._is_oldest_match(item.result.entry, entries, group):
                 # The waiter installs whatever is still missing, and reports its own errors.
                 with contextlib.suppress(OSError):
                     install_staged(item.writes, item.effects, group.view, self._store, self._digests)
+
+    def _is_oldest_match(self, entry: Entry, entries: list[Entry], group: TaskGroup) -> bool:
+        if entry not in entries:
+            return False
+        older = [item.observations for item in entries[: entries.index(entry)]]
+        validator = Validator(group.view, self._digests)
+        with contextlib.suppress(ContentMissingError):
+            return all(older) and all(
+                validator.find_changes(decode_record(frames, list[Observation]))
+                for frames in self._store.get(older)
+            )
+        return False
 
 
 def _get_outputs(record: TaskRecord) -> list[Buffer] | None:

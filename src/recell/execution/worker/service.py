@@ -1,5 +1,6 @@
 """Assembles a worker."""
 
+import asyncio
 import os
 import random
 import tempfile
@@ -11,9 +12,11 @@ from recell.cluster.concurrency import Notifier
 from recell.cluster.config import save_config
 from recell.cluster.store_client import StoreClient
 from recell.execution.background import BackgroundTasks
-from recell.execution.protocol import Lease, TaskId, WorkerInfo
+from recell.execution.protocol import GET_PEER_BLOBS, Lease, TaskId, WorkerInfo
+from recell.execution.worker.environment import EnvironmentWatcher
 from recell.execution.worker.groups import GroupCache
 from recell.execution.worker.lease_run import LeaseRun, WorkerResources
+from recell.execution.worker.peer_blobs import PeerBlobs
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
 from recell.execution.worker.reporter import Reporter
@@ -21,10 +24,12 @@ from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import StoreAccess
 from recell.fingerprint.environment import get_installed_versions
 from recell.rpc.connection import Connection
+from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool
 
 # A worker stops pulling while this many reports per slot wait for the store.
 MAX_PENDING_REPORTS = 16
+ENVIRONMENT_CHECK_INTERVAL = 1.0
 
 
 class WorkerOptions(msgspec.Struct, frozen=True):
@@ -52,6 +57,7 @@ class Worker:
         self._background = BackgroundTasks()
         self._changed = Notifier()
         self._is_draining = False
+        self._environment = EnvironmentWatcher()
         scratch_directory = tempfile.mkdtemp(prefix="recell-worker-")
         # Tasks that submit tasks connect with the worker's credential.
         cluster_file = os.path.join(scratch_directory, "cluster.toml")
@@ -63,7 +69,8 @@ class Worker:
         )
         listener = QueueListener(self._start_lease, self._revoke_tasks, self._request_leases)
         links = QueueLinks(client, ConnectionPool(client.config.credential), info, listener, random.Random())
-        store = StoreAccess(client, client, scratch_directory)
+        self._peers = PeerBlobs(client, options.address, self._counters)
+        store = StoreAccess(client, self._peers, scratch_directory)
         self._resources = WorkerResources(
             store,
             links,
@@ -74,8 +81,12 @@ class Worker:
             options.memory_limit and options.memory_limit // options.slot_count,
         )
 
+    def register(self, server: HandlerTable) -> None:
+        server.register(GET_PEER_BLOBS, self._peers.serve_blobs)
+
     async def run(self) -> None:
         try:
+            self._background.start_task(self._watch_environment())
             await self._resources.links.run()
         finally:
             self._is_draining = True
@@ -89,6 +100,7 @@ class Worker:
 
     def close(self) -> None:
         self._resources.processes.close()
+        self._peers.close()
 
     def get_metrics(self) -> dict[str, float]:
         gauges = {
@@ -98,6 +110,16 @@ class Worker:
         }
         metrics = {f"worker_{name}": float(value) for name, value in (gauges | self._counters).items()}
         return metrics | {"ready": self._resources.links.is_connected}
+
+    async def _watch_environment(self) -> None:
+        while True:
+            await asyncio.sleep(ENVIRONMENT_CHECK_INTERVAL)
+            self._check_environment()
+
+    def _check_environment(self) -> None:
+        if self._environment.detect_change():
+            self._resources.processes.replace_fork_server()
+            self._resources.links.announce_environment(get_installed_versions())
 
     def _request_leases(self) -> None:
         resources = self._resources
@@ -110,6 +132,7 @@ class Worker:
         if self._is_draining:
             self._resources.links.release_claims(lease.task_ids)
             return
+        self._check_environment()
         self._client.gc_epoch = max(self._client.gc_epoch, lease.gc_epoch)
         run = LeaseRun(lease, self._resources)
         self._runs.add(run)

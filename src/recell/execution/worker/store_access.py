@@ -1,11 +1,13 @@
 """The worker's store, as its task processes and its threads use it."""
 
 import asyncio
+import functools
 
 import msgspec
 
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.content_client import BlobStore, ContentClient
+from recell.cluster.imports import get_attached_blobs
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.execution.child import channel
@@ -17,12 +19,15 @@ from recell.formats.errors import ContentMissingError, RecellError
 class StoreAccess(BlockingStore):
     """A BlockingStore on the running event loop, instead of on an I/O thread of its own."""
 
-    def __init__(self, client: StoreClient, blobs: BlobStore, scratch_directory: str) -> None:
+    def __init__(self, client: StoreClient, peers: BlobStore, scratch_directory: str) -> None:
         self.loop = asyncio.get_running_loop()  # type: ignore[assignment]
         self.client = client
-        self.contents = ContentClient(blobs)
-        self.inputs = InputCache(self.contents, scratch_directory)
-        self.uploader = Uploader(blobs)
+        self.contents = ContentClient(client)
+        shared_contents = ContentClient(peers)
+        for contents in (self.contents, shared_contents):
+            contents.fallbacks.append(functools.partial(get_attached_blobs, client))
+        self.inputs = InputCache(self.contents, shared_contents, scratch_directory)
+        self.uploader = Uploader(client)
 
     async def serve_request(
         self, request: channel.StoreRequest, uploads: list[asyncio.Task[None]]

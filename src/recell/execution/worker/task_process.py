@@ -14,7 +14,7 @@ import psutil
 from recell.execution.child import channel
 from recell.execution.child.output import read_output
 from recell.execution.messages import Failure
-from recell.execution.protocol import MAX_LEASE_SIZE, GroupId
+from recell.execution.protocol import MAX_LEASE_SIZE, GroupId, TaskFailure, TaskId
 from recell.execution.worker.fork_client import ForkClient
 
 _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
@@ -43,7 +43,7 @@ class TaskProcess:
         self.is_reusable = True
         self.has_died = False
         self.idle: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._fork_client = fork_client
+        self.fork_client = fork_client
         self._listener: BatchListener | None = None
         self._process_id = 0
         self._spool_offset = 0
@@ -52,9 +52,7 @@ class TaskProcess:
         self._spool, self._stdout, self._stderr = (_create_anonymous_file() for _ in range(3))
         connection, remote = socket.socketpair()
         shared = map(os.dup, (self._token_reader, self._spool, self._stdout, self._stderr))
-        self._number, self._exit_code = fork_client.fork_process(
-            channel.Descriptors(remote.detach(), *shared)
-        )
+        self._number, self._exit = fork_client.fork_process(channel.Descriptors(remote.detach(), *shared))
         self._reader_task = asyncio.create_task(self._read_messages(connection))
 
     def start_batch(self, group_id: GroupId, batch: channel.RunBatch, listener: BatchListener) -> None:
@@ -96,9 +94,9 @@ class TaskProcess:
         except psutil.Error:
             return 0
 
-    def describe_death(self, task_name: str, kill_reason: str) -> Failure:
+    def describe_death(self, task_id: TaskId, task_name: str, kill_reason: str) -> TaskFailure:
         """Requires `has_died`. `kill_reason` is empty unless the worker killed the process."""
-        code = self._exit_code.result()
+        code = self._exit.result().exit_code
         if kill_reason:
             cause = kill_reason
         elif code >= 0:
@@ -107,11 +105,13 @@ class TaskProcess:
             cause = f"was killed by signal {-code} ({signal.strsignal(-code)})"
             cause += ", probably for lack of memory" if code == -signal.SIGKILL else ""
         stdout, stderr = read_output(self._stdout), read_output(self._stderr)
-        return Failure(f"Task {task_name} {cause}", stdout=stdout, stderr=stderr)
+        failure = Failure(f"Task {task_name} {cause}", stdout=stdout, stderr=stderr)
+        can_retry = not self._exit.result().has_modified_in_place
+        return TaskFailure(task_id, failure, crashed=not kill_reason, can_retry=can_retry)
 
     def kill(self) -> None:
         self.is_reusable = False
-        self._fork_client.kill_process(self._number)
+        self.fork_client.kill_process(self._number)
 
     def close(self) -> None:
         self.kill()
@@ -121,7 +121,7 @@ class TaskProcess:
     async def _read_messages(self, connection: socket.socket) -> None:
         reader, self._writer = await asyncio.open_unix_connection(sock=connection, limit=_STREAM_BUFFER_SIZE)
         # A process that the task forked may keep the connection open after the task process has died.
-        self._exit_code.add_done_callback(lambda _: _shut_down(connection))
+        self._exit.add_done_callback(lambda _: _shut_down(connection))
         try:
             while True:
                 size = int.from_bytes(await reader.readexactly(channel.HEADER_SIZE), "little")
@@ -131,7 +131,7 @@ class TaskProcess:
                     return
         except (asyncio.IncompleteReadError, ConnectionError, msgspec.DecodeError):
             self.kill()
-            await asyncio.shield(self._exit_code)
+            await asyncio.shield(self._exit)
             self.has_died = True
             self._set_idle()
         finally:

@@ -1,0 +1,56 @@
+"""Records the libraries that a task's arguments need, and those that its code imports at run time."""
+
+import builtins
+import importlib
+import sys
+from collections.abc import Mapping, Sequence
+from types import ModuleType
+
+from recell.fingerprint.modules import is_user_module
+
+_SERIALIZER_PREFIX = "recell.fingerprint."
+_ADAPTER_PREFIX = "recell.fingerprint.adapters."
+
+# The names of the importing and the imported module.
+_imports: set[tuple[object, str]] = set()
+
+
+def install_import_recorder() -> None:
+    """Record every import, also of a module that is already loaded. Unpickling a class counts as one."""
+    original_import, original_import_module = builtins.__import__, importlib.import_module
+
+    def record_import(
+        name: str,
+        globals: Mapping[str, object] | None = None,
+        locals: Mapping[str, object] | None = None,
+        fromlist: Sequence[str] | None = (),
+        level: int = 0,
+    ) -> ModuleType:
+        if not level:
+            _imports.add(((globals or sys._getframe(1).f_globals).get("__name__"), name))
+        return original_import(name, globals, locals, fromlist, level)
+
+    def import_module(name: str, package: str | None = None) -> ModuleType:
+        _imports.add((sys._getframe(1).f_globals.get("__name__"), package or name))
+        return original_import_module(name, package)
+
+    # The serializer finds a library function by its module and name.
+    import_module.__module__, import_module.__qualname__ = "importlib", "import_module"
+    builtins.__import__, importlib.import_module = record_import, import_module
+
+
+def take_used_packages() -> set[str]:
+    """Return the third-party packages that user code or the serializer imported since the last call."""
+    packages = set()
+    while _imports:
+        importer, name = _imports.pop()
+        package = name.removeprefix(_ADAPTER_PREFIX).partition(".")[0]
+        if package in sys.stdlib_module_names or package == "recell" or package not in sys.modules:
+            continue
+        if str(importer).startswith(_SERIALIZER_PREFIX) or is_user_module(importer):
+            packages.add(package)
+    return packages
+
+
+def discard_imports() -> None:
+    _imports.clear()

@@ -1,0 +1,80 @@
+"""Fetches popular blobs from other workers, and serves them to others."""
+
+import asyncio
+import contextlib
+from collections import Counter, OrderedDict
+
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.store_client import StoreClient
+from recell.execution.protocol import FIND_SOURCES, GET_PEER_BLOBS, FindSourcesRequest
+from recell.formats.blob import Blob, decode_blob
+from recell.formats.digest import Digest
+from recell.formats.errors import RecellError
+from recell.rpc.connection import Connection
+from recell.rpc.pool import ConnectionPool
+
+CACHE_SIZE = 64 * 1024 * 1024
+PEER_TIMEOUT = 2.0
+
+
+class PeerBlobs:
+    """A BlobStore. A peer that is slow, down or wrong costs at most PEER_TIMEOUT."""
+
+    def __init__(self, store: StoreClient, address: str, counters: Counter[str]) -> None:
+        self.put_blobs = store.put_blobs
+        self.confirm_blobs = store.confirm_blobs
+        self._store = store
+        self._address = address
+        self._counters = counters
+        self._pool = ConnectionPool(store.config.credential, server_roles=None)
+        self._cache: OrderedDict[Digest, Blob] = OrderedDict()
+        self._cache_size = 0
+        self._arrivals: dict[Digest, asyncio.Event] = {}
+
+    async def get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
+        arrival = asyncio.Event()
+        self._arrivals.update(dict.fromkeys(digests, arrival))
+        found: dict[Digest, Blob] = {}
+        try:
+            by_source: dict[str, list[Digest]] = {}
+            sources = await self._store.route_items(digests, digests, self._find_sources, allow_readers=True)
+            for digest, source in zip(digests, sources, strict=True):
+                by_source.setdefault(source, []).append(digest)
+            await run_concurrently(self._fetch_blobs(*item, found) for item in by_source.items())
+            self._cache_blobs(found)
+        finally:
+            arrival.set()
+            for digest in digests:
+                self._arrivals.pop(digest, None)
+        return list(map(found.get, digests))
+
+    async def serve_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob]:
+        """Return those of `digests` that are cached, after waiting for the ones being fetched."""
+        for arrival in {self._arrivals[digest] for digest in digests if digest in self._arrivals}:
+            await arrival.wait()
+        return [self._cache[digest] for digest in self._cache.keys() & digests]
+
+    def close(self) -> None:
+        self._pool.close()
+
+    async def _find_sources(self, address: str, digests: list[Digest]) -> list[str]:
+        return await self._store.connections.call(
+            address, FIND_SOURCES, FindSourcesRequest(self._address, digests)
+        )
+
+    async def _fetch_blobs(self, source: str, digests: list[Digest], found: dict[Digest, Blob]) -> None:
+        if source:
+            with contextlib.suppress(RecellError):
+                blobs = await self._pool.call(source, GET_PEER_BLOBS, digests, PEER_TIMEOUT)
+                await asyncio.to_thread(list, map(decode_blob, blobs))
+                found.update((blob.digest, blob) for blob in blobs)
+                self._counters["peer_blobs_total"] += len(blobs)
+        if absent := [digest for digest in digests if digest not in found]:
+            found.update((blob.digest, blob) for blob in await self._store.get_blobs(absent) if blob)
+
+    def _cache_blobs(self, blobs: dict[Digest, Blob]) -> None:
+        for digest in blobs.keys() - self._cache.keys():
+            self._cache[digest] = blobs[digest]
+            self._cache_size += len(blobs[digest].data)
+        while self._cache_size > CACHE_SIZE:
+            self._cache_size -= len(self._cache.popitem(last=False)[1].data)

@@ -1,0 +1,144 @@
+"""The real queue service, queue client and worker links, over the simulated store and network."""
+
+import asyncio
+import random
+from collections import Counter
+
+import pytest
+
+from recell.cluster.store_client import StoreClient
+from recell.execution.messages import Call, TaskGroup
+from recell.execution.protocol import TaskResult, WorkerInfo
+from recell.execution.queue_client import QueueClient
+from recell.execution.queue_service import QueueService
+from recell.execution.worker.queue_links import QueueLinks, QueueListener
+from recell.formats.digest import hash_parts
+from recell.formats.entry import Entry, EntryKind, make_key
+from recell.formats.trace import View
+from recell.rpc.credential import Identity
+from tests.support.simulation.cluster import SimulatedCluster
+from tests.support.simulation.faults import FaultInjector
+from tests.support.simulation.loop import get_time, simulated, wait_until
+
+GROUP = TaskGroup("draw_bytes", b"", View("/", "/"))
+TASK_DURATION = 1.0
+
+
+class Workload:
+    """Tasks return random bytes, so that a second result for one key is visible."""
+
+    def __init__(self, seed, **queue_options):
+        self.cluster = SimulatedCluster(
+            seed, add_services=lambda node: [QueueService(node.store, random.Random(seed), **queue_options)]
+        )
+        self.execution_counts = Counter()
+        self.results = {}
+        self.errors = []
+        self.submissions = []
+
+    async def connect_client(self, name):
+        client: StoreClient = await self.cluster.connect_client(name, Identity(name, "user"))
+        client.retry_timeout = float("inf")
+        return client
+
+    async def start_worker(self, name):
+        client = await self.connect_client(name)
+        process = client.pool.process
+        running = []
+
+        async def run_lease(lease):
+            self.execution_counts.update(lease.task_ids)
+            await asyncio.sleep(TASK_DURATION)
+            running.remove(lease)
+            request_leases()
+            results = [
+                TaskResult(key, Entry(b"", b"\0" + self.cluster.random.randbytes(8)))
+                for key in lease.task_ids
+            ]
+            await links.complete_attempts(lease.group_id, 0, results)
+
+        def start_lease(lease, queue):
+            running.append(lease)
+            process.spawn(run_lease(lease))
+
+        def request_leases():
+            links.request_leases(1 - len(running), {})
+
+        pool = type(client.pool)(self.cluster.network, process, Identity(name, "worker"))
+        listener = QueueListener(start_lease, lambda task_ids: None, request_leases)
+        links = QueueLinks(client, pool, WorkerInfo(name, 1, {}), listener, self.cluster.random)
+        process.spawn(links.run())
+        return process
+
+    async def submit_tasks(self, user, task_count):
+        client = await self.connect_client(user)
+        calls = [Call(make_key(EntryKind.TASK, hash_parts(b"%d" % index)), ()) for index in range(task_count)]
+        answered = set()
+
+        def receive_outcomes(outcomes):
+            self.errors += outcomes.failed
+            for saved in outcomes.saved:
+                if (
+                    saved.index in answered
+                    or self.results.setdefault(saved.index, saved.entries) != saved.entries
+                ):
+                    self.errors.append(saved)
+                answered.add(saved.index)
+
+        submit = QueueClient(client).submit
+        self.submissions.append(
+            client.pool.process.call(submit, GROUP, calls, receive_outcomes, self.errors.append)
+        )
+
+    async def wait_for_outcomes(self):
+        await wait_until(lambda: not any(item.pending_count for item in self.submissions), timeout=600)
+        assert not self.errors
+
+
+@pytest.mark.parametrize("seed", range(20))
+@simulated
+async def test_every_call_gets_the_one_result_under_random_faults(seed):
+    workload = Workload(seed)
+    async with workload.cluster as cluster:
+        workers = [await workload.start_worker(f"worker-{index}") for index in range(6)]
+        for user in ("alice", "bob"):
+            await workload.submit_tasks(user, 100)
+        faults = asyncio.create_task(FaultInjector(cluster).run(30))
+        while not faults.done():
+            await asyncio.sleep(cluster.random.random() * 5)
+            worker = cluster.random.choice(workers[1:])
+            cluster.random.choice([worker.pause, worker.resume, worker.kill])()
+        await faults
+        for worker in workers:
+            worker.resume()
+        await cluster.recover()
+        await workload.wait_for_outcomes()
+        assert len(workload.results) == 100
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize("node_id", ["store-0", "store-1", "store-2"])
+@simulated
+async def test_store_failover_repeats_no_running_task(node_id, is_silent):
+    workload = Workload(seed=0)
+    async with workload.cluster as cluster:
+        for index in range(10):
+            await workload.start_worker(f"worker-{index}")
+        start_time = get_time()
+        await workload.submit_tasks("alice", 100)
+        await asyncio.sleep(3.5)
+        cluster.nodes[node_id].crash(is_silent=is_silent)
+        await workload.wait_for_outcomes()
+        assert set(workload.execution_counts.values()) == {1}
+        assert get_time() - start_time < 10 * TASK_DURATION + 5
+
+
+@simulated
+async def test_calls_refused_by_a_full_queue_are_submitted_again():
+    workload = Workload(seed=0, max_call_count=2)
+    async with workload.cluster:
+        await workload.start_worker("worker")
+        for task_count in (10, 20, 30):
+            await workload.submit_tasks("alice", task_count)
+        await workload.wait_for_outcomes()
+        assert list(workload.execution_counts.values()) == [1] * 30

@@ -1,0 +1,155 @@
+"""No task sees what an earlier task left in its process, and a task's death costs only that task."""
+
+import textwrap
+
+import pytest
+
+from tests.support.notebooks import Project
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return Project(tmp_path)
+
+
+def run_script(project, source):
+    path = project.write_file("script.py", "import os, sys, time\nimport recell\n" + textwrap.dedent(source))
+    return project.run_python(path).stdout.strip()
+
+
+@pytest.mark.parametrize(
+    ("read_state", "change_state"),
+    [
+        ("os.environ.get('LEAKED')", "os.environ['LEAKED'] = '1'"),
+        ("len(sys.path)", "sys.path.append('/leaked')"),
+        ("os.getcwd() == '/'", "os.chdir('/')"),
+        ("numpy.geterr()['divide']", "numpy.seterr(divide='raise')"),
+        ("hasattr(numpy, 'leaked')", "numpy.leaked = 1"),
+        ("decimal.getcontext().prec", "decimal.getcontext().prec = 3"),
+        ("len(SEEN)", "SEEN.append(1)"),
+        ("float(small[0])", "small[0] = 5"),
+        ("float(large[0])", "large[0] = 5"),
+    ],
+)
+def test_changed_state_does_not_reach_later_tasks(project, read_state, change_state):
+    source = f"""
+        import decimal, numpy
+        SEEN = []
+
+        @recell.task
+        def read_then_change(index, small, large):
+            state = {read_state}
+            {change_state}
+            return state
+
+        refs = read_then_change.map(range(20), small=numpy.zeros(1000), large=numpy.zeros(500_000))
+        print(len(set(refs.result())))
+    """
+    assert run_script(project, source) == "1"
+
+
+def test_tasks_draw_independent_random_numbers_even_after_a_seed(project):
+    source = """
+        import random, numpy
+
+        @recell.task
+        def draw_then_seed(index):
+            values = random.random(), float(numpy.random.rand())
+            random.seed(0), numpy.random.seed(0)
+            return values
+
+        print([len(set(column)) for column in zip(*draw_then_seed.map(range(50)).result())])
+    """
+    assert run_script(project, source) == "[50, 50]"
+
+
+def test_crash_in_a_large_lease_fails_only_that_task(project):
+    source = """
+        @recell.task
+        def crash_on_one(index):
+            COUNT("crash" if index == 900 else "other")
+            if index == 900:
+                os.kill(os.getpid(), 9)
+            return index
+
+        refs = crash_on_one.map(range(1000))
+        try:
+            refs[900].result()
+        except Exception as error:
+            print(error)
+        assert refs[:900].result() + refs[901:].result() == [*range(900), *range(901, 1000)]
+    """
+    assert "Task crash_on_one was killed by signal 9" in run_script(project, source)
+    assert project.take_counts()[1] == {"crash": 3, "other": 999}
+
+
+@pytest.mark.parametrize(
+    ("options", "statement", "message", "attempt_count"),
+    [
+        ("retries=2", "raise KeyError('absent')", "absent", 3),
+        ("timeout=0.5", "time.sleep(600)", "exceeded its timeout of 0.5 s", 1),
+        ("retries=0", "sys.exit(3)", "SystemExit: 3", 1),
+        ("retries=0", "os._exit(0)", "exit code 0", 3),
+        ("retries=0", "return (index for index in range(3))", "generator", 1),
+    ],
+)
+def test_failure_names_its_cause_after_the_last_attempt(project, options, statement, message, attempt_count):
+    source = f"""
+        @recell.task({options})
+        def fail_always():
+            COUNT("attempt")
+            {statement}
+
+        try:
+            fail_always.submit().result()
+        except Exception as error:
+            print(error)
+    """
+    assert message in run_script(project, source)
+    assert project.take_counts()[1] == {"attempt": attempt_count}
+
+
+def test_tasks_behind_an_endless_task_move_to_another_worker(project):
+    source = """
+        @recell.task
+        def block_on_one(index):
+            COUNT("task")
+            time.sleep(3600 * (index == 1500))
+
+        refs = block_on_one.map(range(3000))
+        print(len(refs[:1500].result() + refs[1501:].result()))
+        refs[1500].cancel()
+    """
+    assert run_script(project, source) == "2999"
+    assert project.take_counts()[1] == {"task": 3000}
+
+
+def test_nested_tasks_deeper_than_the_slot_count_finish(project):
+    source = """
+        @recell.task
+        def count_down(depth):
+            COUNT("task")
+            return 1 + count_down.submit(depth - 1).result() if depth else int(open("base.txt").read())
+
+        print(count_down.submit(3).result())
+    """
+    for base, execution_count in [(10, 4), (10, 0), (20, 4)]:
+        project.write_file("base.txt", str(base))
+        assert run_script(project, source) == str(base + 3)
+        assert project.take_counts()[1].get("task", 0) == execution_count
+
+
+def test_output_of_c_code_and_subprocesses_is_captured(project):
+    source = """
+        import ctypes
+
+        @recell.task
+        def print_lines():
+            print("python")
+            os.system("echo shell")
+            ctypes.CDLL(None).puts(b"libc")
+
+        print_lines.submit().result()
+    """
+    for _ in range(2):
+        assert run_script(project, source).split() == ["python", "shell", "libc"]

@@ -1,0 +1,239 @@
+"""Scripted and random event orders for the queue's state machine."""
+
+import random
+from collections import defaultdict
+
+import pytest
+
+from recell.execution import protocol
+from recell.execution.messages import Call, Failed, Failure, Saved, Volatile
+from recell.execution.queue.records import TaskState
+from recell.execution.queue.task_queue import MAX_LOST_WORKER_COUNT, TaskQueue
+from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry
+
+ENTRY = Entry(b"", b"\0result")
+
+
+def create_key(number):
+    return number.to_bytes(KEY_SIZE)
+
+
+class QueueDriver:
+    """Acts as the index, and collects the outcomes of each client."""
+
+    def __init__(self, **options):
+        self.queue = TaskQueue(random.Random(0), **options)
+        self.index = {}
+        self.lookups = []
+        self.outcomes = defaultdict(list)
+        self.revocations = {}
+        self.wakes = []
+        self.batch_count = 0
+
+    def submit_calls(self, user, numbers, *, group_id=b"group", environment=None, rejected=(), gc_epoch=1):
+        group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data")
+        calls = [Call(create_key(number), (), rejected) for number in numbers]
+        self.batch_count += 1
+        self.queue.add_client(user)
+        batch = protocol.CallBatch(self.batch_count, group_id, list(range(len(calls))), calls)
+        self.queue.submit_batch(user, user, group, batch, gc_epoch)
+        return batch.id
+
+    def pull_tasks(self, worker, size=1, environment=None):
+        self.answer_lookups()
+        self.queue.add_worker(worker, protocol.WorkerInfo(worker, 1, environment or {}))
+        grant = self.queue.grant_leases(worker, protocol.PullRequest(1, {b"group": size}))
+        return [task_id for lease in grant.leases for task_id in lease.task_ids]
+
+    def complete_attempts(self, worker, *attempts):
+        completion = protocol.create_completion(b"group", 1, list(attempts))
+        keys = [protocol.get_task_key(result.task_id) for result in completion.results]
+        self.queue.complete_tasks(worker, completion, [self.index.setdefault(key, [ENTRY]) for key in keys])
+        self.read_outbox()
+
+    def read_outbox(self):
+        outbox = self.queue.take_outbox()
+        self.lookups += outbox.lookups
+        self.revocations |= outbox.revocations
+        self.wakes += outbox.wakes
+        for batch, update in outbox.updates.items():
+            for name in update.outcomes.__struct_fields__:
+                self.outcomes[batch.client] += getattr(update.outcomes, name)
+        self.check_invariants()
+
+    def answer_lookups(self, gc_epoch=1):
+        self.read_outbox()
+        tasks, self.lookups = self.lookups, []
+        self.queue.finish_lookup(tasks, [self.index.get(task.id[:KEY_SIZE], []) for task in tasks], gc_epoch)
+        self.read_outbox()
+
+    def check_invariants(self):
+        for task in self.queue.tasks.values():
+            assert task.waiters or task.state is TaskState.CLAIMED
+            assert (task.state is TaskState.CLAIMED) == bool(
+                task.claimant and task.id in task.claimant.claims
+            )
+            assert task.state is not TaskState.CHECKING or task in self.lookups
+            assert task.owner is None or task.owner in task.waiters
+        for lane in self.queue.lanes:
+            waiters = [waiter for batch in lane.batches for waiter in batch.waiters]
+            assert all(self.queue.tasks[waiter.task.id] is waiter.task for waiter in waiters)
+            assert set(lane.queued) == {waiter for waiter in waiters if waiter.task.state is TaskState.QUEUED}
+            claimed_count = sum(waiter.task.state is TaskState.CLAIMED for waiter in waiters)
+            assert sum(batch.running_count for batch in lane.batches) == claimed_count
+
+
+@pytest.fixture
+def driver():
+    return QueueDriver()
+
+
+def test_c3_identical_calls_share_one_execution(driver):
+    driver.submit_calls("alice", [1])
+    [task_id] = driver.pull_tasks("first")
+    driver.submit_calls("bob", [1])
+    assert driver.pull_tasks("second") == []
+    driver.complete_attempts("first", protocol.TaskResult(task_id, ENTRY))
+    driver.submit_calls("carol", [1])
+    assert driver.pull_tasks("second") == []
+    reused = [Saved(0, [ENTRY])]
+    assert driver.outcomes == {"alice": [Saved(0, [ENTRY], True)], "bob": reused, "carol": reused}
+
+
+def test_rejected_and_digest_only_entries_do_not_answer_a_call(driver):
+    driver.index = {create_key(1): [Entry(b"old", b"")], create_key(2): [Entry(b"", b"", flags=DIGEST_ONLY)]}
+    driver.submit_calls("alice", [1, 2], rejected=[b"old"])
+    assert len(driver.pull_tasks("worker", size=2)) == 2
+
+
+def test_entry_is_looked_up_again_for_a_waiter_with_a_later_gc_epoch(driver):
+    driver.index[create_key(1)] = [ENTRY]
+    driver.submit_calls("alice", [1], gc_epoch=2)
+    driver.answer_lookups(gc_epoch=1)
+    assert not driver.outcomes
+    driver.answer_lookups(gc_epoch=2)
+    assert driver.outcomes == {"alice": [Saved(0, [ENTRY])]}
+
+
+def test_failure_does_not_reach_a_call_with_another_view(driver):
+    driver.submit_calls("alice", [1])
+    [task_id] = driver.pull_tasks("worker")
+    driver.submit_calls("bob", [1], group_id=b"other view")
+    driver.complete_attempts("worker", protocol.TaskFailure(task_id, Failure("no such file")))
+    assert driver.outcomes == {"alice": [Failed(0, Failure("no such file"))]}
+    assert driver.pull_tasks("worker") == [task_id]
+
+
+def test_each_call_of_a_volatile_task_executes(driver):
+    driver.submit_calls("alice", [1, 1, 1])
+    [task_id] = driver.pull_tasks("worker", size=9)
+    driver.complete_attempts("worker", protocol.VolatileResult(task_id, ENTRY, ["appends"]))
+    assert driver.outcomes["alice"] == [Volatile(0, ENTRY, ["appends"])]
+    assert len(driver.pull_tasks("worker", size=9)) == 2
+
+
+def test_cancellation_spares_a_task_that_another_user_awaits(driver):
+    alice_batch, bob_batch = driver.submit_calls("alice", [1]), driver.submit_calls("bob", [1])
+    task_ids = driver.pull_tasks("worker")
+    driver.queue.cancel_batches("alice", [alice_batch], interrupt=True)
+    driver.read_outbox()
+    assert not driver.revocations
+    driver.queue.cancel_batches("bob", [bob_batch], interrupt=True)
+    driver.read_outbox()
+    assert driver.revocations == {"worker": task_ids}
+
+
+def test_task_of_a_disconnected_client_is_no_longer_awaited(driver):
+    driver.submit_calls("alice", [1])
+    task_ids = driver.pull_tasks("worker")
+    assert driver.queue.select_awaited("worker", task_ids) == task_ids
+    driver.queue.remove_client("alice")
+    assert driver.queue.select_awaited("worker", task_ids) == []
+
+
+@pytest.mark.parametrize(("user", "number"), [("alice", 5000), ("bob", 5000), ("bob", 999)])
+def test_small_edit_overtakes_a_backlog(driver, user, number):
+    driver.submit_calls("alice", range(1000))
+    driver.pull_tasks("worker")
+    driver.submit_calls(user, [number], group_id=b"edit")
+    assert driver.pull_tasks("worker") == [create_key(number)]
+
+
+def test_full_queue_refuses_only_users_with_a_large_share():
+    driver = QueueDriver(max_call_count=100)
+    driver.submit_calls("alice", range(100))
+    with pytest.raises(protocol.QueueFullError):
+        driver.submit_calls("alice", [100])
+    driver.submit_calls("bob", [100])
+
+
+def test_tasks_go_only_to_workers_with_their_environment(driver):
+    driver.submit_calls("alice", [1], environment={"numpy": "2.4"})
+    assert driver.pull_tasks("old", environment={"numpy": "2.3"}) == []
+    [lane] = driver.queue.lanes
+    assert "On old, numpy is 2.3, expected 2.4" in driver.queue.workers.explain_blockage(lane)[0]
+    assert driver.pull_tasks("new", environment={"numpy": "2.4", "scipy": "1.0"})
+
+
+def test_unanswered_wake_goes_to_another_worker(driver):
+    driver.pull_tasks("first"), driver.pull_tasks("second")
+    driver.submit_calls("alice", [1])
+    driver.answer_lookups()
+    assert len(driver.wakes) == 1
+    driver.queue.advance_time(0.1)
+    driver.read_outbox()
+    assert sorted(driver.wakes) == ["first", "second"]
+
+
+def test_task_that_keeps_killing_workers_fails_alone(driver):
+    driver.submit_calls("alice", range(4))
+    lost_count = 0
+    while task_ids := driver.pull_tasks("worker", size=4):
+        if create_key(2) in task_ids:
+            driver.queue.advance_time(protocol.CLAIM_TIMEOUT + 1)
+            lost_count += 1
+        else:
+            driver.complete_attempts("worker", *(protocol.TaskResult(task_id, ENTRY) for task_id in task_ids))
+    assert lost_count == MAX_LOST_WORKER_COUNT
+    types = {outcome.index: type(outcome) for outcome in driver.outcomes["alice"]}
+    assert types == {0: Saved, 1: Saved, 2: Failed, 3: Saved}
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_random_events_give_each_call_one_outcome(driver, seed):
+    generator = random.Random(seed)
+    batch_ids, seen_task_ids = {}, [create_key(0)]
+    for step in range(300):
+        worker, task_id = f"worker-{generator.randrange(3)}", generator.choice(seen_task_ids[-6:])
+        match generator.randrange(9):
+            case 0:
+                numbers = [step // 20 * 4 + generator.randrange(6) for _ in range(4)]
+                group_id = generator.choice([b"group", b"other"])
+                batch_ids[f"user-{step}"] = driver.submit_calls(f"user-{step}", numbers, group_id=group_id)
+            case 1 if batch_ids and generator.random() < 0.3:
+                user, batch_id = batch_ids.popitem()
+                driver.queue.cancel_batches(user, [batch_id], interrupt=generator.random() < 0.5)
+            case 2:
+                driver.queue.remove_worker(worker)
+            case 3:
+                driver.queue.release_claims(worker, [task_id])
+            case 4:
+                driver.queue.reclaim_tasks(worker, [task_id])
+            case 5:
+                seen_task_ids += driver.pull_tasks(worker, size=3)
+            case _:
+                attempts = [
+                    protocol.TaskResult(task_id, ENTRY),
+                    protocol.VolatileResult(task_id, ENTRY, []),
+                    protocol.TaskFailure(task_id, Failure(""), crashed=generator.random() < 0.5),
+                    protocol.MissingInput(task_id, []),
+                ]
+                driver.complete_attempts(worker, generator.choice(attempts))
+        driver.read_outbox()
+    driver.queue.advance_time(protocol.CLAIM_TIMEOUT + 1)
+    while task_ids := driver.pull_tasks("last"):
+        driver.complete_attempts("last", protocol.TaskResult(task_ids[0], ENTRY))
+    for user in batch_ids:
+        assert sorted(outcome.index for outcome in driver.outcomes[user]) == [0, 1, 2, 3]
+    assert not driver.queue.tasks
+    assert not list(driver.queue.lanes)

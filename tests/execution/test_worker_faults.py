@@ -1,0 +1,195 @@
+"""Workers that die, pause, drain or change their packages, on real clusters."""
+
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from tests.support.cluster import RECELL_COMMAND, wait_until
+
+# A task records each start in `signals`, which is not tracked, and runs until `signals/gate` exists.
+GATED_TASK = """
+import os, time
+import recell
+
+@recell.task
+def wait_for_gate(index):
+    with open("signals/starts", "a") as file:
+        file.write("x")
+    while not os.path.exists("signals/gate"):
+        time.sleep(0.02)
+    return os.urandom(8).hex()
+"""
+
+
+class Client:
+    def __init__(self, cluster, directory):
+        self.directory = directory
+        self.signals = directory / "signals"
+        self.signals.mkdir()
+        (self.signals / "starts").touch()
+        self.environment = {
+            **os.environ,
+            "RECELL_CLUSTER": str(cluster.cluster_file),
+            "RECELL_IGNORE_PATHS": str(self.signals),
+        }
+        self.processes = []
+
+    def start_process(self, *command):
+        options = {"cwd": self.directory, "env": self.environment, "text": True}
+        self.processes.append(
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options)
+        )
+        return self.processes[-1]
+
+    def start_script(self, source="print(wait_for_gate.submit(0).result())"):
+        (self.directory / "script.py").write_text(GATED_TASK + textwrap.dedent(source))
+        return self.start_process(sys.executable, "script.py")
+
+    def count_starts(self):
+        return (self.signals / "starts").stat().st_size
+
+    def open_gate(self):
+        (self.signals / "gate").touch()
+
+
+def read_output(process):
+    stdout, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    return stdout.strip()
+
+
+@pytest.fixture
+def create_client(create_cluster, tmp_path):
+    clients = []
+
+    def start_cluster(**options):
+        cluster = create_cluster(**options)
+        clients.append(Client(cluster, tmp_path))
+        return cluster, clients[-1]
+
+    yield start_cluster
+    for process in (process for client in clients for process in client.processes):
+        process.kill()
+        process.wait()
+
+
+def test_task_of_a_killed_worker_runs_elsewhere(create_client):
+    cluster, client = create_client(stores=1, workers=1)
+    script = client.start_script()
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.kill_nodes("worker-0")
+    cluster.start_nodes("worker-0")
+    wait_until(lambda: client.count_starts() == 2)
+    client.open_gate()
+    assert len(read_output(script)) == 16
+
+
+def test_c27_paused_worker_cannot_replace_the_first_committed_result(create_client):
+    cluster, client = create_client(stores=1, workers=2)
+    cluster.kill_nodes("worker-1")
+    script = client.start_script()
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.pause_node("worker-0")
+    cluster.start_nodes("worker-1")
+    client.open_gate()
+    first_value = read_output(script)
+    cluster.resume_node("worker-0")
+    os.kill(cluster.get_pid("worker-0"), signal.SIGTERM)
+    wait_until(lambda: not cluster.get_pid("worker-0"))
+    assert read_output(client.start_script()) == first_value
+    assert client.count_starts() == 2
+
+
+def test_draining_worker_saves_its_running_task(create_client):
+    cluster, client = create_client(stores=1, workers=1)
+    script = client.start_script()
+    wait_until(lambda: client.count_starts() == 1)
+    os.kill(cluster.get_pid("worker-0"), signal.SIGTERM)
+    wait_until(lambda: cluster.get_statuses()["worker-0"]["state"] == "draining")
+    client.open_gate()
+    read_output(script)
+    wait_until(lambda: not cluster.get_pid("worker-0"))
+
+
+def test_running_task_of_a_killed_client_is_reused(create_client):
+    _, client = create_client(stores=1, workers=2)
+    script = client.start_script()
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    script = client.start_script()
+    client.open_gate()
+    read_output(script)
+    assert client.count_starts() == 1
+
+
+def test_cancellation_frees_the_slot(create_client):
+    _, client = create_client(stores=1, workers=1)
+    source = """
+        ref = wait_for_gate.submit(0)
+        while not os.path.getsize("signals/starts"):
+            time.sleep(0.02)
+        ref.cancel()
+        print(recell.task(abs).submit(-1).result())
+    """
+    assert read_output(client.start_script(source)) == "1"
+
+
+def test_task_over_the_memory_limit_fails_by_name(create_client):
+    cluster, client = create_client(stores=1, workers=0)
+    client.start_process(*RECELL_COMMAND, "node", cluster.cluster_file, "--slots", "1", "--memory", "128M")
+    source = """
+        @recell.task
+        def allocate_memory():
+            data = b"x" * (256 << 20)
+            time.sleep(600)
+
+        try:
+            allocate_memory.submit().result()
+        except Exception as error:
+            print(error)
+    """
+    assert "Task allocate_memory exceeded the worker's memory limit" in read_output(
+        client.start_script(source)
+    )
+
+
+def test_worker_limited_to_its_owner_runs_no_other_tasks(create_client):
+    cluster, client = create_client(stores=1, workers=0)
+    owner_file = cluster.issue_credential("bob")
+    client.start_process(*RECELL_COMMAND, "node", owner_file, "--slots", "1", "--owner-only")
+    client.open_gate()
+    assert "no connected worker accepts tasks" in client.start_script().stderr.readline()
+    client.environment["RECELL_CLUSTER"] = str(owner_file)
+    read_output(client.start_script("wait_for_gate.submit(1).result()"))
+    assert client.count_starts() == 1
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "recell.task(lambda unit: unit.get_scale()).submit(units.Unit())",
+        "recell.task(lambda name: importlib.import_module(name).Unit().get_scale()).submit('units')",
+        "recell.task(lambda: units.Unit().get_scale()).submit()",
+    ],
+)
+def test_upgrade_under_a_running_worker_reruns_tasks_that_use_the_package(
+    create_client, tmp_path_factory, call
+):
+    cluster, client = create_client(stores=1, workers=0)
+    site = tmp_path_factory.mktemp("environment") / "site-packages"
+    metadata = site / "units-0.dist-info"
+    metadata.mkdir(parents=True)
+    client.environment |= {"PYTHONPATH": str(site), "PYTHONDONTWRITEBYTECODE": "1"}
+    client.start_process(*RECELL_COMMAND, "node", cluster.cluster_file, "--slots", "1")
+    for version in (1, 2):
+        (site / "units.py").write_text(f"class Unit:\n    def get_scale(self):\n        return {version}\n")
+        (metadata / "METADATA").write_text(f"Name: units\nVersion: {version}\n")
+        (metadata / "RECORD").write_text("units.py,,\n")
+        metadata = metadata.rename(site / f"units-{version}.dist-info")
+        assert read_output(client.start_script(f"import importlib, units\nprint({call}.result())")) == str(
+            version
+        )

@@ -15,7 +15,6 @@ from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
-from recell.notebook.library_options import LIBRARIES, get_options_setting
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import find_accessor_modules, get_import_setting
@@ -147,7 +146,7 @@ class CellExecution:
         """Return the modules that the cell could use, and the local modules that it could have imported."""
         tracker = self.tracker
         accessor_modules = find_accessor_modules(tracker.attributes)
-        accessor_packages = {name.partition(".")[0] for name in accessor_modules} - LIBRARIES.keys()
+        accessor_packages = {name.partition(".")[0] for name in accessor_modules} - {"pandas", "xarray"}
         for action in self._state.setup:
             package, _, submodule = action.module.partition(".")
             if package in accessor_packages or submodule.rpartition(".")[2] in tracker.attributes:
@@ -196,15 +195,13 @@ class CellExecution:
         runtime = self._runtime
         settings = runtime.process_settings.capture_changes(self._source.text, runtime.assigned_environment)
         read_settings = {WORKING_DIRECTORY, SetupScope.PROCESS.value}
+        read_settings.update(runtime.library_options.list_used_settings(libraries, self.tracker.attributes))
         cumulative_settings = dict(self._setup.settings)
         try:
             cumulative_settings |= runtime.library_options.capture_changes()
         except SerializationError as error:
             record.volatile_reasons.append(f"set a library option that cannot be saved ({error})")
-        read_settings.update(cumulative_settings, map(get_options_setting, libraries & LIBRARIES.keys()))
-        if "result" in self.tracker.attributes:
-            # The results of tasks are values of libraries that no variable of the cell references.
-            read_settings.update(map(get_options_setting, LIBRARIES.keys() - {"matplotlib"}))
+        read_settings.update(cumulative_settings)
         if "matplotlib" in libraries:
             read_settings.add(SetupScope.PLOTS.value)
         if MODULE_PATH in settings or ("sys" in libraries and "path" in self.tracker.attributes):

@@ -61,6 +61,11 @@ def create_unindexed_cell(record: CellRecord) -> SavedCell:
     return SavedCell(record, Entry(b"", tree.content), unsaved_trees=[tree])
 
 
+def build_reads_tree(record: CellRecord) -> ContentTree:
+    """Return the result of the CELL_READS entry that finds `record`."""
+    return build_tree(encode_record(record.dependencies))
+
+
 def load_records(store: ContentStore, contents: Sequence[Content], record_type: type[T]) -> list[T]:
     return [decode_record(frames, record_type) for frames in store.get(contents)]
 
@@ -96,10 +101,10 @@ class CellIndex:
         return outcome
 
     def publish_cell(self, record: CellRecord, entry: Entry) -> SavedCell:
-        """Index `entry`, whose contents are saved. Return the winner if another kernel was first."""
+        """Index `entry`, whose contents and reads tree are saved. Return the winner of a race."""
         store, namespace = self._session.store, self._session.namespace
         reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
-        reads_entry = Entry(reads_variant, store.put([encode_record(record.dependencies)])[0])
+        reads_entry = Entry(reads_variant, build_reads_tree(record).content)
         fingerprint = compute_cell_fingerprint(record.code, record.dependencies)
         read_sets, entries = store.publish(
             [

@@ -13,7 +13,7 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import Effects, FileEffect, View, compute_variant
 from recell.notebook.cell_execution import CellCapture, CellExecution
-from recell.notebook.cell_index import SavedCell, create_unindexed_cell
+from recell.notebook.cell_index import SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
 from recell.notebook.local_modules import adopt_edited_sources
@@ -135,7 +135,7 @@ class Executor:
             duration=time.monotonic() - cell.start_time if cell else 0.0,
             tasks=task_tree,
         )
-        self._session.store.put_trees(trees)
+        self._session.store.put_trees([*trees, build_reads_tree(record)])
         own = SavedCell(record, entry)
         winner = own if record.volatile_reasons else self._engine.index.publish_cell(record, entry)
         return winner if winner.record is record or (can_adopt and not record.has_widgets) else own

@@ -1,25 +1,52 @@
-"""Process-wide options of libraries, saved as their differences from the values at import."""
+"""Process-wide options of libraries, saved as their differences from the values at import.
+
+Display options are a setting of their own, and their use is observed: changing how tables print must
+not invalidate the cells that only compute.
+"""
 
 import contextlib
+import functools
+import re
 import sys
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Container, Iterator
+from dataclasses import dataclass, replace
 from typing import Any
 
 from recell.notebook.packed_values import pack_values, unpack_values
+from recell.notebook.watched_storage import watch_reads
 from recell.tracing.import_hooks import call_after_import
 
 Options = dict[str, Any]
 
 # Activating a backend sets these, whenever the first figure is created.
 _BACKEND_PARAMETERS = ("backend", "backend_fallback", "interactive")
+_UNOBSERVED_ATTRIBUTES = frozenset({"get_options", "OPTIONS"})
 _DECIMAL_ATTRIBUTES = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 
 @dataclass(frozen=True)
-class _Library:
-    get_options: Callable[[Any], Options]
+class _OptionSet:
+    """The options of `module_name` whose keys match `key_pattern`.
+
+    `storage_path` leads from `sys.modules` to an object through which the library reads all of them.
+    """
+
+    module_name: str
+    get_all_options: Callable[[Any], Options]
     set_option: Callable[[Any, str, Any], object]
+    key_pattern: str = ""
+    storage_path: tuple[str, ...] = ()
+
+    def get_options(self) -> Options:
+        options, is_selected = (
+            self.get_all_options(sys.modules[self.module_name]),
+            re.compile(self.key_pattern).match,
+        )
+        return {key: value for key, value in options.items() if is_selected(key)}
+
+    def set_options(self, options: Options) -> None:
+        for key, value in _subtract_options(options, self.get_options()).items():
+            self.set_option(sys.modules[self.module_name], key, value)
 
 
 def _get_numpy_options(numpy: Any) -> Options:
@@ -51,79 +78,99 @@ def _get_decimal_options(decimal: Any) -> Options:
     return {"traps": dict(context.traps), **{name: getattr(context, name) for name in _DECIMAL_ATTRIBUTES}}
 
 
-LIBRARIES = {
-    "decimal": _Library(
-        _get_decimal_options, lambda module, key, value: setattr(module.getcontext(), key, value)
+_NUMPY = _OptionSet("numpy", _get_numpy_options, _set_numpy_option, "error|legacy")
+_PANDAS = _OptionSet(
+    "pandas", _get_pandas_options, lambda module, key, value: module.set_option(key, value), "(?!display)"
+)
+_XARRAY = _OptionSet(
+    "xarray",
+    lambda module: module.get_options(),
+    lambda module, key, value: module.set_options(**{key: value}),
+    "(?!display)",
+)
+_OPTION_SETS = {
+    "decimal context": _OptionSet(
+        "decimal", _get_decimal_options, lambda module, key, value: setattr(module.getcontext(), key, value)
     ),
-    "matplotlib": _Library(
-        _get_matplotlib_options, lambda module, key, value: module.rcParams.update({key: value})
+    "matplotlib rcParams": _OptionSet(
+        "matplotlib", _get_matplotlib_options, lambda module, key, value: module.rcParams.update({key: value})
     ),
-    "numpy": _Library(_get_numpy_options, _set_numpy_option),
-    "pandas": _Library(_get_pandas_options, lambda module, key, value: module.set_option(key, value)),
-    "xarray": _Library(
-        lambda module: dict(module.get_options()),
-        lambda module, key, value: module.set_options(**{key: value}),
+    "numpy options": _NUMPY,
+    "numpy print options": replace(
+        _NUMPY, key_pattern="(?!error|legacy)", storage_path=("numpy._core.arrayprint", "format_options")
+    ),
+    "pandas options": _PANDAS,
+    "pandas display options": replace(
+        _PANDAS, key_pattern="display", storage_path=("pandas._config.config", "_global_config", "display")
+    ),
+    "xarray options": _XARRAY,
+    "xarray display options": replace(
+        _XARRAY, key_pattern="display", storage_path=("xarray.core.formatting", "OPTIONS")
     ),
 }
 
 
-def get_options_setting(library: str) -> str:
-    return f"{library} options"
-
-
 class LibraryOptions:
-    """Detects and restores changes to the options of LIBRARIES."""
+    """Detects and restores changes to library options. Each set of options is one setting."""
 
     def __init__(self, namespace: dict[str, Any]) -> None:
         self._namespace = namespace
         self._defaults: dict[str, Options] = {}
         self._snapshots: dict[str, Options] = {}
         self._applied: dict[str, bytes] = {}
-        for name in LIBRARIES:
-            call_after_import(name, self._record_defaults)
+        # Has only the settings whose use is observed.
+        self._is_used: dict[str, bool] = {}
+        for name, option_set in _OPTION_SETS.items():
+            call_after_import(option_set.module_name, functools.partial(self._handle_import, name))
 
     def apply_settings(self, settings: dict[str, bytes]) -> None:
-        for name, library in LIBRARIES.items():
-            packed = settings.get(get_options_setting(name), b"")
-            if packed == self._applied.get(name, b""):
-                continue
-            module = __import__(name)
-            _set_options(name, self._defaults[name] | unpack_values(packed, self._namespace))
-            self._applied[name], self._snapshots[name] = packed, library.get_options(module)
+        for name, option_set in _OPTION_SETS.items():
+            packed = settings.get(name, b"")
+            if packed != self._applied.get(name, b""):
+                __import__(option_set.module_name)
+                option_set.set_options(self._defaults[name] | unpack_values(packed, self._namespace))
+                self._applied[name], self._snapshots[name] = packed, option_set.get_options()
+        self._is_used = dict.fromkeys(self._is_used, False)
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
         """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""
-        applied, snapshots = dict(self._applied), dict(self._snapshots)
-        present = {name: LIBRARIES[name].get_options(sys.modules[name]) for name in self._defaults}
+        applied, snapshots, is_used = dict(self._applied), dict(self._snapshots), dict(self._is_used)
+        present = {name: _OPTION_SETS[name].get_options() for name in self._defaults}
         try:
             self.apply_settings(settings)
             yield
         finally:
             for name, options in (self._defaults | present).items():
-                _set_options(name, options)
+                _OPTION_SETS[name].set_options(options)
             self._applied, self._snapshots = applied, self._defaults | snapshots
+            self._is_used |= is_used
+
+    def list_used_settings(self, libraries: Container[str], attributes: set[str]) -> list[str]:
+        """Return the settings that a cell, which names `libraries` and `attributes`, may have used."""
+        is_used = self._is_used
+        if not _UNOBSERVED_ATTRIBUTES.isdisjoint(attributes):
+            is_used = {name: True for name in is_used if is_used[name]}
+        return [
+            name for name, item in _OPTION_SETS.items() if is_used.get(name, item.module_name in libraries)
+        ]
 
     def capture_changes(self) -> dict[str, bytes]:
         """Return the settings that changed since they were applied or captured. Raises SerializationError."""
         changes = {}
         for name, defaults in list(self._defaults.items()):
-            options = LIBRARIES[name].get_options(sys.modules[name])
+            options = _OPTION_SETS[name].get_options()
             if _subtract_options(options, self._snapshots[name]):
                 self._snapshots[name] = options
-                packed = pack_values(_subtract_options(options, defaults), self._namespace)
-                changes[get_options_setting(name)] = self._applied[name] = packed
+                changes[name] = self._applied[name] = pack_values(
+                    _subtract_options(options, defaults), self._namespace
+                )
         return changes
 
-    def _record_defaults(self, module: Any) -> None:
-        name = module.__name__
-        self._defaults[name] = self._snapshots[name] = LIBRARIES[name].get_options(module)
-
-
-def _set_options(name: str, options: Options) -> None:
-    library, module = LIBRARIES[name], sys.modules[name]
-    for key, value in _subtract_options(options, library.get_options(module)).items():
-        library.set_option(module, key, value)
+    def _handle_import(self, name: str, module: Any) -> None:
+        self._defaults[name] = self._snapshots[name] = _OPTION_SETS[name].get_options()
+        if watch_reads(_OPTION_SETS[name].storage_path, lambda: self._is_used.update({name: True})):
+            self._is_used[name] = False
 
 
 def _subtract_options(options: Options, base: Options) -> Options:

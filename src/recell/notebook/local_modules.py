@@ -18,8 +18,8 @@ from recell.tracing.scope import suspend_tracing
 _executed_sources: dict[str, bytes] = {}
 
 
-def install_source_loader(on_load: Callable[[str, bool], None]) -> None:
-    """Compile local modules from source, and call `on_load(name, is_reload)` before each one executes.
+def install_source_loader(on_load: Callable[[str, bytes, bool], None]) -> None:
+    """Compile local modules from source, and call `on_load(name, source, is_reload)` for each.
 
     The bytecode cache is keyed by size and whole seconds, so it can hide an edit.
     """
@@ -29,9 +29,10 @@ def install_source_loader(on_load: Callable[[str, bool], None]) -> None:
     def load_code(loader: Any, name: str) -> Any:
         if is_library_path(loader.path) or name.partition(".")[0] == "recell":
             return original(loader, name)
-        on_load(name, loader.path in _executed_sources)
         with suspend_tracing():
-            source = _executed_sources[loader.path] = loader.get_data(loader.path)
+            source = loader.get_data(loader.path)
+            on_load(name, source, loader.path in _executed_sources)
+            _executed_sources[loader.path] = source
             return loader.source_to_code(source, loader.path)
 
     importlib.machinery.SourceFileLoader.get_code = load_code  # type: ignore[method-assign,assignment]

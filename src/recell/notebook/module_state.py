@@ -1,6 +1,7 @@
 """What a cell depends on through imported modules: their source, their data and their caches."""
 
 import functools
+import os
 import sys
 from collections.abc import Iterable
 from typing import Any
@@ -10,6 +11,7 @@ from recell.formats.trace import Observation
 from recell.notebook.external_variables import collect_external_values
 from recell.notebook.local_modules import install_source_loader
 from recell.notebook.value_description import describe_value
+from recell.tracing.scope import state as tracing_state
 
 _ACCESSOR_OWNERS = {"pandas": ("DataFrame", "Series", "Index"), "xarray": ("DataArray", "Dataset")}
 _CACHED_FUNCTION_TYPE = type(functools.cache(len))
@@ -33,7 +35,7 @@ class ModuleState:
         self.loaded_names: list[str] = []
         self.reloaded_names: list[str] = []
         self._namespace = namespace
-        self._directory = directory.encode(errors="replace")
+        self._directory = os.fsencode(directory)
         self._unrecorded_names: list[str] = []
         self._cache_usage: dict[Any, tuple[int, int]] = {}
         self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
@@ -78,7 +80,10 @@ class ModuleState:
                 cached_reasons |= own_reasons
         return all_observations, all_reasons
 
-    def _handle_load(self, name: str, is_reload: bool) -> None:
+    def _handle_load(self, name: str, source: bytes, is_reload: bool) -> None:
+        if b"__file__" in source:
+            # The tracer does not see the imports that are repeated between cells.
+            tracing_state.derived_paths.add(os.fsdecode(self._directory))
         self._unrecorded_names.append(name)
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
 

@@ -259,6 +259,10 @@ class _GraphSource:
             kind = _refine_kind(operation, operands)
             if kind is Kind.READ:
                 size = size or costs.DEFAULT_BLOCK_SIZE
+        elif kind is Kind.LOCAL:
+            for target in operands[1:]:
+                if target.kind is Kind.OPAQUE:
+                    target.kind = Kind.LOCAL  # A task would return a copy of a delayed write target.
         node = Node(key, operation, operands, kind, size)
         if not size and Kind.LITERAL < kind < Kind.PERSISTED:
             if any(operand.size or operand in self._array_nodes for operand in operands):

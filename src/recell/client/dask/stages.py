@@ -7,8 +7,9 @@ from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 
+from recell.client.dask import costs
 from recell.client.dask.constants import CapturedConstant
-from recell.client.dask.costs import MIN_DIGEST_ONLY_SIZE, Kind
+from recell.client.dask.costs import Kind
 from recell.client.dask.graph import Constant, Graph, Node, Operation
 from recell.client.dask.program import Program, ResultMode
 
@@ -110,7 +111,7 @@ class StageBuilder:
         return self.stages[-1]
 
     def _get_operand_source(self, operand: Node) -> Source:
-        if not operand.is_saved and operand.is_exact and operand.size >= MIN_DIGEST_ONLY_SIZE:
+        if not operand.is_saved and operand.is_exact and operand.size >= costs.MIN_DIGEST_ONLY_SIZE:
             return self._build_pure_stage([operand], ResultMode.DIGEST)
         return self.get_source(operand)
 

@@ -1,0 +1,131 @@
+"""An xarray anomaly and threshold analysis over monthly netCDF files, on recell and on dask.distributed.
+
+Each run is a new process and each repeat has new data. Times cover opening the files and computing; they
+exclude imports and the start of either cluster. Every recell answer is compared with Dask's.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+import xarray as xr
+
+from benchmarks.harness import check_equal, print_record, run_timed, start_cluster, summarize_samples
+
+_ANOMALY = """
+climatology = temperature.groupby("time.month").mean()
+anomaly = temperature.groupby("time.month") - climatology
+result = (anomaly > threshold).resample(time="YS").sum()
+"""
+WORKLOADS = {
+    "anomaly": _ANOMALY,
+    "filtered_anomaly": """
+def remove_spikes(block):
+    return scipy.ndimage.median_filter(block, size=(1, 7, 7))
+
+temperature = xr.apply_ufunc(remove_spikes, temperature, dask="parallelized", output_dtypes=["f4"])
+"""
+    + _ANOMALY,
+    "mean": 'result = temperature.mean("time") - threshold',
+}
+_SCHEDULERS = {
+    "recell": "import recell; dask.config.set(scheduler=recell.dask_get)",
+    "dask": """from distributed import Client
+client = Client(n_workers={worker_count}, threads_per_worker=1, dashboard_address="127.0.0.1:0")
+client.run(exec, "import dask.array, netCDF4, scipy.ndimage, xarray")""",
+}
+_SCRIPT = """
+import hashlib, json, time
+import dask.array, netCDF4, scipy.ndimage, xarray as xr
+{scheduler}
+threshold = {threshold}
+start = time.perf_counter()
+temperature = xr.open_mfdataset("*.nc").tas
+opened = time.perf_counter()
+{workload}
+values = result.values
+end = time.perf_counter()
+print(json.dumps(dict(
+    total_s=end - start,
+    compute_s=end - opened,
+    answer=hashlib.sha256(values.tobytes()).hexdigest(),
+    task_count=len(dask.array.optimize(result.data.dask, result.data.__dask_keys__())),
+)))
+"""
+PHASES = {"cold": 3.0, "edit": 4.0, "unchanged": 4.0}
+
+
+def generate_files(directory: Path, year_count: int, latitude_count: int) -> int:
+    """Write one file of daily fields per month, and return their total size."""
+    directory.mkdir()
+    generator = np.random.default_rng()
+    days = np.arange("1991", str(1991 + year_count), dtype="datetime64[D]")
+    for month in np.unique(days.astype("datetime64[M]")):
+        times = days[days.astype("datetime64[M]") == month].astype("datetime64[ns]")
+        noise = generator.standard_normal((len(times), latitude_count, 2 * latitude_count), dtype="f4")
+        values = 3 * noise + np.float32(288 - 10 * np.cos(month.astype(int) * np.pi / 6))
+        dataset = xr.Dataset({"tas": (("time", "lat", "lon"), values)}, {"time": times})
+        dataset.to_netcdf(directory / f"{month}.nc")
+    return measure_size(directory)
+
+
+def measure_size(directory: Path) -> int:
+    return sum(os.stat(path).st_blocks * 512 for path in directory.rglob("*") if path.is_file())
+
+
+def run_workload(name: str, scratch_directory: Path, arguments: argparse.Namespace) -> None:
+    data_directory, store_directory = scratch_directory / "data", scratch_directory / "cluster" / "data"
+    environment = {
+        "RECELL_CLUSTER": scratch_directory / "cluster" / "cluster.toml",
+        "RECELL_HOME": scratch_directory / "home",
+    }
+    samples = defaultdict(lambda: defaultdict(list))
+    for _ in range(arguments.repeats):
+        input_size = generate_files(data_directory, arguments.years, arguments.latitudes)
+        for phase, threshold in PHASES.items():
+            reports = {}
+            store_size = measure_size(store_directory)
+            for tool, setup in _SCHEDULERS.items():
+                scheduler = setup.format(worker_count=arguments.workers)
+                script = _SCRIPT.format(scheduler=scheduler, threshold=threshold, workload=WORKLOADS[name])
+                reports[tool] = json.loads(
+                    run_timed([sys.executable, "-c", script], environment, data_directory)[1]
+                )
+                for field in ("total_s", "compute_s"):
+                    samples[phase][f"{tool}_{field}"].append(reports[tool][field])
+            check_equal(f"{name} {phase}", reports["recell"]["answer"], reports["dask"]["answer"])
+            samples[phase]["stored_fraction_per_copy"].append(
+                (measure_size(store_directory) - store_size) / 2 / input_size
+            )
+        shutil.rmtree(data_directory)
+    for phase, fields in samples.items():
+        print_record(
+            "xarray_anomaly",
+            workload=name,
+            phase=phase,
+            input_bytes=input_size,
+            dask_task_count=reports["dask"]["task_count"],
+            **{field: summarize_samples(values) for field, values in fields.items()},
+        )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workloads", nargs="+", choices=list(WORKLOADS), default=list(WORKLOADS))
+    parser.add_argument("--years", type=int, default=10)
+    parser.add_argument("--latitudes", type=int, default=180)
+    parser.add_argument("--workers", type=int, default=12)
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    for name in arguments.workloads:
+        with start_cluster(3, arguments.workers) as scratch_directory:
+            run_workload(name, scratch_directory, arguments)
+
+
+if __name__ == "__main__":
+    main()

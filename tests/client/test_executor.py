@@ -1,0 +1,41 @@
+"""`recell.Executor` follows the contract of `concurrent.futures.Executor`."""
+
+from tests.support.notebooks import Project
+
+SCRIPT = """
+import asyncio, concurrent.futures, time
+import pytest, recell
+
+def power(base, exponent=2):
+    COUNT("power")
+    return base**exponent
+
+async def run_in_loop(executor):
+    return await asyncio.get_running_loop().run_in_executor(executor, power, 5)
+
+with recell.Executor() as executor:
+    assert isinstance(executor, concurrent.futures.Executor)
+    futures = [executor.submit(power, base, exponent=3) for base in range(3)]
+    assert sorted(future.result() for future in concurrent.futures.as_completed(futures)) == [0, 1, 8]
+    assert list(executor.map(power, [2, 3], [4, 4])) == [16, 81]
+    assert asyncio.run(run_in_loop(executor)) == 25
+    assert isinstance(executor.submit(int, "text").exception(), ValueError)
+    with pytest.raises(TimeoutError):
+        list(executor.map(time.sleep, [1000], timeout=0.05))
+    cancelled = executor.submit(time.sleep, 2000)
+    assert cancelled.cancel() and concurrent.futures.wait([cancelled]).done
+    last = executor.submit(power, 6)
+assert last.done()
+with pytest.raises(RuntimeError, match="after shutdown"):
+    executor.submit(power, 1)
+with pytest.raises(ValueError, match="retries"):
+    recell.Executor(retries=-1)
+"""
+
+
+def test_executor_runs_each_call_once_across_processes(cluster, tmp_path):
+    project = Project(tmp_path)
+    script_path = project.write_file("script.py", SCRIPT)
+    for expected_counts in ({"power": 7}, {}):
+        project.run_python(script_path)
+        assert project.take_counts()[1] == expected_counts

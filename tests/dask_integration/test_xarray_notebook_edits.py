@@ -1,0 +1,67 @@
+"""An xarray notebook with no recell code executes only the blocks that a change affects."""
+
+import pytest
+import xarray as xr
+
+from tests.support.dask_workloads import (
+    IMPORTS,
+    OPEN_NETCDF,
+    OPEN_ZARR,
+    SMOOTH,
+    build_analysis,
+    write_netcdf_files,
+    write_zarr_store,
+)
+
+
+def test_rewritten_file_executes_only_its_block(project):
+    write_netcdf_files(project.directory)
+    assert project.run(build_analysis(OPEN_NETCDF)).counts == {"smooth": 4}
+    write_netcdf_files(project.directory, range(2002, 2003), seed=1)
+    assert project.check().counts == {"smooth": 1}
+
+
+@pytest.mark.parametrize(
+    ("write_inputs", "open_cell"), [(write_netcdf_files, OPEN_NETCDF), (write_zarr_store, OPEN_ZARR)]
+)
+def test_touched_or_copied_files_execute_nothing(project, write_inputs, open_cell):
+    write_inputs(project.directory)
+    project.run(build_analysis(open_cell))
+    for path in project.directory.rglob("*"):
+        path.touch()
+    assert project.run().executed == []
+    colleague = project.copy_for_colleague()
+    assert colleague.run().executed == []
+    assert colleague.check(build_analysis(open_cell, 0.7), executed=[4, 5]).counts == {}
+    reopened = colleague.run(build_analysis(f"{open_cell}; unused = 1", 0.7))
+    assert sum(cell["tasks"]["executed"] for cell in reopened.report["cells"]) == 0
+
+
+def test_computing_a_collection_does_not_count_as_changing_it(project):
+    write_netcdf_files(project.directory)
+    cells = [IMPORTS, OPEN_NETCDF, "rolled = dataset.tas.rolling(time=3).mean()"]
+    last_cell = "print(rolled.max().values)"
+    project.run([*cells, "print(rolled.min().values)", last_cell])
+    project.check(
+        [*cells, "print(rolled[5].sum().compute(scheduler='sync').item())", last_cell], executed=[4]
+    )
+
+
+def test_persisted_blocks_are_restored_without_their_tasks(project):
+    write_netcdf_files(project.directory)
+    cells = [IMPORTS, OPEN_NETCDF, SMOOTH, "persisted = smoothed.persist()"]
+    assert project.run(cells).counts == {"smooth": 4}
+    assert project.check([*cells, "print(persisted.sum().values)"], executed=[5]).counts == {}
+    write_netcdf_files(project.directory, range(2003, 2004), seed=1)
+    assert project.check().counts == {"smooth": 1}
+
+
+@pytest.mark.parametrize(("method", "name"), [("to_netcdf", "output.nc"), ("to_zarr", "output.zarr")])
+def test_written_file_is_restored_with_its_cell(project, method, name):
+    write_netcdf_files(project.directory)
+    project.run([IMPORTS, OPEN_NETCDF, f"(dataset * 2).{method}({name!r}, mode='w');"])
+    assert project.run().executed == []
+    (project.directory / name).rename(project.root / name)
+    assert project.run().executed == []
+    expected = xr.open_mfdataset(str(project.directory / "data" / "*.nc")).load() * 2
+    xr.testing.assert_identical(xr.load_dataset(project.directory / name), expected)

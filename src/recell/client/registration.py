@@ -27,7 +27,14 @@ class Registration:
             if self._catalog.session is None:
                 await self._catalog.open_session()
 
-    async def commit_checkpoint(self, name: str, checkpoint: Content, run_id: str, namespace: str) -> None:
+    async def commit_checkpoint(
+        self,
+        name: str,
+        checkpoint: Content,
+        run_id: str,
+        namespace: str,
+        cell_outcomes: tuple[tuple[str, str], ...],
+    ) -> None:
         while True:
             await self.register()
             token = self._catalog.session
@@ -35,7 +42,9 @@ class Registration:
                 await self._reconfirm_checkpoint(name, checkpoint, namespace)
             if self._catalog.session is token:
                 try:
-                    return await self._catalog.commit(name, checkpoint, run_id, namespace)
+                    return await self._catalog.commit(
+                        name, checkpoint, run_id, namespace, cell_outcomes=cell_outcomes
+                    )
                 except SessionExpiredError:
                     await self._register_again()
 

@@ -101,8 +101,10 @@ class Session:
             self._superseded.is_tree_superseded(task_tree, self.namespace)
         )
 
-    async def commit(self, name: str, checkpoint: Content, run_id: str) -> None:
-        await self._registration.commit_checkpoint(name, checkpoint, run_id, self.namespace)
+    async def commit(
+        self, name: str, checkpoint: Content, run_id: str, cell_outcomes: tuple[tuple[str, str], ...] = ()
+    ) -> None:
+        await self._registration.commit_checkpoint(name, checkpoint, run_id, self.namespace, cell_outcomes)
 
     def resume(self) -> None:
         """Protect what this client writes or looks up from GC, until `release`."""

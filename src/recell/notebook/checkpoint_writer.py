@@ -50,7 +50,7 @@ class CheckpointWriter:
         self._session.store.put_trees(
             [*(item for cell in cells for item in cell.unsaved_trees), source_tree, tree]
         )
-        self._session.store.run(self._session.commit(self.name, tree.content, self._run_id))
+        self._session.store.run(self._session.commit(self.name, tree.content, self._run_id, outcomes))
         return tree.content
 
 

@@ -200,6 +200,7 @@ class TrackedShell(InteractiveShell):
             return cmd
 
     def showtraceback(self, *arguments: Any, **options: Any) -> None:
+        _remove_engine_frames(sys.exc_info()[2])
         with self._hide_accesses():
             super().showtraceback(*arguments, **options)
 
@@ -207,6 +208,15 @@ class TrackedShell(InteractiveShell):
     def _hide_accesses(self) -> Iterator[None]:
         with self.use_listener(self.passive_listener), suspend_tracing():
             yield
+
+
+def _remove_engine_frames(traceback: types.TracebackType | None) -> None:
+    """Unlink the frames of recell's own modules, unless Python runs in development mode."""
+    while traceback and (following := traceback.tb_next) and not sys.flags.dev_mode:
+        if str(dict.get(following.tb_frame.f_globals, "__name__")).startswith("recell."):
+            traceback.tb_next = following.tb_next
+        else:
+            traceback = following
 
 
 def _create_main_module(namespace: Namespace) -> types.ModuleType:

@@ -1,0 +1,139 @@
+"""The notebook subcommands and `load_checkpoint`."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import nbformat
+import pytest
+
+from tests.support.notebooks import Project
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return Project(tmp_path)
+
+
+def run_json(project, *arguments):
+    return json.loads(project.run_command(*arguments, "--json").stdout)
+
+
+def test_unchanged_run_imports_no_library_and_commits_the_same_checkpoint(project):
+    first = project.run(["import numpy as np", "x = np.arange(3)\nx", "", "# only a comment"])
+    original = project.notebook_path.read_bytes()
+    arguments = ("-X", "importtime", "-m", "recell", "run", project.notebook_path, "--name", project.name)
+    process = project.run_python(*arguments, "-o", "results/output.ipynb")
+    imported = {line.rpartition("|")[2].strip() for line in process.stderr.splitlines()}
+    assert imported.isdisjoint({"numpy", "IPython", "nbformat"})
+    assert process.stdout == "array([0, 1, 2])\n"
+    assert run_json(project, "show", project.name)["checkpoint"] == first.report["checkpoint"]
+    assert project.notebook_path.read_bytes() == original
+    nbformat.validate(nbformat.read(project.directory / "results/output.ipynb", 4))
+
+
+def test_parameters_are_injected_after_the_tagged_cell(project):
+    project.write_notebook(["limit = 1; label = ''", "print(limit)", "print(repr(label))"])
+    notebook = json.loads(project.notebook_path.read_text())
+    notebook["cells"][0]["metadata"]["tags"] = ["parameters"]
+    project.notebook_path.write_text(json.dumps(notebook))
+    project.run()
+    result = project.run(None, "-p", "limit", "-2.5")
+    assert result.texts == ["", "", "-2.5\n", "''\n"]
+    assert result.statuses == ["restored", "executed", "executed", "restored"]
+
+
+def test_plan_executes_nothing_and_follows_the_edit(project):
+    cells = ["a = 1", "b = open('b.txt').read()", "c = a + 1", "print(c)", "open('out.txt', 'w').write('x')"]
+    project.write_file("b.txt", "1")
+    project.run(cells)
+    (project.directory / "out.txt").unlink()
+    project.write_file("b.txt", "2")
+    project.write_notebook(["a = 2", *cells[1:]])
+    plan = run_json(project, "plan", project.notebook_path, "--name", project.name)["cells"]
+    assert [cell["status"] for cell in plan] == ["execute", "execute", "uncertain", "uncertain", "restore"]
+    assert [cell["reason"] for cell in plan[1:3]] == ["b.txt content", "depends on a of cell 1"]
+    assert project.take_counts()[0] == []
+    assert not (project.directory / "out.txt").exists()
+
+
+def test_history_commands_and_load_checkpoint(project):
+    first = project.run(["limit = 1", "def scale(x): return x * limit"]).report["checkpoint"]
+    second = project.run(["limit = 2", "def scale(x): return x * limit", "extra = []"]).report["checkpoint"]
+    assert project.name in [item["name"] for item in run_json(project, "list")["notebooks"]]
+    assert [item["checkpoint"] for item in run_json(project, "log", project.name)["checkpoints"]] == [
+        second,
+        first,
+    ]
+    differences = run_json(project, "diff", f"{project.name}@{first[:8]}", project.name)
+    assert differences["variables"] == {"extra": "added", "limit": "1 -> 2"}
+    assert [cell["new_index"] for cell in differences["cells"]] == [1, 3]
+    assert "+limit = 2" in project.run_command("diff", f"{project.name}~1", project.name).stdout
+    assert "writes: limit" in project.run_command("show", project.name, "--cell", "1").stdout
+    script = (
+        f"import recell\nstate = recell.load_checkpoint({project.name!r})\n"
+        f"print(list(state), state['scale'](4))"
+    )
+    assert project.run_python("-c", script).stdout == "['limit', 'scale', 'extra'] 8\n"
+
+
+def test_invalidate_recomputes_a_cell_its_tasks_and_their_dependants(project):
+    task = "import os, recell\n@recell.task\ndef draw():\n    COUNT('task')\n    return os.urandom(8)"
+    first = project.run([task, "ref = draw.submit()", "other = 1", "print(ref.result())"])
+    project.run_command("invalidate", project.name, "--cell", "9", exit_code=2)
+    project.run_command("invalidate", project.name, "--cell", "2")
+    second = project.run()
+    assert (second.executed, second.counts) == ([2, 4], {"task": 1})
+    assert second.texts[3] != first.texts[3]
+
+
+def test_task_groups_say_what_changed(project):
+    task = (
+        "import recell\n@recell.task\ndef scale(path):\n"
+        "    COUNT('task')\n    return open(path).read() * factor"
+    )
+    submit = "refs = scale.map(['a.txt', 'b.txt'])"
+    for name in ("a.txt", "b.txt"):
+        project.write_file(name, name)
+    project.run([task, "factor = 1", submit])
+    (group,) = project.run([task, "factor = 2", submit]).report["cells"][2]["task_groups"]
+    assert (group["name"], group["executed"], group["reason"]) == ("scale", 2, "factor changed")
+    project.write_file("b.txt", "new")
+    (group,) = project.run().report["cells"][2]["task_groups"]
+    assert (group["executed"], group["reused"], group["reason"]) == (1, 1, "b.txt content")
+
+
+def test_loser_of_a_race_adopts_the_winners_cell(project):
+    barrier = project.log_directory / "barrier"
+    barrier.mkdir()
+    draw = f"""import os, time
+os.mkdir(os.path.join({str(barrier)!r}, str(os.getpid())))
+while len(os.listdir({str(barrier)!r})) < 2:
+    time.sleep(0.01)
+values.append(os.urandom(8).hex())
+print(values, open('out.txt', 'w').write(values[0]))"""
+    project.write_notebook(["values = []", draw, "print(values)"])
+    projects = [project, project.copy_for_colleague()]
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(Project.run, projects)
+    assert first.texts == second.texts
+    assert first.report["checkpoint"] == second.report["checkpoint"]
+    assert all((item.directory / "out.txt").read_text() in first.texts[2] for item in projects)
+
+
+@pytest.mark.parametrize("source", ["x = (", "raise SystemExit(3)", "%no_such_magic", "input()", "x = 1 / 0"])
+def test_failed_cell_ends_the_run_and_earlier_cells_stay_committed(project, source):
+    result = project.run(["x = 1", source, "x = 2"], exit_code=1)
+    assert result.statuses == ["executed", "failed", "skipped"]
+    assert run_json(project, "show", project.name)["variables"]["x"]["preview"] == "1"
+
+
+def test_traceback_has_no_frames_of_the_engine(project):
+    task = "import recell\n@recell.task\ndef divide(x):\n    return x / 0"
+    stderr = project.run([task, "divide.submit(1).result()"], exit_code=1).process.stderr
+    assert "return x / 0" in stderr
+    assert "recell/client" not in stderr
+
+
+@pytest.mark.parametrize("command", ["log", "show"])
+def test_unknown_name_is_bad_input(project, command):
+    assert "no notebook named 'absent'" in project.run_command(command, "absent", exit_code=2).stderr

@@ -14,6 +14,21 @@ A transaction can read prefixes too, because a GC cycle must raise the epoch and
 etcd accepts any certificate from its trusted CA. With one CA, every user could have rewritten any notebook's ref,
 so etcd has its own.
 
+### Timeouts
+
+A silent member is found by a timeout: 1 s for reads and 3 s for writes. `python -m benchmarks.coordinator_failover` pauses
+etcd's leader and one of three store nodes together, as when their machine loses power, and reports the longest stall of a
+client that writes and reads back (one loaded machine, four runs per cell).
+
+| Paused etcd leader | Store node is not the controller | It is the controller |
+| --- | --- | --- |
+| Whichever member was elected (the benchmark's first version) | 1.9–2.0 s | 2.1–2.4 s |
+| The member that every store node uses | 2.9–3.0 s | 2.2–3.7 s |
+
+The short read timeout had a cost that the contract test missed. Reading 10,000 records of 700 bytes took 0.7 s, and
+100,000 timed out on every member, so GC and backups would have stopped for good once the run history grew. Reads now come in
+pages of 1,000 at the transaction's revision: 0.3 s and 4.3 s (one run each).
+
 ## An etcd member with an empty disk
 
 A member that returns empty under its old id has forgotten its votes. `recell node` asks the other members whether this

@@ -38,7 +38,8 @@ def etcd_cluster(tmp_path_factory):
 
 
 @pytest.fixture(params=["sqlite", "etcd"])
-def open_client(request, tmp_path):
+def open_client(request, tmp_path, monkeypatch):
+    monkeypatch.setattr("recell.cluster.coordinator_etcd.PAGE_SIZE", 1)
     config = CoordinatorConfig(path=str(tmp_path / "coordinator.sqlite"))
     if request.param == "etcd":
         config = request.getfixturevalue("etcd_cluster").config.coordinator
@@ -85,7 +86,7 @@ async def test_concurrent_increments_are_serialized(open_client):
         for _ in range(10):
             result = None
             while result is None:
-                snapshot = await coordinator.read("a", "b")
+                snapshot = await coordinator.read("")
                 assert snapshot.get_value("a") == snapshot.get_value("b")
                 value = b"%d" % (int(snapshot.get_value("a") or 0) + 1)
                 result = await coordinator.transact(

@@ -7,7 +7,7 @@ import select
 import threading
 import time
 import urllib.parse
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -18,6 +18,8 @@ from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.credential import Credential, create_tls_context
 
 GATEWAY_ERRORS = (OSError, http.client.HTTPException, msgspec.DecodeError)
+PAGE_SIZE = 1000
+"""Records per response, so that a large read does not exceed the timeout that detects a failed member."""
 
 _READ_TIMEOUT = 1.0
 _WRITE_TIMEOUT = 3.0
@@ -48,23 +50,39 @@ class EtcdCoordinator(Coordinator):
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
     ) -> Snapshot | None:
         request = self._encode_transaction(conditions, writes, read_prefixes)
-        response = await asyncio.get_running_loop().run_in_executor(
-            self._executor,
-            self._post_with_failover,
-            request,
-            bool(writes),
-            time.monotonic() + _RETRY_DURATION,
-        )
-        if not response.get("succeeded"):
-            return None
-        records = {
-            base64.b64decode(item["key"])[len(self._key_prefix) :].decode(): Record(
-                base64.b64decode(item.get("value", "")), int(item["mod_revision"])
+        deadline = time.monotonic() + _RETRY_DURATION
+
+        def run_requests() -> Snapshot | None:
+            response = self._post_with_failover("kv/txn", request, bool(writes), deadline)
+            if not response.get("succeeded"):
+                return None
+            revision = int(response["header"]["revision"])
+            records: dict[str, Record] = {}
+            for prefix, result in zip(read_prefixes, response["responses"][len(writes) :], strict=False):
+                records.update(self._iterate_records(result["response_range"], prefix, revision))
+            return Snapshot(revision, dict(sorted(records.items())))
+
+        return await asyncio.get_running_loop().run_in_executor(self._executor, run_requests)
+
+    def _iterate_records(
+        self, page: dict[str, Any], prefix: str, revision: int
+    ) -> Iterator[tuple[str, Record]]:
+        """Yield the records of `page` and of the later pages of `prefix`, all as of `revision`."""
+        while True:
+            for item in page.get("kvs", ()):
+                key = base64.b64decode(item["key"])
+                record = Record(base64.b64decode(item.get("value", "")), int(item["mod_revision"]))
+                yield key.removeprefix(self._key_prefix).decode(), record
+            if not page.get("more"):
+                return
+            request = msgspec.json.encode(
+                {**self._build_range(prefix), "key": key + b"\0", "revision": revision}
             )
-            for result in response.get("responses", ())
-            for item in result.get("response_range", {}).get("kvs", ())
-        }
-        return Snapshot(int(response["header"]["revision"]), dict(sorted(records.items())))
+            page = self._post_with_failover("kv/range", request, False, time.monotonic() + _RETRY_DURATION)
+
+    def _build_range(self, prefix: str) -> dict[str, Any]:
+        key = self._key_prefix + prefix.encode()
+        return {"key": key, "range_end": key + b"\xff", "limit": PAGE_SIZE}
 
     def _encode_transaction(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
@@ -82,15 +100,14 @@ class EtcdCoordinator(Coordinator):
             else {"request_put": {"key": encode_key(key), "value": value}}
             for key, value in writes.items()
         ]
-        operations += [
-            {"request_range": {"key": encode_key(prefix), "range_end": encode_key(prefix) + b"\xff"}}
-            for prefix in read_prefixes
-        ]
+        operations += [{"request_range": self._build_range(prefix)} for prefix in read_prefixes]
         # etcd evaluates a transaction with no operations on the local member, without a quorum.
         operations = operations or [{"request_range": {"key": self._key_prefix, "count_only": True}}]
         return msgspec.json.encode({"compare": comparisons, "success": operations})
 
-    def _post_with_failover(self, request: bytes, has_writes: bool, deadline: float) -> dict[str, Any]:
+    def _post_with_failover(
+        self, path: str, request: bytes, has_writes: bool, deadline: float
+    ) -> dict[str, Any]:
         """Retry reads until `deadline`, and writes only while no member can have received them."""
         failure = "too many concurrent requests"
         while time.monotonic() < deadline:
@@ -99,7 +116,7 @@ class EtcdCoordinator(Coordinator):
             try:
                 connection = self._acquire_connection(index)
                 response = post_request(
-                    connection, "kv/txn", request, _WRITE_TIMEOUT if has_writes else _READ_TIMEOUT
+                    connection, path, request, _WRITE_TIMEOUT if has_writes else _READ_TIMEOUT
                 )
             except GATEWAY_ERRORS as error:
                 failure = f"{self._endpoints[index]}: {error}"

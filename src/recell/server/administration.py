@@ -43,15 +43,15 @@ async def evacuate_store(
     config: ClusterConfig, node_id: str, force: bool, report: Callable[[str], None]
 ) -> None:
     """Return once no partition depends on `node_id`. With `force`, the node must be stopped."""
+
+    def is_released(partition: Partition) -> bool:
+        return node_id not in (partition.replicas + partition.sources if force else partition.holders)
+
     with contextlib.closing(await StoreClient.connect(config)) as store:
         if node_id in (await store.fetch_placement()).members:
             await store.change_member(node_id, "drain")
-        if force:
-            await _wait_for_partitions(
-                store, lambda partition: node_id not in partition.replicas + partition.sources, report
-            )
-            await store.change_member(node_id, "remove")
-        await _wait_for_partitions(store, lambda partition: node_id not in partition.holders, report)
+        await _wait_for_partitions(store, is_released, report)
+        await store.change_member(node_id, "remove")
 
 
 async def _wait_for_partitions(

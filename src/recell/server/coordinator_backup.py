@@ -8,6 +8,7 @@ import contextlib
 import hashlib
 import logging
 import os
+import random
 import time
 from pathlib import Path
 
@@ -113,7 +114,7 @@ class BackupService:
             )
 
     async def run(self) -> None:
-        backup_time = time.monotonic()
+        backup_time = time.monotonic() - random.uniform(0, BACKUP_INTERVAL)  # Spreads the nodes' reads.
         while True:
             await asyncio.sleep(_CHECK_INTERVAL)
             with contextlib.suppress(ClusterUnavailableError):

@@ -79,7 +79,7 @@ def exec_member(command: list[str]) -> NoReturn:
 
 def is_member_healthy(config: ClusterConfig, node: NodeConfig) -> bool:
     """Return whether the member serves a linearizable read, which needs a quorum."""
-    return _call_gateway(config, node, "kv/range", {"key": b"/", "count_only": True}) is not None
+    return call_gateway(config, node, "kv/range", {"key": b"/", "count_only": True}) is not None
 
 
 def _replace_member(config: ClusterConfig, node: NodeConfig) -> bool:
@@ -93,7 +93,7 @@ def _replace_member(config: ClusterConfig, node: NodeConfig) -> bool:
     deadline = time.monotonic() + _REJOIN_TIMEOUT
     while time.monotonic() < deadline:
         for peer in peers:
-            if (response := _call_gateway(config, peer, "cluster/member/list", {})) is None:
+            if (response := call_gateway(config, peer, "cluster/member/list", {})) is None:
                 continue
             member = next((member for member in response["members"] if peer_url in member["peerURLs"]), None)
             if member is not None and not member.get("clientURLs"):
@@ -101,9 +101,9 @@ def _replace_member(config: ClusterConfig, node: NodeConfig) -> bool:
             write_private_file(marker, "")
             _logger.info("the disk of %s is empty; replacing the member", node.id)
             if member is not None:
-                _call_gateway(config, peer, "cluster/member/remove", {"ID": member["ID"]})
+                call_gateway(config, peer, "cluster/member/remove", {"ID": member["ID"]})
             else:
-                _call_gateway(config, peer, "cluster/member/add", {"peerURLs": [peer_url]})
+                call_gateway(config, peer, "cluster/member/add", {"peerURLs": [peer_url]})
             break
         if not marker.exists():
             return False
@@ -111,9 +111,10 @@ def _replace_member(config: ClusterConfig, node: NodeConfig) -> bool:
     raise ClusterUnavailableError(f"{node.id} cannot rejoin etcd: the other members have no quorum")
 
 
-def _call_gateway(
+def call_gateway(
     config: ClusterConfig, node: NodeConfig, path: str, request: object
 ) -> dict[str, Any] | None:
+    """Send `request` to one member. Returns None on any failure."""
     context = create_tls_context(_get_credential(config), False)
     connection = http.client.HTTPSConnection(node.address, timeout=_REQUEST_TIMEOUT, context=context)
     try:

@@ -15,7 +15,7 @@ from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
 from recell.cluster.store_client import StoreClient
 from recell.formats.errors import InvalidInputError
-from recell.server.dashboard.application import create_application
+from recell.server.dashboard.application import TOKEN_PARAMETER, create_application
 
 _HOST = "127.0.0.1"
 _MAX_REQUEST_BODY_BYTES = 4096
@@ -43,7 +43,7 @@ async def _serve_dashboard(config: ClusterConfig, port: int, token: str) -> None
     port = sockets[0].getsockname()[1]
     application = create_application(await StoreClient.connect(config), token)
     HTTPServer(application, max_body_size=_MAX_REQUEST_BODY_BYTES).add_sockets(sockets)
-    click.echo(f"http://{_HOST}:{port}/?token={token}")
+    click.echo(f"http://{_HOST}:{port}/?{TOKEN_PARAMETER}={token}")
     if prefix := os.environ.get("JUPYTERHUB_SERVICE_PREFIX"):
-        click.echo(f"Through JupyterHub, with jupyter-server-proxy: {prefix}proxy/{port}/?token={token}")
+        click.echo(f"Through jupyter-server-proxy: {prefix}proxy/{port}/?{TOKEN_PARAMETER}={token}")
     await asyncio.Event().wait()

@@ -20,6 +20,7 @@ from recell.server.dashboard.cell_graph import load_cell_graph
 from recell.server.metrics import render_metrics
 from recell.server.queue_status import fetch_queue_status
 
+TOKEN_PARAMETER = "recell_token"  # JupyterHub interprets a parameter named "token" itself.
 _QUERY_TIMEOUT = 3 * STATUS_TIMEOUT
 
 
@@ -50,11 +51,13 @@ class _AuthenticatedHandler(web.RequestHandler):
         # Cookies ignore ports, so each dashboard on a host needs its own cookie name.
         cookie_name = f"recell-{hashlib.sha256(self._token.encode()).hexdigest()[:8]}"
         bearer_token = self.request.headers.get("Authorization", "").removeprefix("Bearer ")
-        if self._is_valid(self.get_query_argument("token", "")):
+        if self._is_valid(self.get_query_argument(TOKEN_PARAMETER, "")):
             # With no Path attribute, the browser limits the cookie to the proxy's URL prefix.
             self.set_cookie(cookie_name, self._token, path="", httponly=True, samesite="Lax")
             arguments = {
-                name: values for name, values in self.request.query_arguments.items() if name != "token"
+                name: values
+                for name, values in self.request.query_arguments.items()
+                if name != TOKEN_PARAMETER
             }
             self.redirect(f".{self.request.path}?{urlencode(arguments, doseq=True)}".removesuffix("?"))
         elif not self._is_valid(self.get_cookie(cookie_name) or "") and not self._is_valid(bearer_token):

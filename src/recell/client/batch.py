@@ -48,7 +48,6 @@ class Batch(ResultColumn):
         self.fingerprints = [b""] * task_count
         self.variants = [b""] * task_count
         self.executed_count = 0
-        self.summarized_starts: set[int] = set()
         self.observations: set[Observation] = set()
         self.changed_observations: list[Observation] = []
         self.effects: dict[int, Effects] = {}

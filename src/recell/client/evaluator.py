@@ -15,7 +15,6 @@ from recell.client.lineage import Lineage
 from recell.client.refs import Ref, RefList
 from recell.client.resolver import Resolver
 from recell.client.results import ResultColumn, Segment
-from recell.client.summaries import publish_ranges
 from recell.fingerprint.values import deserialize
 
 if TYPE_CHECKING:
@@ -73,7 +72,6 @@ class Evaluator:
             if not batch.pending_count:
                 self.pending_batches.discard(batch)
                 self.resolver.cancel_submissions(batch)
-                self._background.start(publish_ranges(self._store, batch), ())
 
         self.lineage.add_column(batch)
         batch.listeners.append(release_batch)

@@ -13,7 +13,6 @@ from recell.client.failures import DeferredFailure, InputMismatchError
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
-from recell.client.summaries import RANGE_LENGTH, resolve_ranges
 from recell.execution.messages import Call, Outcomes
 from recell.execution.queue_client import QueueClient, Submission
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
@@ -64,9 +63,6 @@ class Resolver:
         for batch, indices in parts:
             fingerprints = batch.compute_fingerprints(indices)
             if batch.definition.group.cache:
-                if len(indices) >= RANGE_LENGTH and not batch.namespace:
-                    indices[:] = await resolve_ranges(self._store, batch, indices)
-                    fingerprints = [batch.fingerprints[index] for index in indices]
                 keys += [_TASK_PREFIX + fingerprint for fingerprint in fingerprints]
                 if batch.namespace:
                     imported_keys += [

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import signal
 import subprocess
 import sys
 import traceback
@@ -48,13 +49,14 @@ class TracedProcess:
             env={**os.environ, **environment},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            start_new_session=True,
         )
 
     def __enter__(self) -> "TracedProcess":
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self.process.kill()
+        os.killpg(self.process.pid, signal.SIGTERM)
         self.process.communicate()
 
     def execute(self, source: str, stage_writes: bool = False) -> Execution:

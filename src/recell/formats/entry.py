@@ -32,7 +32,6 @@ class EntryKind(enum.IntEnum):
     CELL_READS = 3
     FILE_DIGEST = 4
     SUPERSEDED = 5
-    SUMMARY = 6
     RETIRED = 7  # Discarded entries, which keep their blobs alive for sessions that already hit them.
 
 

@@ -17,7 +17,7 @@ from recell.cluster.store_service import StoreService
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import Content, get_digest
 from recell.formats.digest import Digest, split_digests
-from recell.formats.entry import Key, make_key
+from recell.formats.entry import EntryKind, Key, make_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.records import decode_record
 from recell.formats.task_tree import TaskTable

@@ -43,6 +43,8 @@ class CapturedConstant:
 
 class ConstantTable:
     def __init__(self) -> None:
+        # The session also sets how the paths in file-backed values are encoded.
+        self._store = get_session().store
         self.captured: dict[Constant, CapturedConstant] = {}
         self._interned: dict[Content | Digest, CapturedConstant] = {}
         self._context = EncodingContext()
@@ -69,7 +71,7 @@ class ConstantTable:
                 if node.operation in failed_operations:
                     node.kind = Kind.LOCAL
         if self._trees:
-            get_session().store.put_trees(self._trees)
+            self._store.put_trees(self._trees)
             self._trees = []
         return list(errors.values())
 

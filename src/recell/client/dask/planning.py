@@ -1,10 +1,10 @@
 """Choose which nodes of a graph are saved. Every other node is computed inside the tasks that use it.
 
-The choice for a node depends on its ancestors and on how many slices are taken of them, never on literals
-or functions downstream. An edit therefore leaves the tasks upstream of it unchanged.
+The choice for a node depends on its ancestors and on how often it is used, never on the values of
+literals. Editing a threshold therefore leaves the tasks upstream of it unchanged.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from recell.client.dask import costs
 from recell.client.dask.costs import Kind
@@ -28,25 +28,27 @@ def propagate_local_nodes(graph: Graph) -> None:
 
 def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
     """Set the planning fields of each node. Return the splits: the slices that one task takes of a node."""
+    nodes = [node for node in graph.nodes if Kind.LITERAL < node.kind < Kind.LOCAL]
     slices: defaultdict[Node, list[Node]] = defaultdict(list)
-    for node in graph.nodes:
+    whole_operands: list[Node] = []
+    for node in nodes:
         if node.kind is Kind.SLICE:
             slices[node.operands[0]].append(node)
-    splits: dict[Node, list[Node]] = {}
-    for node in graph.nodes:
-        kind = node.kind
-        if kind is Kind.LOCAL or kind is Kind.LITERAL:
-            continue
-        if kind >= Kind.PERSISTED:
+        else:
+            whole_operands += node.operands
+    use_counts = Counter(whole_operands)
+    for node in nodes:
+        if node.kind >= Kind.PERSISTED:
             _mark_saved(node)
-        elif kind is Kind.SLICE:
-            source = node.operands[0]
-            _plan_slice(node, len(slices[source]), source in splits)
+            continue
+        if node.kind is Kind.SLICE:
+            _plan_slice(node, len(slices[node.operands[0]]))
         else:
             _plan_step(node)
-        if node in slices and _is_split_cheaper(node, len(slices[node])):
-            splits[node] = slices[node]
-    return splits
+        gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
+        if gain_per_use * use_counts.get(node, 1) > _estimate_save_cost(node):
+            _mark_saved(node)
+    return _choose_splits(graph, slices)
 
 
 def _mark_saved(node: Node) -> None:
@@ -54,25 +56,15 @@ def _mark_saved(node: Node) -> None:
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
 
 
-def _save_if_cheaper(node: Node) -> None:
-    if node.cost > costs.MIN_TASK_COST + node.size * costs.SAVE_COST_PER_BYTE:
-        _mark_saved(node)
+def _estimate_save_cost(node: Node) -> int:
+    return costs.MIN_TASK_COST + node.size * costs.SAVE_COST_PER_BYTE
 
 
-def _is_split_cheaper(node: Node, slice_count: int) -> bool:
-    split_cost = costs.MIN_TASK_COST + node.size * costs.SAVE_COST_PER_BYTE + slice_count * costs.PART_COST
-    return (slice_count - 1) * node.cost > split_cost
-
-
-def _plan_slice(node: Node, sibling_count: int, is_split: bool) -> None:
+def _plan_slice(node: Node, sibling_count: int) -> None:
     source = node.operands[0]
     node.size = node.size or source.size // sibling_count + 1
     node.cost = source.cost // sibling_count + costs.STEP_COST
     node.is_exact = source.is_exact
-    if is_split:
-        _mark_saved(node)
-    else:
-        _save_if_cheaper(node)
 
 
 def _plan_step(node: Node) -> None:
@@ -95,4 +87,31 @@ def _plan_step(node: Node) -> None:
         node.cost = input_cost + costs.FILE_OPEN_COST + node.size
     else:
         node.cost = input_cost + costs.STEP_COST + profile.pass_count * max(input_size, node.size)
-    _save_if_cheaper(node)
+
+
+def _choose_splits(graph: Graph, slices: dict[Node, list[Node]]) -> dict[Node, list[Node]]:
+    """Save the slices of each node that too many tasks would otherwise obtain whole, and return them."""
+    splits = {}
+    # The roots of the tasks that need each node. Consumers come first, so a set is complete when it is read.
+    task_roots: defaultdict[Node, set[Node]] = defaultdict(set, {node: {node} for node in graph.outputs})
+    slicing_roots: defaultdict[Node, set[Node]] = defaultdict(set)
+    for node in reversed(graph.nodes):
+        roots = task_roots.pop(node, None)
+        if node.is_saved or not roots:
+            roots = {node}
+        if node in slices:
+            repeated_roots = slicing_roots.pop(node)
+            split_cost = _estimate_save_cost(node) + len(slices[node]) * costs.PART_COST
+            if (len(repeated_roots) - 1) * node.cost > split_cost:
+                splits[node] = slices[node]
+                for part in slices[node]:
+                    _mark_saved(part)
+            elif not node.is_saved:
+                roots |= repeated_roots
+        if node.kind is Kind.SLICE:
+            slicing_roots[node.operands[0]] |= roots
+        elif node.kind < Kind.OPAQUE:
+            for operand in node.operands:
+                if operand.kind is not Kind.LITERAL and not operand.is_saved:
+                    task_roots[operand] |= roots
+    return splits

@@ -39,7 +39,7 @@ def test_touched_or_copied_files_execute_nothing(project, write_inputs, open_cel
 
 def test_computing_a_collection_does_not_count_as_changing_it(project):
     write_netcdf_files(project.directory)
-    cells = [IMPORTS, OPEN_NETCDF, "rolled = dataset.tas.rolling(time=3).mean()"]
+    cells = [IMPORTS, OPEN_NETCDF, "rolled = dataset.tas.chunk(time=3).roll(time=1) * 2"]
     last_cell = "print(rolled.max().values)"
     project.run([*cells, "print(rolled.min().values)", last_cell])
     project.check(

@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeAlias
 
 import msgspec
-from dask._expr import HLGExpr, _HLGExprSequence
+from dask._expr import Expr, HLGExpr, _HLGExprSequence
 from dask._task_spec import (
     Alias,
     DataNode,
@@ -36,6 +36,8 @@ from recell.client.dask.graph import Constant, Graph, Node, Operation
 DaskKey: TypeAlias = Any
 # An operation and the keys of its operands. An alias has no operation and one key.
 Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
+
+_LAYER_CACHE_NAMES = ("_cached_dict", "_dims", "has_legacy_tasks")
 
 
 def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
@@ -80,10 +82,35 @@ def list_constants(collection: Any) -> list[Any]:
 
 def get_layer_state(layer: Any) -> dict[str, Any]:
     """Return the attributes that `layer` had before anything materialized it."""
-    state = {name: value for name, value in vars(layer).items() if name not in ("_cached_dict", "_dims")}
+    state = {name: value for name, value in vars(layer).items() if name not in _LAYER_CACHE_NAMES}
     if "_cached_keys" in state:
         state["_cached_keys"] = None
     return state
+
+
+def reduce_expression(expression: Any) -> tuple[Any, tuple[Any, ...]]:
+    """Return the constructor and arguments of a dataframe expression, without its cached properties."""
+    function, arguments = expression.__reduce__()
+    return function, (*arguments[:-1], {}) if function is Expr._reconstruct else arguments
+
+
+def rebuild_task(
+    cls: type[Task], key: DaskKey, function: Any, args: Any, kwargs: Any, is_producer: bool
+) -> Task:
+    task = cls.__new__(cls)
+    Task.__init__(task, key, function, *args, _data_producer=is_producer, **kwargs)
+    return task
+
+
+def _reduce_task(task: Task) -> tuple[Any, ...]:
+    return rebuild_task, (type(task), task.key, task.func, task.args, task.kwargs, task.data_producer)
+
+
+# Pickle reducers that leave out cached tokens and unordered sets of dependencies.
+GRAPH_NODE_REDUCERS: dict[type, Callable[[Any], Any]] = {
+    **dict.fromkeys((Task, List, Tuple), _reduce_task),
+    **{cls: cls.__reduce__ for cls in (Alias, DataNode, TaskRef)},
+}
 
 
 def is_finalize_key(key: DaskKey) -> bool:
@@ -159,7 +186,7 @@ class _GraphSource:
         ):
             self._blockwise_layers[layer.output] = layer
         else:
-            self._tasks.update(layer.mapping if type(layer) is MaterializedLayer else layer)
+            self._tasks.update(layer.mapping.items() if type(layer) is MaterializedLayer else layer)
 
     def __contains__(self, key: object) -> bool:
         if key in self._tasks:

@@ -1,12 +1,20 @@
 """Serializes Dask's graph objects without their caches, so that computing a collection does not change it."""
 
+import weakref
+from collections.abc import Mapping
 from typing import Any
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import Reduction, Sharing, reduce_with_state, register_reducer
 
+MIN_PACKED_TASK_COUNT = 8
+
+# The tasks to serialize for each live layer, by the layer's id.
+_packed_tasks: dict[int, Mapping[Any, Any]] = {}
+
 
 def register_dask_reducers() -> None:
+    register_reducer("dask._expr.Expr", subclasses=True)(_reduce_expression)
     register_reducer("dask.highlevelgraph.HighLevelGraph")(_reduce_graph)
     register_reducer("dask.highlevelgraph.Layer", subclasses=True)(_reduce_layer)
     register_reducer("dask.utils.SerializableLock")(_reduce_lock)
@@ -19,7 +27,22 @@ def _reduce_graph(graph: Any, encoder: Encoder) -> Reduction:
 def _reduce_layer(layer: Any, encoder: Encoder) -> Reduction:
     from recell.client.dask.internals import get_layer_state
 
-    return reduce_with_state(layer, get_layer_state(layer), Sharing.PRESERVED)
+    state = get_layer_state(layer)
+    is_array_layer = "chunksize" in (layer.collection_annotations or ())
+    if is_array_layer and len(state.get("mapping", ())) >= MIN_PACKED_TASK_COUNT:
+        from recell.client.dask.packed_tasks import pack_tasks
+
+        if id(layer) not in _packed_tasks:
+            _packed_tasks[id(layer)] = pack_tasks(state["mapping"])
+            weakref.finalize(layer, _packed_tasks.pop, id(layer))
+        state["mapping"] = _packed_tasks[id(layer)]
+    return reduce_with_state(layer, state, Sharing.PRESERVED)
+
+
+def _reduce_expression(expression: Any, encoder: Encoder) -> Reduction:
+    from recell.client.dask.internals import reduce_expression
+
+    return Reduction(*reduce_expression(expression), sharing=Sharing.PRESERVED)
 
 
 def _reduce_lock(lock: Any, encoder: Encoder) -> Reduction:

@@ -62,6 +62,7 @@ class ForkServer:
                         self._signal_reader.recv(4096)
                         self._reap_children()
         finally:
+            signal.set_wakeup_fd(-1)
             for process_id in self._children:
                 _kill_process_group(process_id)
 

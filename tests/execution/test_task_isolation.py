@@ -1,6 +1,7 @@
 """No task sees what an earlier task left in its process, and a task's death costs only that task."""
 
 import textwrap
+import zipfile
 
 import pytest
 
@@ -153,3 +154,84 @@ def test_output_of_c_code_and_subprocesses_is_captured(project):
     """
     for _ in range(2):
         assert run_script(project, source).split() == ["python", "shell", "libc"]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "read_cached('input.txt')",
+        "helpers.read_cached('input.txt')",
+        "__import__('help' + 'ers'[:index + 3]).read_cached('input.txt')",
+        "Reader().read_text()",
+        "reader.read_text()",
+        "read_on_module()",
+        "read_with_default()",
+        "str(pandas.read_csv('zip://input.txt::input.zip', header=None).iloc[0, 0])",
+        "mimetypes.inited and mimetypes.guess_type('a.input')[0] or read_mime_type()",
+    ],
+)
+def test_cached_file_data_never_hides_a_read(project, expression):
+    project.write_file(
+        "helpers.py",
+        "import functools\n@functools.cache\ndef read_cached(path):\n    return open(path).read()\n",
+    )
+    source = f"""
+        sys.path.insert(0, os.getcwd())
+        import functools, mimetypes, helpers, numpy, pandas
+
+        @functools.cache
+        def read_cached(path):
+            return open(path).read()
+
+        def read_with_default(cache=[]):
+            return (cache or cache.append(open("input.txt").read()) or cache)[0]
+
+        def read_on_module():
+            if not hasattr(numpy, "text"):
+                numpy.text = open("input.txt").read()
+            return numpy.text
+
+        def read_mime_type():
+            mimetypes.init(["input.types"])
+            return mimetypes.guess_type("a.input")[0]
+
+        class Reader:
+            text = None
+
+            def read_text(self):
+                Reader.text = Reader.text or open("input.txt").read()
+                return Reader.text
+
+        @recell.task
+        def read_input(index, reader):
+            return {expression}
+
+        print(set(read_input.map(range(12), reader=Reader()).result()))
+    """
+    for text in ("1", "2"):
+        path = project.write_file("input.txt", text)
+        project.write_file("input.types", f"{text} input")
+        with zipfile.ZipFile(path.with_suffix(".zip"), "w") as archive:
+            archive.write(path, path.name)
+        assert run_script(project, source) == str({text})
+
+
+def test_process_is_reused_after_reads_and_each_task_depends_on_its_own_file(project):
+    source = """
+        import numpy, xarray
+
+        for index in range(12):
+            if index == 5 or not os.path.exists(f"{index}.nc"):
+                xarray.Dataset({"x": ("i", numpy.random.rand(2))}).to_netcdf(f"{index}.nc")
+
+        @recell.task
+        def read_without_closing(index):
+            COUNT("task")
+            return os.getpid(), float(xarray.open_dataset(f"{index}.nc")["x"].sum())
+
+        print(len({process_id for process_id, _ in read_without_closing.map(range(12)).result()}))
+    """
+    assert int(run_script(project, source)) < 12
+    project.take_counts()
+    run_script(project, source)
+    assert project.take_counts()[1] == {"task": 1}

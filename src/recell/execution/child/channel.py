@@ -16,6 +16,7 @@ from recell.formats.trace import FileEffect, Observation
 from recell.tracing.access_log import AccessLog
 
 HEADER_SIZE = 8
+CONTENT_FILE_SUFFIX = ".recell-content"
 
 
 def encode_message(message: object) -> bytes:

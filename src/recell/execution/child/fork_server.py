@@ -132,6 +132,9 @@ def _import_modules(modules: list[str]) -> None:
         # A task that needs the module repeats the import and reports the error.
         with contextlib.suppress(Exception, SystemExit):
             importlib.import_module(name)
+    if plugins := sys.modules.get("xarray.backends.plugins"):
+        with contextlib.suppress(Exception):
+            plugins.list_engines()  # Scans every installed distribution once per process.
     discard_imports()
     sys.stdout.flush()
     sys.stderr.flush()

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from types import ModuleType
 
 from recell.fingerprint.modules import is_user_module
+from recell.tracing.hooks.patching import Function, wrap_function
 
 _SERIALIZER_PREFIX = "recell.fingerprint."
 _ADAPTER_PREFIX = "recell.fingerprint.adapters."
@@ -37,19 +38,25 @@ def install_import_recorder() -> None:
     # The serializer finds a library function by its module and name.
     import_module.__module__, import_module.__qualname__ = "importlib", "import_module"
     builtins.__import__, importlib.import_module = record_import, import_module
+    wrap_function("xarray.backends.plugins", "get_backend", _record_backend)
+
+
+def _record_backend(original: Function, engine: object) -> object:
+    """A task uses the plugin that opens its dataset, such as cfgrib, without importing it."""
+    backend = original(engine)
+    _imports.add(("__main__", type(backend).__module__))
+    return backend
 
 
 def take_used_packages() -> set[str]:
-    """Return the third-party packages that user code or the serializer imported since the last call."""
+    """Return the libraries that user code or the serializer imported since the last call."""
     packages = set()
     while _imports:
         importer, name = _imports.pop()
         package = name.removeprefix(_ADAPTER_PREFIX).partition(".")[0]
-        if package in sys.stdlib_module_names or package == "recell" or package not in sys.modules:
-            continue
         if str(importer).startswith(_SERIALIZER_PREFIX) or is_user_module(importer):
             packages.add(package)
-    return packages
+    return {package for package in packages if package in sys.modules and not is_user_module(package)}
 
 
 def discard_imports() -> None:

@@ -4,6 +4,7 @@ import _thread
 import posix
 import random
 import sys
+import threading
 import warnings
 from collections.abc import Callable
 from typing import Any
@@ -29,6 +30,7 @@ class ProcessState:
     def __init__(self, used_modules: list[str]) -> None:
         self._module_names = _SETTINGS_READERS.keys() & sys.modules.keys()
         self._module_count = len(sys.modules)
+        self._warning_filters = list(warnings.filters)
         self._readers = []
         for name in self._module_names:
             try:
@@ -39,6 +41,12 @@ class ProcessState:
         self._namespaces = [vars(sys.modules[name]) for name in used_modules if name in sys.modules]
         self._attributes = [dict(namespace) for namespace in self._namespaces]
         self._settings = _copy_containers(self._read_settings())
+
+    def restore_warning_filters(self) -> None:
+        """Libraries add filters in ordinary calls, so a change is undone instead of ending the process."""
+        if warnings.filters != self._warning_filters:
+            warnings.resetwarnings()
+            warnings.filters = list(self._warning_filters)
 
     def has_changed(self) -> bool:
         if len(sys.modules) != self._module_count:
@@ -51,7 +59,7 @@ class ProcessState:
             return True
 
     def _read_settings(self) -> list[object]:
-        settings = [posix.getcwd(), sys.path, sys.stdout, sys.stderr, warnings.filters, _thread._count()]
+        settings = [posix.getcwd(), sys.path, sys.stdout, sys.stderr, _count_threads()]
         for read_settings, module in self._readers:
             settings.append(read_settings(module))
         return settings
@@ -71,6 +79,15 @@ def reseed_generators() -> None:
     random.seed()
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed([random.getrandbits(32) for _ in range(4)])
+
+
+def _count_threads() -> int:
+    """Count the threads besides the main one, except the idle I/O threads that Zarr keeps."""
+    if not _thread._count():
+        return 0
+    return sum(
+        not thread.name.startswith(("MainThread", "zarr_", "asyncio_")) for thread in threading.enumerate()
+    )
 
 
 def _copy_containers(value: object) -> object:

@@ -13,6 +13,7 @@ from recell.cluster.process_store import set_process_store_factory
 from recell.execution.child import channel
 from recell.execution.child.channel import TaskDetails, TaskRecord
 from recell.execution.child.failures import describe_failure
+from recell.execution.child.file_retention import list_open_files, release_files
 from recell.execution.child.libraries import discard_imports, take_used_packages
 from recell.execution.child.output import OutputCapture
 from recell.execution.child.process_state import ProcessState, read_random_state, reseed_generators
@@ -28,8 +29,9 @@ from recell.formats.blob import encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload, is_stored
 from recell.formats.digest import Buffer
 from recell.formats.entry import NONDETERMINISTIC
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
+from recell.tracing.access_log import AccessLog
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.seccomp.launcher import Supervisor
@@ -40,6 +42,7 @@ from recell.tracing.view import apply_view
 # after every task once one has used them, and after tasks that took at least this many seconds.
 RANDOM_CHECK_DURATION = 0.5e-3
 
+_VERSIONLESS_PACKAGES = sys.stdlib_module_names | {"recell"}
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
 _GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
 
@@ -62,6 +65,7 @@ class TaskLoop:
         self._preloaded_module_count = len(sys.modules)
         self._function: LoadedFunction | None = None
         self._contents: dict[Content, channel.LocalContent] = {}
+        self._initial_files = list_open_files()
         self._is_reusable = True
         self._should_check_random = True
         reseed_generators()
@@ -102,6 +106,7 @@ class TaskLoop:
         set_task_context(context)
         values: list[Any] = []
         keywords: dict[str, Any] = {}
+        packages = None
         discard_imports()
         try:
             with tracer.observe(group.view, stage_writes=True):
@@ -114,12 +119,14 @@ class TaskLoop:
                 start_time = time.perf_counter()
                 value = function(*values, **keywords)
                 record.duration = time.perf_counter() - start_time
-            details.packages = take_used_packages() - self._group_packages
+            packages = take_used_packages()
+            details.packages = packages - self._group_packages - _VERSIONLESS_PACKAGES
             self._save_result(serialize_many((value,))[0], record)
             for finalize in context.finalizers:
                 finalize()
         except BaseException as error:
             self._should_check_random = True
+            self._is_reusable = not isinstance(error, RecellError | MemoryError)
             details.missing_digests = _find_missing_digests(error)
             if not details.missing_digests:
                 details.failure = describe_failure(error, values, keywords, self._store)
@@ -129,9 +136,19 @@ class TaskLoop:
             record.details = details
         if self._should_check_random or record.duration > RANDOM_CHECK_DURATION:
             self._check_random_state(record)
-        if (details.log and details.log.touched_files) or context.finalizers or self._state.has_changed():
+        self._state.restore_warning_filters()
+        if context.finalizers or self._state.has_changed():
             self._is_reusable = False
+        elif details.log and details.log.touched_files:
+            value, values, keywords = None, [], {}  # These may hold open files.
+            self._is_reusable = packages is not None and self._release_files(details.log, packages)
         return record
+
+    def _release_files(self, log: AccessLog, packages: set[str]) -> bool:
+        try:
+            return release_files(log, packages | self._group_packages, self._initial_files)
+        except Exception:  # A handle failed to close, or a library changed its private interface.
+            return False
 
     def _load_argument(self, argument: Argument) -> Any:
         if isinstance(argument, Composite):

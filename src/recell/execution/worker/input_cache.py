@@ -9,7 +9,7 @@ from collections import OrderedDict
 from collections.abc import Iterable
 
 from recell.cluster.content_client import ContentClient
-from recell.execution.child.channel import LocalContent
+from recell.execution.child.channel import CONTENT_FILE_SUFFIX, LocalContent
 from recell.formats.arguments import Argument, Composite
 from recell.formats.content import STORED_TAG, Content, get_size
 from recell.formats.digest import Buffer
@@ -85,7 +85,7 @@ class InputCache:
             self._recent_size -= get_size(self._recent.popitem(last=False)[0]) + _ENTRY_OVERHEAD
 
     def _write_file(self, frames: list[Buffer]) -> LocalContent:
-        descriptor, path = tempfile.mkstemp(dir=self._scratch_directory)
+        descriptor, path = tempfile.mkstemp(CONTENT_FILE_SUFFIX, dir=self._scratch_directory)
         local = LocalContent([], path, [])
         weakref.finalize(local, _remove_file, path)
         with open(descriptor, "wb") as file:

@@ -1,0 +1,70 @@
+"""Decides whether a process that read files can run another task.
+
+A later task could use cached file data with no observable access, and would then go stale. User code cannot
+keep such data, because each task gets fresh globals. Libraries can, so a process is reused only if its task
+used nothing but the libraries listed here (journal/task-processes.md).
+"""
+
+import contextlib
+import os
+import stat
+import sys
+from collections.abc import Set
+
+from recell.execution.child.channel import CONTENT_FILE_SUFFIX
+from recell.formats.trace import ObservationKind
+from recell.tracing.access_log import AccessLog, NoteKind
+
+# Packages that keep no data from a user's file once its handle is closed.
+NON_CACHING_PACKAGES = frozenset(
+    """
+    __future__ _collections _functools _hashlib _io _operator _struct _thread abc array base64 bisect builtins
+    bz2 calendar cmath collections contextlib copy copyreg csv dataclasses datetime decimal enum fnmatch
+    fractions functools genericpath glob gzip hashlib heapq io itertools json lzma math numbers operator os
+    pathlib pickle posix posixpath random re shutil statistics string struct subprocess tarfile tempfile
+    textwrap time tomllib types typing uuid warnings zipfile zlib importlib mmap
+    bottleneck cftime cytoolz dask h5netcdf h5py netCDF4 numcodecs numpy pandas pyarrow recell scipy tlz toolz
+    xarray zarr msgspec
+    """.split()  # noqa: SIM905
+)
+# pandas, Zarr and Dask open paths through fsspec, which caches its archive and reference file systems.
+_NON_CACHING_FSSPEC_PROTOCOLS = frozenset({"file", "local"})
+_MODULE_SUFFIXES = (".py", ".pyc", ".so")
+
+
+def list_open_files() -> set[int]:
+    """Return the descriptors of this process that refer to named regular files."""
+    descriptors = set()
+    for descriptor in map(int, os.listdir("/dev/fd")):
+        with contextlib.suppress(OSError):
+            status = os.fstat(descriptor)
+            if stat.S_ISREG(status.st_mode) and status.st_nlink and not _is_mapped_input(descriptor):
+                descriptors.add(descriptor)
+    return descriptors
+
+
+def _is_mapped_input(descriptor: int) -> bool:
+    return sys.platform == "linux" and os.readlink(f"/dev/fd/{descriptor}").endswith(CONTENT_FILE_SUFFIX)
+
+
+def release_files(log: AccessLog, packages: Set[str], initial_files: Set[int]) -> bool:
+    """Close the cached handles of a task that used `packages`. Return whether no file data can remain."""
+    if not packages <= NON_CACHING_PACKAGES:
+        return False
+    if (fsspec := sys.modules.get("fsspec")) and not _NON_CACHING_FSSPEC_PROTOCOLS.issuperset(
+        fsspec.registry
+    ):
+        return False
+    if log.connections or any(note.kind in (NoteKind.URL, NoteKind.URL_LISTING) for note in log.notes):
+        return False
+    if any(
+        item.kind == ObservationKind.FILE and item.subject.endswith(_MODULE_SUFFIXES) for item in log.inputs
+    ):
+        return False
+    if file_manager := sys.modules.get("xarray.backends.file_manager"):
+        # Closing a file that the task left open for writing would change an output that is being saved.
+        if file_manager.FILE_CACHE and (log.writes or log.opened_for_update):
+            return False
+        while file_manager.FILE_CACHE:
+            file_manager.FILE_CACHE.popitem()[1].close()
+    return list_open_files() <= initial_files

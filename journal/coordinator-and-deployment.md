@@ -56,6 +56,13 @@ to another member. They now stop one at a time, and it takes 2.6 s.
 The first launch from a host list never formed a quorum: etcd compares a peer's source address with its certificate, and a
 host with several addresses connects from another one. That check is now off, since the separate CA already identifies members.
 
+| On one shared 32-core machine | Result |
+| --- | --- |
+| 10,000 tasks of 5 ms and 16 KiB, 3 store nodes and 3 workers (three runs) | 21.4–21.9 s |
+| The same with a rolling restart of every node, alternating with the above | 22.7–22.8 s, exactly 10,000 executions |
+| `cluster up` with 20 store nodes and 60 workers (one run) | 3.4 s |
+| A one-task script on the embedded cluster: new, stopped, running (one run each) | 1.7 s, 1.2 s, 0.4 s |
+
 ## Batch systems
 
 | Library | Why not |

@@ -1,0 +1,101 @@
+"""The dashboard in a real browser, behind a proxy that strips a URL prefix as JupyterHub's does."""
+
+import contextlib
+import http.client
+import http.server
+import os
+import shutil
+import subprocess
+import threading
+import urllib.parse
+
+import pytest
+
+from tests.support.cluster import RECELL_COMMAND
+from tests.support.notebooks import Project
+
+TOKEN = "dashboard-test-token"
+PREFIX = "/user/alice/proxy/8000"
+MARKUP = "<img id=injected src=x>"
+
+
+@pytest.fixture(scope="module")
+def dashboard_address(cluster):
+    environment = {**os.environ, "RECELL_DASHBOARD_TOKEN": TOKEN}
+    with subprocess.Popen(
+        [*RECELL_COMMAND, "dashboard"], env=environment, stdout=subprocess.PIPE, text=True
+    ) as process:
+        yield urllib.parse.urlsplit(process.stdout.readline()).netloc
+        process.terminate()
+
+
+@pytest.fixture
+def proxy_url(dashboard_address):
+    class ProxyHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            if not self.path.startswith(PREFIX):
+                return self.send_error(404)
+            response, body = send_request(
+                dashboard_address, self.path.removeprefix(PREFIX), dict(self.headers)
+            )
+            self.send_response_only(response.status)
+            for header in response.getheaders():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        yield f"http://127.0.0.1:{proxy.server_port}{PREFIX}"
+        proxy.shutdown()
+
+
+def send_request(address, path, headers=None, method="GET"):
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        connection.request(method, path, headers=headers or {})
+        response = connection.getresponse()
+        return response, response.read()
+
+
+def render_page(url, profile_directory):
+    features = ("gpu", "quic", "background-networking", "component-update", "sync")
+    command = [
+        *(
+            "chromium",
+            "--headless",
+            "--no-first-run",
+            "--no-proxy-server",
+            f"--user-data-dir={profile_directory}",
+        ),
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        *(f"--disable-{feature}" for feature in features),
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+    ]
+    return subprocess.run([*command, "--dump-dom", url], capture_output=True, text=True, check=True).stdout
+
+
+def test_every_page_needs_the_token(dashboard_address):
+    authorization = {"Authorization": f"Bearer {TOKEN}"}
+    for path in ("/", "/metrics", "/notebook?name=a", "/?recell_token=wrong%C3%A9"):
+        assert send_request(dashboard_address, path)[0].status == 403
+    assert b"recell_node_up" in send_request(dashboard_address, "/metrics", authorization)[1]
+    assert send_request(dashboard_address, "/notebook?name=absent", authorization)[0].status == 404
+    assert send_request(dashboard_address, "/", authorization, method="POST")[0].status == 405
+
+
+@pytest.mark.skipif(shutil.which("chromium") is None, reason="chromium is not installed")
+def test_browser_shows_reuse_and_keeps_markup_as_text(proxy_url, tmp_path):
+    project = Project(tmp_path)
+    project.name += MARKUP
+    for threshold in (30, 32):
+        project.run([f"values = [31, 33]  # {MARKUP}", f"threshold = {threshold}", "max(values) - threshold"])
+
+    overview = render_page(f"{proxy_url}/?recell_token={TOKEN}", tmp_path / "profile")
+    query = urllib.parse.urlencode({"name": project.name, "recell_token": TOKEN})
+    notebook = render_page(f"{proxy_url}/notebook?{query}", tmp_path / "profile")
+
+    assert "store-0" in overview and "64 of 64 partitions" in overview and "1 of 3" in overview
+    assert notebook.count('<g class="restored"') == 1 and notebook.count("<path") == 2
+    assert "30 -&gt; 32" in notebook
+    for page in (overview, notebook):
+        assert "&lt;img id=injected" in page and "<img" not in page

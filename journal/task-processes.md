@@ -1,0 +1,72 @@
+# Task processes
+
+All figures are from a shared 32-core virtual machine with a load average of 20 to 37, so trust the ratios.
+
+## When to fork
+
+**Problem.** A library cache can give a second task the data of a file without any system call. That task
+then has no observation of the file and goes stale. The plan was a fresh fork after every task that touched a
+file, estimated at 13 ms and hidden by forking ahead. The first version did that, and
+`python -m benchmarks.file_tasks` showed 72 ms of slot time for a netCDF task that takes 6.7 ms in a loop.
+
+The estimate was wrong because it left out copy-on-write faults and cold caches. In a bare fork of a process
+with xarray and its 362 lazily imported modules (medians of 15):
+
+| State of the parent | Task, ms | Page faults | Fork, ms | Exit, ms |
+| --- | --- | --- | --- | --- |
+| Modules imported | 42.6 | 3,794 | 8.1 | 11.2 |
+| Also `list_engines()` called | 28.8 | 3,447 | 8.7 | 11.4 |
+| Also one file read | 22.3 | 2,686 | 8.6 | 11.7 |
+| Also 20 files read | 19.8 | 2,551 | 7.9 | 10.6 |
+
+So no warm-up brings a fresh process under about 38 ms of CPU. Only the `list_engines()` call was kept.
+
+**Options for reuse.**
+
+| Option | Verdict |
+| --- | --- |
+| A task inherits the reads of earlier tasks in its process | Sound, but one changed file reruns every later task of that process. Not built. |
+| Reuse if the number of allocated blocks is unchanged | A full LRU cache that replaces an entry passes the test. Not built. |
+| Reuse if the task used only libraries known not to cache file data | Chosen. |
+
+User code cannot keep data, because a function with mutable globals is loaded again for each task, and the
+attributes of the modules that it names are compared afterwards. xarray's handle cache is emptied, and any
+file that is still open ends the process. fsspec caches archive file systems, and an xarray backend plugin
+can cache anything, so both are checked. The price is trust in a list: a new cache in a listed library, or data
+that a task attaches to a library's class, would go unseen. An unlisted library gets the fork.
+
+Slot time per task in ms, median (range) of three, one worker:
+
+| Task | Plain loop | Always fork | Reuse |
+| --- | --- | --- | --- |
+| `open().read()` | 0.02 | 10.3 (10.2-11.5) | 0.87 (0.75-1.13) |
+| `numpy.load` | 0.1 | 12.7 (12.7-13.2) | 1.07 (0.91-1.31) |
+| `xarray.open_dataset` and a mean | 4.0 to 6.7 | 71.6 (69.4-72.0) | 8.5 (8.3-10.7) |
+
+The two columns are separate runs. In the same run as the last column, the netCDF task with a forced fork and
+the `list_engines()` warm-up took 52.1 (50.4-52.5), so reuse by itself gains 6 times.
+
+**What failed first.** Reuse did nothing for numpy and xarray. The serializer imports `importlib`, which was
+not listed, and `open_dataset` adds a warning filter, which counted as changed process state. Filters are now
+restored instead.
+
+## Batches without losing results
+
+A no-op task cannot afford a round trip to the worker, so a process gets up to 2,048 tasks at once. That
+raises two problems: a crash must cost only the task that caused it, and one endless task must not hold back
+those before or behind it.
+
+The process appends each record to a memory file, which does not wake the worker but survives a crash. It
+takes one byte from a pipe before each task, as make's jobserver does, so the worker revokes the unstarted
+tasks atomically by draining the pipe. Counters in shared memory would avoid both system calls, but Python
+has no compare-and-swap.
+
+## Wrong answers found while building
+
+- A worker moved a finished task's files into position after its client had been killed. That could overwrite
+  the files of a later run with another threshold. The worker now asks the queue whether the submitter
+  still waits.
+- `f(dataset)` with no xarray global did not depend on xarray's version. Imports by unpickling and by user
+  code are now recorded as observations.
+- A worker read its package versions once, so after `pip install` no worker matched. It now watches the
+  library directories and replaces its fork server.

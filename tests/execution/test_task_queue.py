@@ -30,13 +30,15 @@ class QueueDriver:
         self.wakes = []
         self.batch_count = 0
 
-    def submit_calls(self, user, numbers, *, group_id=b"group", environment=None, rejected=(), gc_epoch=1):
+    def submit_calls(
+        self, user, numbers, *, group_id=b"group", environment=None, rejected=(), gc_epoch=1, is_nested=False
+    ):
         group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data")
         calls = [Call(create_key(number), (), rejected) for number in numbers]
         self.batch_count += 1
         self.queue.add_client(user)
         batch = protocol.CallBatch(self.batch_count, group_id, list(range(len(calls))), calls)
-        self.queue.submit_batch(user, user, group, batch, gc_epoch)
+        self.queue.submit_batch(user, user, group, batch, gc_epoch, is_nested)
         return batch.id
 
     def pull_tasks(self, worker, size=1, environment=None):
@@ -157,6 +159,14 @@ def test_small_edit_overtakes_a_backlog(driver, user, number):
     driver.pull_tasks("worker")
     driver.submit_calls(user, [number], group_id=b"edit")
     assert driver.pull_tasks("worker") == [create_key(number)]
+
+
+def test_nested_tasks_precede_further_parents(driver):
+    driver.submit_calls("alice", range(10))
+    driver.submit_calls("worker", [20, 21, 22], is_nested=True)
+    assert [driver.pull_tasks("worker") for _ in range(3)] == [
+        [create_key(number)] for number in (20, 21, 22)
+    ]
 
 
 def test_full_queue_refuses_only_users_with_a_large_share():

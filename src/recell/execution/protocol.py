@@ -53,9 +53,12 @@ class CallBatch(msgspec.Struct, array_like=True):
 
 
 class SubmitRequest(msgspec.Struct, array_like=True):
+    """`is_nested` means that the submitter is itself a task."""
+
     gc_epoch: int
     groups: list[EncodedGroup]
     batches: list[CallBatch]
+    is_nested: bool = False
 
 
 class CancelRequest(msgspec.Struct, array_like=True):

@@ -10,6 +10,7 @@ from recell.execution import protocol
 from recell.execution.background import BackgroundTasks
 from recell.execution.messages import Call, Outcomes, TaskGroup
 from recell.execution.submission import RoutedBatch, Submission, encode_group
+from recell.execution.task_context import get_task_context
 from recell.formats.errors import (
     ClusterError,
     ClusterUnavailableError,
@@ -119,7 +120,7 @@ class QueueClient:
             if connection not in self._connections:
                 self._connections.append(connection)
                 connection.add_close_callback(lambda: self._handle_disconnect(connection))
-            request = protocol.SubmitRequest(self._store.gc_epoch, [], [])
+            request = protocol.SubmitRequest(self._store.gc_epoch, [], [], get_task_context() is not None)
             groups = {}
             for batch in filter(self._is_active, batches):
                 group, calls, indexes = batch.submission.group, batch.submission.calls, sorted(batch.indexes)

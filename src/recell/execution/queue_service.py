@@ -100,7 +100,8 @@ class QueueService:
         for batch in request.batches:
             if batch.group_id not in groups or len(batch.indexes) != len(batch.calls):
                 raise ProtocolError(f"batch {batch.id} names an unknown group or has a wrong index count")
-            queue.submit_batch(peer, peer.identity.user, groups[batch.group_id], batch, request.gc_epoch)
+            group = groups[batch.group_id]
+            queue.submit_batch(peer, peer.identity.user, group, batch, request.gc_epoch, request.is_nested)
 
     def _cancel_batches(self, request: protocol.CancelRequest, peer: Connection) -> None:
         self._edit_queue().cancel_batches(peer, request.batch_ids, interrupt=request.interrupt)

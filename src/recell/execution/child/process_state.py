@@ -23,6 +23,8 @@ _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
 }
 
+_entropy_read_count = 0
+
 
 class ProcessState:
     """The settings of this process at construction, and the attributes of the modules in `used_modules`."""
@@ -65,13 +67,25 @@ class ProcessState:
         return settings
 
 
-def read_random_state() -> tuple[object, object]:
+def count_entropy_reads() -> None:
+    """Make `read_random_state` reflect `secrets` and unseeded numpy generators, which read system entropy."""
+
+    def read_entropy(size: int) -> bytes:
+        global _entropy_read_count
+        _entropy_read_count += 1
+        return posix.urandom(size)
+
+    random._urandom = read_entropy  # type: ignore[attr-defined]
+
+
+def read_random_state() -> tuple[object, ...]:
     """Return a value that changes when `random` or `numpy.random` is seeded or drawn from."""
     numpy_random = sys.modules.get("numpy.random")
     if numpy_random is None:
-        return random.getstate(), None
+        return _entropy_read_count, random.getstate()
     state = numpy_random.get_state(legacy=False)["state"]
-    return random.getstate(), [part if isinstance(part, int) else bytes(part) for part in state.values()]
+    numpy_state = [part if isinstance(part, int) else bytes(part) for part in state.values()]
+    return _entropy_read_count, random.getstate(), numpy_state
 
 
 def reseed_generators() -> None:

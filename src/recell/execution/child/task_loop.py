@@ -16,7 +16,12 @@ from recell.execution.child.failures import describe_failure
 from recell.execution.child.file_retention import list_open_files, release_files
 from recell.execution.child.libraries import discard_imports, take_used_packages
 from recell.execution.child.output import OutputCapture
-from recell.execution.child.process_state import ProcessState, read_random_state, reseed_generators
+from recell.execution.child.process_state import (
+    ProcessState,
+    count_entropy_reads,
+    read_random_state,
+    reseed_generators,
+)
 from recell.execution.child.worker_store import WorkerStore, load_frames
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import TaskContext, set_task_context
@@ -68,6 +73,7 @@ class TaskLoop:
         self._initial_files = list_open_files()
         self._is_reusable = True
         self._should_check_random = True
+        count_entropy_reads()
         reseed_generators()
         self._random_state = read_random_state()
         set_process_store_factory(lambda: self._store)

@@ -18,29 +18,37 @@ class FairShare:
 
     Lease counts decay exponentially. A user who has just arrived therefore precedes those with long
     backlogs until the counts are level, and afterwards all users receive leases at the same rate.
+    Nested tasks precede all others, because each blocked parent holds a process.
     """
 
     HALF_LIFE = 10.0
 
     def __init__(self) -> None:
         self._shares: dict[str, _UserShare] = {}
+        self._nested_lanes: dict[Lane, None] = {}
 
     def __iter__(self) -> Iterator[Lane]:
         return (lane for share in self._shares.values() for lane in share.lanes.values())
 
-    def open_lane(self, user: str, group: EncodedGroup) -> Lane:
+    def open_lane(self, user: str, group: EncodedGroup, is_nested: bool) -> Lane:
         """Return the lane of `user` and `group`, creating it if necessary."""
         lanes = self._shares.setdefault(user, _UserShare()).lanes
         if group.id not in lanes:
             lanes[group.id] = Lane(user, group)
             lanes.move_to_end(group.id, last=False)
+        if is_nested:
+            self._nested_lanes[lanes[group.id]] = None
         return lanes[group.id]
 
     def close_lane(self, lane: Lane) -> None:
+        self._nested_lanes.pop(lane, None)
         del self._shares[lane.user].lanes[lane.group.id]
 
     def find_lane(self, worker: WorkerRecord) -> Lane | None:
         """Return the lane from which `worker` should receive its next lease."""
+        for lane in reversed(self._nested_lanes):
+            if lane.queued and worker.can_run(lane):
+                return lane
         best_lane, best_count = None, float("inf")
         for share in self._shares.values():
             if share.lease_count < best_count:

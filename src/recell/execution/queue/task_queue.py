@@ -73,13 +73,19 @@ class TaskQueue:
         return is_new
 
     def submit_batch(
-        self, client: Hashable, user: str, group: EncodedGroup, request: CallBatch, gc_epoch: int
+        self,
+        client: Hashable,
+        user: str,
+        group: EncodedGroup,
+        request: CallBatch,
+        gc_epoch: int,
+        is_nested: bool = False,
     ) -> None:
         """Raises QueueFullError if the queue is full and `user` holds more than 1% of it."""
         if not request.calls or request.id in self._batches[client]:
             return
         self._check_capacity(user)
-        batch = Batch(client, request.id, self.lanes.open_lane(user, group), gc_epoch)
+        batch = Batch(client, request.id, self.lanes.open_lane(user, group, is_nested), gc_epoch)
         batch.lane.batches.add(batch)
         self._batches[client][batch.id] = batch
         self._call_count += len(request.calls)

@@ -16,7 +16,6 @@ import uvloop
 from blake3 import blake3
 
 from benchmarks.harness import check_equal, print_record
-from recell.storage import node_storage
 from recell.storage.engine import StorageEngine
 from recell.storage.node_storage import NodeStorage
 
@@ -103,10 +102,4 @@ async def measure_growth(entry_counts: list[int]) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--entries", type=int, nargs="+", default=[40_000, 1_000_000, 5_250_000, 6_250_000])
-    parser.add_argument("--rocksdb", action="store_true", help="use RocksDB, which needs rocksdict")
-    options = parser.parse_args()
-    if options.rocksdb:
-        from recell.storage.index_rocksdb import RocksDbIndex
-
-        node_storage.LmdbIndex = RocksDbIndex
-    uvloop.run(measure_growth(options.entries))
+    uvloop.run(measure_growth(parser.parse_args().entries))

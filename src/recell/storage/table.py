@@ -27,7 +27,7 @@ class Table:
         self.corruption: CorruptDataError | None = None
         self._index = index
         self._overlay: Changes = {}
-        self._sorted_keys: list[bytes] = []
+        self._sorted_runs: list[list[bytes]] = []
         self._unflushed: Changes = {}
 
     @property
@@ -51,11 +51,7 @@ class Table:
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         """Return the first `limit` rows with start <= key < stop."""
-        if len(self._sorted_keys) < len(self._overlay):
-            self._sorted_keys += itertools.islice(
-                reversed(self._overlay), len(self._overlay) - len(self._sorted_keys)
-            )
-            self._sorted_keys.sort()
+        self._sort_new_keys()
         rows: list[tuple[bytes, bytes]] = []
         while start < stop and len(rows) < limit:
             try:
@@ -64,8 +60,9 @@ class Table:
                 self.corruption = error
                 raise
             end = stored[-1][0] + b"\0" if len(stored) == limit else stop
-            first = bisect.bisect_left(self._sorted_keys, start)
-            changed_keys = [key for key in self._sorted_keys[first : first + limit] if key < end]
+            changed_keys = sorted(
+                key for run in self._sorted_runs for key in _slice_run(run, start, end, limit)
+            )[:limit]
             if len(changed_keys) == limit:
                 end = changed_keys[-1] + b"\0"
             merged = {**dict(stored), **{key: self._overlay[key] for key in changed_keys}}
@@ -105,7 +102,20 @@ class Table:
             raise
         self.flushed_position = position
         self._overlay = self._unflushed | get_pending_changes()
-        self._sorted_keys = []
+        self._sorted_runs = []
+
+    def _sort_new_keys(self) -> None:
+        """Cover the overlay's keys with sorted runs of decreasing size, so that a scan rarely sorts many."""
+        runs = self._sorted_runs
+        if keys := list(itertools.islice(reversed(self._overlay), len(self._overlay) - sum(map(len, runs)))):
+            while runs and len(runs[-1]) <= 2 * len(keys):
+                keys += runs.pop()
+            runs.append(sorted(keys))
+
+
+def _slice_run(run: list[bytes], start: bytes, stop: bytes, limit: int) -> list[bytes]:
+    first = bisect.bisect_left(run, start)
+    return run[first : min(bisect.bisect_left(run, stop), first + limit)]
 
 
 def _split_steps(keys: Iterable[bytes]) -> Iterator[list[bytes]]:

@@ -1,11 +1,15 @@
 """Requests to the store node that directs GC, fsck and usage accounting."""
 
+import asyncio
+
+from recell.cluster.gc.messages import PING
 from recell.cluster.store_client import StoreClient
 from recell.formats.digest import DIGEST_SIZE
 from recell.rpc.method import Method, Request, Response
 
 # The primary of this name directs the traversals.
 COLLECTOR_NAME = bytes(DIGEST_SIZE)
+PING_INTERVAL = 5.0
 
 
 async def call_collector(
@@ -14,7 +18,16 @@ async def call_collector(
     """Wait for `method` without a timeout, and start it again if a failover aborts it."""
 
     async def send_batch(address: str, requests: list[Request]) -> list[Response]:
-        return [await client.connections.call(address, method, requests[0], timeout=None)]
+        connection = await client.connections.get_connection(address)
+        call = asyncio.ensure_future(connection.call(method, requests[0], timeout=None))
+        try:
+            # An idle connection would never notice that its peer lost power and restarted.
+            while not (await asyncio.wait([call], timeout=PING_INTERVAL))[0]:
+                await connection.call(PING, None)
+            return [call.result()]
+        finally:
+            call.cancel()
+            await asyncio.gather(call, return_exceptions=True)
 
     (response,) = await client.route_items([COLLECTOR_NAME], [request], send_batch)
     return response

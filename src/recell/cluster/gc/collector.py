@@ -49,6 +49,7 @@ class Collector:
         server.register(messages.COLLECT, self._collect_garbage)
         server.register(messages.CHECK, self._check_store)
         server.register(messages.MEASURE_USAGE, self._measure_usage)
+        server.register(messages.PING, lambda request, peer: None)
 
     def get_metrics(self) -> dict[str, float]:
         return self._metrics

@@ -1,0 +1,256 @@
+"""What GC reclaims and when, and what fsck and usage accounting report."""
+
+import asyncio
+
+import pytest
+
+from recell.cluster.catalog_messages import ImportRecord, PinKind
+from recell.cluster.gc import messages, schedule, use_times
+from recell.cluster.gc.client import call_collector
+from recell.formats.content import get_digest, make_stored_content
+from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
+from recell.formats.errors import ClusterUnavailableError
+from tests.support.gc_simulation import RESULT_SIZE, SimulatedUser, compute_fingerprint, create_gc_cluster
+from tests.support.simulation.loop import simulated
+
+DAY = 86400
+CELL = tuple(range(10))
+OVERLAPPING_CELL = tuple(range(5, 20))
+ABSENT_CONTENT = make_stored_content(bytes(range(32)), 1000)
+
+
+def count_blobs(cluster):
+    return sum(len(node.storage.engine.scan_digests()) for node in cluster.nodes.values())
+
+
+async def create_garbage(cluster):
+    user = await SimulatedUser.connect(cluster)
+    await user.run_notebook("garbage", CELL)
+    await user.catalog.prune("garbage", 0)
+    return user
+
+
+@simulated
+async def test_c14_deleting_one_notebook_keeps_what_another_shares():
+    async with create_gc_cluster() as cluster:
+        alice, bob = [await SimulatedUser.connect(cluster, name) for name in ("alice", "bob")]
+        await alice.run_notebook("alice/first", CELL)
+        checkpoint = await bob.run_notebook("bob/second", OVERLAPPING_CELL)
+        await alice.catalog.prune("alice/first", 0)
+
+        blob_count = count_blobs(cluster)
+        predicted = await alice.collect_garbage(is_dry_run=True)
+        assert count_blobs(cluster) == blob_count
+        report = await alice.collect_garbage()
+        assert (predicted.reclaimed_bytes, predicted.live_bytes) == (
+            report.reclaimed_bytes,
+            report.live_bytes,
+        )
+        assert (report.reclaimed_entries, report.live_entries) == (5 + 1, 15 + 1)
+        assert count_blobs(cluster) == 2 * report.live_blobs
+        await bob.verify_checkpoint(checkpoint)
+
+
+@simulated
+async def test_retention_follows_the_last_use_across_restarts(monkeypatch):
+    monkeypatch.setattr(use_times, "PERSIST_DELAY", 5)
+    async with create_gc_cluster() as cluster:
+        user = await create_garbage(cluster)
+        unindexed = await user.put_result(99)
+        await asyncio.sleep(use_times.SAMPLE_INTERVAL)
+        cluster.clock_offset += 10 * DAY
+        assert (await user.collect_garbage(14 * DAY)).reclaimed_bytes == 0
+        used = await user.run_task(0)
+        await user.put_result(99)
+        await user.collect_garbage(14 * DAY)
+        assert (await user.collect_garbage(DAY, is_dry_run=True)).live_entries == 1
+
+        await asyncio.sleep(10)
+        for node in cluster.nodes.values():
+            node.crash()
+        await cluster.recover()
+        cluster.clock_offset += 10 * DAY
+        assert (await user.collect_garbage(14 * DAY)).live_entries == 1
+        await user.verify_contents(used.result, unindexed)
+        cluster.clock_offset += 10 * DAY
+        assert (await user.collect_garbage(14 * DAY)).live_bytes == 0
+
+
+@pytest.mark.parametrize(
+    ("age", "free_bytes", "is_collected"), [(15, 1 << 40, True), (2, 1 << 40, False), (2, 1 << 20, True)]
+)
+@simulated
+async def test_scheduled_cycle_shortens_retention_only_on_a_full_disk(
+    age, free_bytes, is_collected, monkeypatch
+):
+    monkeypatch.setattr(schedule, "CHECK_INTERVAL", 2)
+    async with create_gc_cluster() as cluster:
+        await create_garbage(cluster)
+        await asyncio.sleep(5)
+        cluster.clock_offset += age * DAY
+        cluster.nodes["store-1"].disk.free_bytes = free_bytes
+        await asyncio.sleep(5)
+        assert (count_blobs(cluster) == 0) == is_collected
+
+
+@simulated
+async def test_degraded_cluster_is_not_collected():
+    async with create_gc_cluster(store_count=4) as cluster:
+        user = await create_garbage(cluster)
+        blob_count = count_blobs(cluster)
+        replicas = cluster.get_replicas(bytes(32))
+        for node in replicas:
+            node.crash()
+        await asyncio.sleep(15)
+        survivor = next(node for node in cluster.nodes.values() if node not in replicas)
+        with pytest.raises(ClusterUnavailableError, match="partitions lack a complete replica"):
+            await user.store.connections.call(
+                survivor.config.address, messages.COLLECT, messages.GcRequest(0)
+            )
+        assert count_blobs(cluster) >= blob_count
+
+
+@simulated
+async def test_kernel_pins_and_abandoned_sessions_expire():
+    async with create_gc_cluster() as cluster:
+        user, other = await SimulatedUser.connect(cluster), await SimulatedUser.connect(cluster)
+        await user.run_notebook("notebook", CELL)
+        await user.catalog.pin("kernel", PinKind.KERNEL, "notebook")
+        await user.catalog.prune("notebook", 0)
+        assert (await other.collect_garbage()).reclaimed_bytes == 0
+        await user.catalog.open_session()
+        await user.run_cell(CELL)
+        await asyncio.sleep(70)
+        assert (await other.collect_garbage()).open_sessions == 1
+        user.store.close()
+        cluster.clock_offset += 15 * DAY
+        assert (await other.collect_garbage()).live_bytes == 0
+
+
+@simulated
+async def test_imports_keep_namespaced_entries_and_may_be_attached():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await user.catalog.open_session()
+        checkpoint = await user.put_checkpoint(await user.run_cell(CELL))
+        key = make_key(EntryKind.TASK, compute_fingerprint(0), "partner")
+        entry = Entry(b"", await user.put_result(0), effects=await user.put_result(50))
+        await user.store.publish([(key, entry)])
+        record = ImportRecord("partner", "imported", "/bundle", await user.put_result(51))
+        await user.commit("imported", checkpoint, namespace="partner", import_record=record)
+        attached = ImportRecord("remote", "attached", "/bundle", is_attached=True)
+        await user.commit("attached", ABSENT_CONTENT, namespace="remote", import_record=attached)
+        await user.catalog.close_session()
+
+        assert (await user.collect_garbage()).reclaimed_bytes == 0
+        assert await user.find_problems() == []
+        await user.catalog.prune("imported", 0)
+        assert (await user.collect_garbage()).live_bytes == 0
+        assert await user.catalog.list_imports() == [attached]
+
+
+@simulated
+async def test_superseded_digests_are_permanent_and_digest_only_results_are_optional():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        entry = await user.publish(EntryKind.SUPERSEDED, 0, Entry(b"", await user.put_result(0)))
+        await user.publish(EntryKind.TASK, 1, Entry(b"", ABSENT_CONTENT, flags=DIGEST_ONLY))
+        assert await user.find_problems() == []
+        assert (await user.collect_garbage()).live_entries == 1
+        await user.verify_contents(entry.result)
+
+
+def corrupt_blob(node, key, digest):
+    location = node.storage.engine.scan_locations()[digest]
+    node.disk.packs[location.pack][location.offset + location.size - 1] ^= 1
+
+
+def drop_blob(node, key, digest):
+    node.storage.engine.delete_blobs([digest])
+
+
+def drop_entry(node, key, digest):
+    node.storage.engine.delete_records([key])
+
+
+async def damage_replicas(user, damage, replica_indexes):
+    key, digest = (
+        make_key(EntryKind.TASK, compute_fingerprint(0)),
+        get_digest((await user.run_task(0)).result),
+    )
+    for index in replica_indexes:
+        damage(user.cluster.get_replicas(key if damage is drop_entry else digest)[index], key, digest)
+
+
+@pytest.mark.parametrize(
+    ("damage", "replica_index", "expected"),
+    [
+        (corrupt_blob, 0, "corrupt copy"),
+        (corrupt_blob, 1, "corrupt copy"),
+        (drop_blob, 1, "replicas differ"),
+        (drop_entry, 1, "replicas differ"),
+    ],
+)
+@simulated
+async def test_c7_fsck_reports_and_repairs_one_damaged_replica(damage, replica_index, expected):
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await user.run_notebook("notebook", CELL)
+        blob_count = count_blobs(cluster)
+        await damage_replicas(user, damage, [replica_index])
+        assert await user.find_problems() == [expected]
+        assert await user.find_problems() == []
+        assert count_blobs(cluster) == blob_count
+
+
+@simulated
+async def test_fsck_keeps_reporting_a_blob_lost_on_every_replica():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await user.run_notebook("notebook", CELL)
+        await damage_replicas(user, corrupt_blob, [0, 1])
+        assert {"corrupt copy", "missing blob"} == set(await user.find_problems())
+        assert await user.find_problems() == ["missing blob"]
+
+
+@simulated
+async def test_gc_follows_a_parent_that_only_the_backup_holds():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        checkpoint = await user.run_notebook("notebook", CELL)
+        await damage_replicas(user, drop_blob, [0])
+        await user.collect_garbage()
+        await user.verify_checkpoint(checkpoint)
+
+
+@simulated
+async def test_c7_scrub_repairs_a_copy_that_nobody_reads(monkeypatch):
+    monkeypatch.setattr("recell.storage.scrub.SLICE_COUNT", 4)
+    monkeypatch.setattr("recell.storage.scrub.SCRUB_PERIOD", 8)
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await damage_replicas(user, corrupt_blob, [1])
+        await asyncio.sleep(12)
+        assert await user.find_problems() == []
+
+
+@simulated
+async def test_fsck_ignores_writes_in_flight():
+    async with create_gc_cluster() as cluster:
+        user, other = await SimulatedUser.connect(cluster), await SimulatedUser.connect(cluster)
+        run = asyncio.create_task(user.run_notebook("notebook", tuple(range(100))))
+        while not run.done():
+            assert await other.find_problems() == []
+
+
+@simulated
+async def test_usage_counts_shared_results_once_per_user():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster, "alice")
+        await user.run_notebook("alice/first", CELL)
+        await user.run_notebook("second", OVERLAPPING_CELL)
+        report = await call_collector(user.store, messages.MEASURE_USAGE, None)
+        first, second, total = (usage.stored_bytes for usage in report.notebooks + report.users)
+        locations = [node.storage.engine.scan_locations() for node in cluster.nodes.values()]
+        assert 2 * total == sum(location.size for stored in locations for location in stored.values())
+        assert (first + second - total) // RESULT_SIZE == len({*CELL} & {*OVERLAPPING_CELL})

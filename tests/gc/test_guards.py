@@ -1,0 +1,360 @@
+"""Each race is safe as implemented, and loses data when the guard against it is removed."""
+
+import asyncio
+import contextlib
+import itertools
+
+import msgspec
+import pytest
+
+from recell.cluster import catalog_service
+from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
+from recell.cluster.catalog_service import CatalogService
+from recell.cluster.catalog_tables import PINS, RUNS, SESSIONS
+from recell.cluster.gc import collector, guard, messages
+from recell.cluster.gc.driver import TraversalDriver
+from recell.cluster.gc.guard import GcGuard
+from recell.cluster.gc.messages import Phase
+from recell.cluster.gc.roots import Roots
+from recell.cluster.replication.messages import WRITE, WriteBatch
+from recell.cluster.store_service import StoreService
+from recell.formats.content import get_digest
+from recell.formats.digest import DIGEST_SIZE
+from recell.formats.entry import KEY_SIZE, Entry, EntryKind, make_key
+from recell.formats.errors import ClusterError, SessionExpiredError
+from tests.support.gc_simulation import DataLost, SimulatedUser, compute_fingerprint, create_gc_cluster
+from tests.support.simulation.loop import run_simulation
+
+CELL = tuple(range(12))
+
+
+class Races:
+    """`user` has the session under test. `other` collects garbage and verifies, with no session."""
+
+    def __init__(self, user, other, monkeypatch):
+        self.cluster, self.user, self.other, self.monkeypatch = user.cluster, user, other, monkeypatch
+
+    def interleave(self, owner, method_name, is_selected, action):
+        """Await `action()` before the first call of the method whose arguments are selected."""
+        original, actions = getattr(owner, method_name), [action]
+
+        async def call_after_action(instance, *arguments):
+            if actions and is_selected(*arguments):
+                await actions.pop()()
+            return await original(instance, *arguments)
+
+        self.monkeypatch.setattr(owner, method_name, call_after_action)
+
+    def interleave_catalog_write(self, table, action):
+        def is_selected(snapshot, keys, writes):
+            return any(key.startswith(table.prefix) for key in writes)
+
+        self.interleave(CatalogService, "_write_if_unchanged", is_selected, action)
+
+    async def create_garbage(self):
+        checkpoint = await self.other.run_notebook("old", CELL)
+        await self.other.collect_garbage()
+        await self.other.catalog.prune("old", 0)
+        return checkpoint
+
+    async def reuse_cell_then_collect(self):
+        await self.create_garbage()
+        await self.user.catalog.open_session()
+        checkpoint = await self.user.put_checkpoint(await self.user.run_cell(CELL))
+        await self.other.collect_garbage()
+        await self.other.verify_checkpoint(checkpoint)
+
+    async def reuse_cell_between_sweeps(self):
+        await self.create_garbage()
+        await self.user.catalog.open_session()
+        cells = []
+
+        async def run_cell():
+            cells.append(await self.user.run_cell(CELL))
+
+        self.interleave(
+            TraversalDriver, "run_phase", lambda phase: phase is Phase.SWEEP_CELL_ENTRIES, run_cell
+        )
+        await self.other.collect_garbage()
+        await self.other.verify_checkpoint(await self.user.put_checkpoint(*cells))
+
+    async def deduplicate_then_collect(self):
+        await self.create_garbage()
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(CELL[0])
+        await self.other.collect_garbage()
+        await self.other.verify_contents(result)
+
+    async def restart_then_collect(self):
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(0)
+        for node in self.cluster.nodes.values():
+            node.crash()
+        await self.cluster.recover()
+        await self.other.collect_garbage()
+        await self.other.verify_contents(result)
+
+    async def fail_over_then_collect(self):
+        await self.other.collect_garbage()
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(0)
+        self.cluster.get_replicas(get_digest(result))[0].crash()
+        await self.cluster.wait_until_stable()
+        await self.other.collect_garbage()
+        await self.other.verify_contents(result)
+
+    async def expire_and_collect(self):
+        self.user.expire_session()
+        await self.other.collect_garbage()
+
+    async def publish_after_expiry(self):
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(0)
+        await self.expire_and_collect()
+        with contextlib.suppress(SessionExpiredError):
+            await self.user.publish(EntryKind.TASK, 0, Entry(b"", result))
+            await self.other.verify_contents(result)
+
+    async def commit_after_expiry(self):
+        await self.user.catalog.open_session()
+        checkpoint = await self.user.put_checkpoint(await self.user.run_cell(CELL))
+        await self.expire_and_collect()
+        with contextlib.suppress(SessionExpiredError):
+            await self.user.commit("notebook", checkpoint)
+            await self.other.verify_checkpoint(checkpoint)
+
+    async def expire_during_commit(self):
+        self.interleave_catalog_write(RUNS, self.expire_and_collect)
+        with contextlib.suppress(SessionExpiredError):
+            await self.other.verify_checkpoint(await self.user.run_notebook("notebook", CELL))
+
+    async def collect_during_registration(self):
+        async def collect_twice():
+            await self.other.collect_garbage()
+            await self.other.collect_garbage()
+
+        self.interleave_catalog_write(SESSIONS, collect_twice)
+        await self.other.verify_checkpoint(await self.user.run_notebook("notebook", CELL))
+
+    async def delete_and_collect(self):
+        await self.other.catalog.prune("notebook", 0)
+        await self.other.collect_garbage()
+
+    async def delete_during_pin(self):
+        checkpoint = await self.user.run_notebook("notebook", CELL)
+        self.interleave_catalog_write(PINS, self.delete_and_collect)
+        with contextlib.suppress(NotebookNotFoundError):
+            await self.user.catalog.pin("export", PinKind.EXPORT, "notebook")
+            await self.other.verify_checkpoint(checkpoint)
+
+    async def pause_export_for_a_year(self):
+        checkpoint = await self.user.run_notebook("notebook", CELL)
+        await self.user.catalog.pin("export", PinKind.EXPORT, "notebook")
+        self.cluster.clock_offset += 365 * 86400
+        await self.delete_and_collect()
+        await self.other.verify_checkpoint(checkpoint)
+
+    async def fail_over_with_deletion_in_flight(self):
+        """The backup never hears of an entry's deletion, then becomes its primary."""
+        await self.user.catalog.open_session()
+        for task in itertools.count():
+            key, entry = make_key(EntryKind.TASK, compute_fingerprint(task)), await self.user.run_task(task)
+            primary = self.cluster.get_replicas(key)[0]
+            if primary not in self.cluster.get_replicas(get_digest(entry.result)):
+                break
+        await self.user.catalog.close_session()
+        self.cluster.network.is_held = lambda sender, method, body: (
+            sender.host == primary.host
+            and method == WRITE.encoded_name
+            and key in msgspec.msgpack.decode(body, type=WriteBatch).records
+        )
+        cycle = asyncio.create_task(self.other.collect_garbage())
+        await asyncio.wait([cycle], timeout=1)
+        cycle.cancel()
+        primary.crash()
+        await self.cluster.wait_until_stable()
+        if await self.other.lookup(EntryKind.TASK, task):
+            await self.other.verify_contents(entry.result)
+
+    async def move_partitions_before_blob_sweep(self):
+        """A new primary has none of its partition's marks."""
+        checkpoint = await self.user.run_notebook("notebook", CELL)
+
+        async def drain_node():
+            await self.user.store.change_member("store-1", "drain")
+            await asyncio.sleep(10)
+
+        self.interleave(TraversalDriver, "run_phase", lambda phase: phase is Phase.SWEEP_BLOBS, drain_node)
+        await self.other.collect_garbage()
+        await self.other.verify_checkpoint(checkpoint)
+
+    async def move_partitions_before_trace(self):
+        """A former primary that has released a partition finds no entries in it."""
+        await self.create_garbage()
+        await self.user.catalog.open_session()
+        results = [(await self.user.run_task(task)).result for task in CELL]
+
+        async def add_node():
+            self.cluster.add_node().start()
+            await asyncio.sleep(10)
+
+        self.interleave(TraversalDriver, "run_phase", lambda phase: True, add_node)
+        await self.other.collect_garbage()
+        await self.other.verify_contents(*results)
+
+    async def overlap_two_cycles(self):
+        """The second cycle makes the nodes forget stamps that the first relies on."""
+        checkpoints = []
+
+        async def commit_then_collect_elsewhere():
+            checkpoints.append(await self.user.run_notebook("notebook", CELL))
+            address = self.cluster.get_replicas(bytes(DIGEST_SIZE))[1].config.address
+            await self.user.store.connections.call(address, messages.COLLECT, messages.GcRequest(0))
+
+        self.interleave(
+            TraversalDriver,
+            "run_phase",
+            lambda phase: phase is Phase.SWEEP_BLOBS,
+            commit_then_collect_elsewhere,
+        )
+        await self.other.collect_garbage()
+        await self.other.verify_checkpoint(*checkpoints)
+
+    async def collect_with_unreadable_checkpoint(self):
+        checkpoint = await self.user.run_notebook("notebook", CELL)
+        roots = await self.other.store.get_blobs([get_digest(checkpoint)])
+        for node in self.cluster.nodes.values():
+            node.storage.engine.delete_blobs([get_digest(checkpoint)])
+        with contextlib.suppress(ClusterError):
+            await self.other.collect_garbage()
+        await self.other.store.put_blobs(roots)
+        await self.other.verify_checkpoint(checkpoint)
+
+    async def discard_reused_entry_then_collect(self):
+        await self.create_garbage()
+        await self.user.catalog.open_session()
+        cell = await self.user.run_cell(CELL)
+        await self.other.store.discard([(make_key(cell.kind, cell.fingerprint), cell.entry)])
+        await self.other.collect_garbage()
+        await self.other.verify_checkpoint(await self.user.put_checkpoint(cell), with_entries=False)
+
+
+def skip_stamps(is_skipped, stamp=GcGuard.stamp):
+    def stamp_others(self, names, epoch):
+        stamp(self, [name for name in names if not is_skipped(name)], epoch)
+
+    return GcGuard, "stamp", stamp_others
+
+
+def observe_without_floor(self, state, promoted, observe=GcGuard.observe):
+    observe(self, state)
+    self._floor = -1
+
+
+def observe_without_promotion(self, state, promoted, observe=GcGuard.observe):
+    observe(self, state)
+
+
+def select_at_latest_horizon(self, names, horizon, select=GcGuard.select_unstamped):
+    return select(self, names, self.state.horizon)
+
+
+async def write_unconditionally(self, snapshot, keys, writes, write=CatalogService._write_if_unchanged):
+    return await write(self, snapshot, [], writes)
+
+
+async def delete_without_barrier(self, keys, digests):
+    self._replicator.write_records(dict.fromkeys(keys))
+    self._replicator.write_blobs(dict.fromkeys(digests))
+
+
+def read_roots_without_pins(self, snapshot, initialize=Roots.__init__):
+    initialize(self, snapshot)
+    self.runs = list(RUNS.get_records(snapshot).values())
+
+
+def do_nothing(*arguments):
+    pass
+
+
+# Each guard's race, and the attribute replacement that removes the guard.
+GUARDS = {
+    "stamp_on_hit": (Races.reuse_cell_then_collect, skip_stamps(lambda name: len(name) == KEY_SIZE)),
+    "stamp_on_deduplication": (
+        Races.deduplicate_then_collect,
+        skip_stamps(lambda name: len(name) == DIGEST_SIZE),
+    ),
+    "restart_floor": (Races.restart_then_collect, (GcGuard, "observe", observe_without_floor)),
+    "promotion_floor": (Races.fail_over_then_collect, (GcGuard, "observe", observe_without_promotion)),
+    "sessions_bound_horizon": (
+        Races.reuse_cell_then_collect,
+        (Roots, "compute_horizon", lambda self, epoch: epoch),
+    ),
+    "refusal_below_horizon": (Races.publish_after_expiry, (GcGuard, "check_epoch", do_nothing)),
+    "commit_needs_session": (Races.commit_after_expiry, (catalog_service, "_check_session", do_nothing)),
+    "commit_condition": (
+        Races.expire_during_commit,
+        (CatalogService, "_write_if_unchanged", write_unconditionally),
+    ),
+    "pin_condition": (
+        Races.delete_during_pin,
+        (CatalogService, "_write_if_unchanged", write_unconditionally),
+    ),
+    "pins_are_roots": (Races.pause_export_for_a_year, (Roots, "__init__", read_roots_without_pins)),
+    "phase_order": (
+        Races.reuse_cell_between_sweeps,
+        (collector, "SWEEP_PHASES", collector.SWEEP_PHASES[::-1]),
+    ),
+    "deletion_barrier": (
+        Races.fail_over_with_deletion_in_flight,
+        (StoreService, "delete", delete_without_barrier),
+    ),
+    "outdated_cycle_stops": (
+        Races.overlap_two_cycles,
+        (GcGuard, "select_unstamped", select_at_latest_horizon),
+    ),
+    "unreadable_root_aborts": (
+        Races.collect_with_unreadable_checkpoint,
+        (collector, "_require_readable_checkpoints", do_nothing),
+    ),
+}
+
+
+def run_race(race, monkeypatch):
+    async def run_on_cluster():
+        async with create_gc_cluster() as cluster:
+            users = [await SimulatedUser.connect(cluster) for _ in range(2)]
+            await race(Races(*users, monkeypatch))
+
+    run_simulation(run_on_cluster())
+
+
+@pytest.mark.parametrize("guard_name", GUARDS)
+def test_c28_race_is_safe(guard_name, monkeypatch):
+    run_race(GUARDS[guard_name][0], monkeypatch)
+
+
+@pytest.mark.parametrize("guard_name", GUARDS)
+def test_race_loses_data_without_its_guard(guard_name, monkeypatch):
+    race, replacement = GUARDS[guard_name]
+    monkeypatch.setattr(*replacement)
+    with pytest.raises(DataLost):
+        run_race(race, monkeypatch)
+
+
+@pytest.mark.parametrize(
+    "race",
+    [
+        Races.collect_during_registration,
+        Races.move_partitions_before_trace,
+        Races.move_partitions_before_blob_sweep,
+        Races.discard_reused_entry_then_collect,
+    ],
+)
+def test_cycle_tolerates_concurrent_change(race, monkeypatch):
+    run_race(race, monkeypatch)
+
+
+def test_stamps_survive_their_memory_limit(monkeypatch):
+    monkeypatch.setattr(guard, "MAX_STAMP_COUNT", 0)
+    run_race(Races.reuse_cell_then_collect, monkeypatch)

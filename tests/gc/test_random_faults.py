@@ -1,0 +1,84 @@
+"""Seeded runs of users, exporters, GC and compaction while store nodes and the network fail."""
+
+import asyncio
+import contextlib
+import os
+
+import pytest
+
+from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
+from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
+from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
+from tests.support.simulation.faults import FaultInjector
+from tests.support.simulation.loop import simulated
+
+SEED_COUNT = int(os.environ.get("RECELL_TEST_GC_SEEDS", 12))
+NAMES = ["first", "second", "third"]
+
+
+class Workload:
+    """Few distinct cells and frequent deletions make most hits land on garbage."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.random = cluster.random
+        self.is_running = True
+
+    async def repeat_action(self, action, user):
+        while self.is_running:
+            with contextlib.suppress(ClusterUnavailableError, SessionExpiredError, NotebookNotFoundError):
+                await action(user)
+            await asyncio.sleep(self.random.random() * self.random.choice([0.05, 1.5]))
+
+    async def run_notebook(self, user):
+        starts = self.random.sample(range(0, 40, 4), 2)
+        await user.run_notebook(
+            self.random.choice(NAMES), *(tuple(range(start, start + 8)) for start in starts)
+        )
+
+    async def prune_notebook(self, user):
+        await user.catalog.prune(self.random.choice(NAMES), self.random.choice([0, 0, 1]))
+        if self.random.random() < 0.3:
+            self.cluster.clock_offset += self.random.choice([-100, 1000])
+
+    async def export_notebook(self, user):
+        # A request that timed out may still arrive, so pins with one id would interfere.
+        pin_id = self.random.randbytes(8).hex()
+        pin = await user.catalog.pin(pin_id, PinKind.EXPORT, self.random.choice(NAMES))
+        await asyncio.sleep(self.random.random())
+        await user.verify_checkpoint(pin.run.checkpoint, with_entries=False)
+        await user.catalog.unpin(pin_id)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@simulated
+async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(seed):
+    async with create_gc_cluster(seed, store_count=3 + seed % 2) as cluster:
+        workload = Workload(cluster)
+        actions = [workload.run_notebook, workload.export_notebook] * 2
+        actions += [workload.prune_notebook, SimulatedUser.collect_garbage]
+        users = [await SimulatedUser.connect(cluster) for _ in actions]
+        tasks = asyncio.gather(*map(workload.repeat_action, actions, users))
+        faults = FaultInjector(cluster)
+        for _ in range(4):
+            await asyncio.sleep(3)
+            await faults.run(3)
+            await cluster.recover()
+        workload.is_running = False
+        await tasks
+
+        user = users[0]
+        for name in NAMES:
+            for run in await user.catalog.get_log(name):
+                await user.verify_checkpoint(run.checkpoint)
+        assert await user.find_problems() == []
+
+        for ref in await user.catalog.list_notebooks():
+            await user.catalog.prune(ref.head.name, 0)
+        for pin in await user.catalog.list_pins():
+            await user.catalog.unpin(pin.pin_id)
+        await asyncio.sleep(5)
+        cluster.clock_offset += 86400
+        assert (await user.collect_garbage()).live_bytes == 0
+        for node in cluster.nodes.values():
+            assert node.storage.engine.scan_digests() == node.storage.engine.scan_records() == []

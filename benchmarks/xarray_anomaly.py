@@ -36,7 +36,7 @@ temperature = xr.apply_ufunc(remove_spikes, temperature, dask="parallelized", ou
 _SCHEDULERS = {
     "recell": """import recell, recell.client.session
 dask.config.set(scheduler=recell.dask_get)
-recell.client.session.get_session().on_notice = exit  # A fallback to this process would invalidate the run.""",
+recell.client.session.get_session().on_notice = exit  # A local fallback would invalidate the run.""",
     "dask": """from distributed import Client
 client = Client(n_workers={worker_count}, threads_per_worker=1, dashboard_address="127.0.0.1:0")
 client.run(exec, "import dask.array, netCDF4, scipy.ndimage, xarray")""",

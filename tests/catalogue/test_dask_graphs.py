@@ -99,6 +99,18 @@ def test_m18_threshold_edit_does_not_repeat_costly_steps(project):
     assert project.check(build_analysis(OPEN_NETCDF, 0.7), executed=[4, 5]).counts == {}
 
 
+def test_m18_user_function_passed_as_data_is_a_saved_step(project):
+    source = """
+    def label(block, block_id):
+        COUNT("label")
+        return block + block_id[0]
+
+    print((da.zeros(4, chunks=2).map_blocks(label, meta=np.zeros(0)) > {}).sum().compute())
+    """
+    assert run_script(project, source.format(-1)) == ("4", {"label": 2})
+    assert run_script(project, source.format(0)) == ("2", {})
+
+
 def test_m18_fused_dataframe_steps_are_separated(project):
     source = """
     import dask.dataframe as dd, pandas as pd

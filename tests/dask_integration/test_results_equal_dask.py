@@ -83,6 +83,26 @@ def test_random_array_graph_under_random_task_boundaries(seed, monkeypatch):
     np.testing.assert_equal(dask.compute(arrays[3::3]), dask.compute(arrays[3::3], scheduler="sync"))
 
 
+@pytest.mark.parametrize(
+    "index",
+    [
+        5,
+        -1,
+        np.s_[10:14],
+        np.s_[20:13:-2, None, 3],
+        np.s_[[13, 15, 14]],
+        np.s_[..., -3:],
+        np.s_[4:4],
+        np.s_[:, [0, 63]],
+    ],
+)
+def test_partly_read_blocks(dataset, index, monkeypatch):
+    monkeypatch.setattr(costs, "MIN_WINDOWED_READ_SIZE", 0)
+    array = dataset.tas.data
+    for result in (array[index], array[index] + array[14, 2, 90]):
+        np.testing.assert_equal(result.compute(), result.compute(scheduler="sync"))
+
+
 def test_store_writes_to_an_array_in_this_process():
     target = np.zeros(10)
     da.store(da.arange(10, chunks=3) * 2, target)

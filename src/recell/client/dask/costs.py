@@ -21,8 +21,14 @@ FILE_OPEN_COST = 6_000_000
 MIN_TASK_COST = 100_000_000
 # More work than this on independent branches is spread over several tasks.
 MAX_SERIAL_COST = 2_000_000_000
+# A step with this many operands is a level of a reduction tree. Its operands are saved only once they are
+# MIN_REDUCTION_RATIO times smaller than the data behind them, or to stay under MAX_SERIAL_COST.
+MIN_TREE_WIDTH = 4
+MIN_REDUCTION_RATIO = 16
 # A smaller input of an opaque function is saved, because that is cheaper than reading it twice.
 MIN_DIGEST_ONLY_SIZE = FILE_OPEN_COST // SAVE_COST_PER_BYTE
+# A smaller block is always read whole.
+MIN_WINDOWED_READ_SIZE = 2**20
 # The size assumed for a block or partition whose shape is unknown.
 DEFAULT_BLOCK_SIZE = 16 * 2**20
 
@@ -53,15 +59,16 @@ OPAQUE_PROFILE = Profile(Kind.OPAQUE)
 _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
     Profile(Kind.LITERAL, 0): {
         "builtins": "bool complex dict float frozenset int list object set slice str tuple",
-        "dask": "_identity_cast apply constructor identity to_container",
+        "dask": "_identity_cast _pass_extra_kwargs apply constructor identity to_container",
         "toolz": "identity",
     },
     Profile(Kind.SLICE): {"_operator": "getitem", "dask": "_getitem getitem"},
     Profile(Kind.READ): {"dask": "getter getter_inline getter_nofancy"},
     Profile(Kind.EXACT): {
         "_operator": "abs add and_ eq ge gt inv invert le lt mul ne neg not_ or_ pos sub truediv xor",
-        "dask": """_concatenate2 _enforce_dtype _trim _vindex_merge _vindex_slice_and_transpose astype
-            concatenate3 concatenate_arrays concatenate_axes concatenate_shaped finalize setitem view""",
+        "dask": """_concatenate2 _enforce_dtype _isin_kernel _numpy_vindex _trim _vindex_merge
+            _vindex_slice_and_transpose astype concatenate3 concatenate_arrays concatenate_axes
+            concatenate_shaped finalize setitem view""",
         "method": "astype copy reshape",
         "numpy": """absolute add all any around array asanyarray asarray bitwise_and bitwise_or bitwise_xor
             broadcast_to ceil clip concatenate divide equal expand_dims fabs floor full full_like greater
@@ -72,10 +79,11 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
         "xarray": "_apply_mask _scale_offset_decoding",
     },
     Profile(Kind.INEXACT): {
-        "dask": """_cumsum_merge _nanmax_skip _nanmin_skip arange chunk_max chunk_min linspace mean_agg
-            moment_agg nannumel numel safe_sqrt _sqrt""",
-        "numpy": """amax amin cumsum deg2rad degrees fmax fmin max min nancumsum nanmax nanmin nanprod nansum
-            prod rad2deg radians sum""",
+        "dask": """_cumsum_merge _gradient_kernel _nanargmax _nanargmin _nanmax_skip _nanmin_skip _sqrt
+            arange arg_agg arg_chunk arg_combine chunk_max chunk_min linspace mean_agg moment_agg nanarg_agg
+            nannumel numel safe_sqrt""",
+        "numpy": """amax amin argmax argmin conjugate cumsum deg2rad degrees fmax fmin max min nancumsum
+            nanmax nanmin nanprod nansum prod rad2deg radians sum""",
     },
     Profile(Kind.INEXACT, size_factor=3): {"dask": "mean_chunk mean_combine moment_chunk moment_combine"},
     Profile(Kind.INEXACT, 4): {
@@ -92,6 +100,11 @@ _PROFILES = {
     for profile, packages in _FUNCTION_NAMES.items()
     for package, names in packages.items()
     for name in names.split()
+}
+_NUMPY_FUNCTION_TYPES = {
+    ("numpy", "ufunc"),
+    ("numpy", "_ArrayFunctionDispatcher"),
+    ("dask", "_BroadcastTrick"),
 }
 _ARRAY_SOURCE_PACKAGES = frozenset({"h5netcdf", "h5py", "netCDF4", "numpy", "xarray", "zarr"})
 
@@ -117,8 +130,8 @@ def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
             yield from iterate_function_names([value.first, *value.funcs])
         elif (package, type_name) == ("dask", "methodcaller"):
             yield "method", value.method
-        elif package == "numpy" and type_name in ("ufunc", "_ArrayFunctionDispatcher"):
-            yield package, value.__name__
+        elif (package, type_name) in _NUMPY_FUNCTION_TYPES:
+            yield "numpy", value.__name__
         elif isinstance(value, type) and get_package(value) == "numpy":
             continue  # A scalar type given as a dtype.
         elif isinstance(value, types.FunctionType | types.BuiltinFunctionType | type):

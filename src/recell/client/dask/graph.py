@@ -15,20 +15,25 @@ class Constant:
 
 @dataclass(slots=True, eq=False)
 class Operation:
-    """An encoded expression (expressions.py) with its constants. Many nodes share one."""
+    """An encoded expression (expressions.py) with its constants. Many nodes share one.
+
+    If `is_data` it calls nothing, and `profile` describes the functions that it passes to its consumers.
+    """
 
     code: bytes
     constants: tuple[Constant, ...]
     profile: Profile
+    is_data: bool
 
 
 @dataclass(slots=True, eq=False, repr=False)
 class Node:
     """One application of `operation`. `key` is Dask's, and appears only in labels.
 
-    `size` is the estimated size of the result in bytes, or 0 if it is not known to be an array. The other
-    fields belong to planning.py: `cost` is what a consumer pays to obtain the value, `is_exact` says that
-    obtaining it twice gives equal bytes, and `is_saved` that consumers read it from the store.
+    `is_block` says that the value is part of an array or dataframe. `size` is its size in bytes, or 0.
+
+    planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`.
+    `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store.
     """
 
     key: Any
@@ -36,7 +41,9 @@ class Node:
     operands: tuple["Node", ...]
     kind: Kind
     size: int
+    is_block: bool
     cost: int = 0
+    loaded_size: int = 0
     is_exact: bool = True
     is_saved: bool = False
 

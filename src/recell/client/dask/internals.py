@@ -29,6 +29,7 @@ from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 
 from recell.client.dask import costs
+from recell.client.dask.classification import create_node
 from recell.client.dask.costs import Kind
 from recell.client.dask.expressions import CALL, LIST, OPERAND, TUPLE, Expression, encode_literal
 from recell.client.dask.graph import Constant, Graph, Node, Operation
@@ -64,10 +65,13 @@ def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
                 continue
         operation, operand_keys = definition
         if operation is None:
-            translated[key] = translated[operand_keys[0]]
+            translated[key] = node = translated[operand_keys[0]]
+            if node.kind is Kind.OPAQUE and not node.is_block:  # As `from_delayed` makes it one.
+                node.size = source.get_block_size(key)
+                node.is_block = node.size > 0
         else:
             operands = tuple(map(translated.__getitem__, operand_keys))
-            translated[key] = node = source.create_node(key, operation, operands)
+            translated[key] = node = create_node(key, operation, operands, source.get_block_size(key))
             nodes.append(node)
     return Graph(nodes, [translated[key] for key in keys])
 
@@ -160,7 +164,6 @@ class _GraphSource:
         self._blockwise_definers: dict[str, Callable[[DaskKey], Definition]] = {}
         self._block_sizes: dict[str, int] = {}
         self._default_size = 0
-        self._array_nodes: set[Node] = set()
         self._constants: dict[int, Constant] = {}
         self._operations: dict[tuple[Any, ...], Operation] = {}
 
@@ -227,7 +230,7 @@ class _GraphSource:
         if operation is None:
             constants = tuple(self._constants.setdefault(id(value), Constant(value)) for value in values)
             operation = self._operations[identity] = Operation(
-                code, constants, costs.estimate_profile(values)
+                code, constants, costs.estimate_profile(values), is_data=not isinstance(task, Task)
             )
         return operation, list(keys)
 
@@ -279,34 +282,5 @@ class _GraphSource:
 
         return build_generated_key
 
-    def create_node(self, key: DaskKey, operation: Operation, operands: tuple[Node, ...]) -> Node:
-        size = self._block_sizes.get(key[0], self._default_size) if type(key) is tuple and key else 0
-        kind = operation.profile.kind
-        if kind <= Kind.READ:
-            kind = _refine_kind(operation, operands)
-            if kind is Kind.READ:
-                size = size or costs.DEFAULT_BLOCK_SIZE
-        elif kind is Kind.LOCAL:
-            for target in operands[1:]:
-                if target.kind is Kind.OPAQUE:
-                    target.kind = Kind.LOCAL  # A task would return a copy of a delayed write target.
-        node = Node(key, operation, operands, kind, size)
-        if not size and Kind.LITERAL < kind < Kind.PERSISTED:
-            if any(operand.size or operand in self._array_nodes for operand in operands):
-                self._array_nodes.add(node)
-            else:
-                node.kind = Kind.OPAQUE  # An operator of an arbitrary object runs arbitrary code.
-        return node
-
-
-def _refine_kind(operation: Operation, operands: tuple[Node, ...]) -> Kind:
-    """Return the kind of a LITERAL, SLICE or READ `operation` when it is applied to `operands`."""
-    kind = operation.profile.kind
-    computed = [operand for operand in operands if operand.kind is not Kind.LITERAL]
-    if kind is Kind.LITERAL:
-        return Kind.EXACT if computed else Kind.LITERAL
-    if kind is Kind.SLICE or computed:
-        return Kind.SLICE if len(computed) == 1 and computed[0] is operands[0] else Kind.EXACT
-    operations = [operation, *(operand.operation for operand in operands)]
-    values = [constant.value for item in operations for constant in item.constants]
-    return Kind.READ if any(map(costs.is_library_array, values)) else Kind.OPAQUE
+    def get_block_size(self, key: DaskKey) -> int:
+        return self._block_sizes.get(key[0], self._default_size) if type(key) is tuple and key else 0

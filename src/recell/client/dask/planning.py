@@ -37,6 +37,12 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
         else:
             whole_operands += node.operands
     use_counts = Counter(whole_operands)
+    partial_results = {
+        operand
+        for node in nodes
+        if node.kind is Kind.INEXACT and len(node.operands) >= costs.MIN_TREE_WIDTH
+        for operand in node.operands
+    }
     for node in nodes:
         if node.kind >= Kind.PERSISTED:
             _mark_saved(node)
@@ -45,6 +51,8 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
             _plan_slice(node, len(slices[node.operands[0]]))
         else:
             _plan_step(node)
+        if node in partial_results and node.size * costs.MIN_REDUCTION_RATIO > node.loaded_size:
+            continue
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
         if gain_per_use * use_counts.get(node, 1) > _estimate_save_cost(node):
             _mark_saved(node)
@@ -53,6 +61,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
 
 def _mark_saved(node: Node) -> None:
     node.is_saved = node.is_exact = True
+    node.loaded_size = node.size
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
 
 
@@ -65,17 +74,19 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
     node.size = node.size or source.size // sibling_count + 1
     node.cost = source.cost // sibling_count + costs.STEP_COST
     node.is_exact = source.is_exact
+    node.loaded_size = source.loaded_size // sibling_count
 
 
 def _plan_step(node: Node) -> None:
     operands = set(node.operands)
-    input_size = input_cost = 0
+    input_size = input_cost = loaded_size = 0
     is_exact = node.kind is not Kind.INEXACT
     for operand in operands:
         input_size += operand.size
         input_cost += operand.cost
+        loaded_size += operand.loaded_size
         is_exact = is_exact and operand.is_exact
-    if input_cost > costs.MAX_SERIAL_COST and len(operands) > 3:
+    if input_cost > costs.MAX_SERIAL_COST and len(operands) >= costs.MIN_TREE_WIDTH:
         for operand in operands:
             if operand.kind is not Kind.LITERAL:
                 _mark_saved(operand)
@@ -83,6 +94,7 @@ def _plan_step(node: Node) -> None:
     profile = node.operation.profile
     node.size = (node.size or input_size) * profile.size_factor
     node.is_exact = is_exact
+    node.loaded_size = loaded_size or max(input_size, node.size)
     if node.kind is Kind.READ:
         node.cost = input_cost + costs.FILE_OPEN_COST + node.size
     else:

@@ -1,6 +1,7 @@
 """Programs: the parts of a Dask graph that workers run as single tasks."""
 
 import enum
+import functools
 import itertools
 import types
 from collections.abc import Iterator, Sequence
@@ -11,6 +12,7 @@ import msgspec
 
 from recell.client.dask.costs import get_package
 from recell.client.dask.expressions import compile_code
+from recell.client.dask.read_windows import ReadWindow, read_window
 from recell.client.failures import InputMismatchError
 from recell.fingerprint.values import deserialize, hash_value
 from recell.formats.digest import Digest
@@ -40,6 +42,7 @@ class Program(msgspec.Struct, array_like=True):
     steps: list[list[int]]
     outputs: list[int]
     mode: ResultMode
+    read_windows: dict[int, ReadWindow]
     occurrence: int = 0
 
 
@@ -105,7 +108,11 @@ def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[An
     last_uses.update(dict.fromkeys(program.outputs, -1))
     for index, (operation_index, *operands) in steps:
         evaluate, constants = operations[operation_index]
-        values[index] = evaluate(constants, [values[operand] for operand in operands])
+        arguments = [values[operand] for operand in operands]
+        if window := program.read_windows.get(index):
+            values[index] = read_window(functools.partial(evaluate, constants), arguments, window)
+        else:
+            values[index] = evaluate(constants, arguments)
         for operand in operands:
             if last_uses[operand] == index:
                 values[operand] = None

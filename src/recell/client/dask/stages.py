@@ -12,6 +12,7 @@ from recell.client.dask.constants import CapturedConstant
 from recell.client.dask.costs import Kind
 from recell.client.dask.graph import Constant, Graph, Node, Operation
 from recell.client.dask.program import Program, ResultMode
+from recell.client.dask.read_windows import find_read_windows
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -140,11 +141,9 @@ class StageBuilder:
         }
         get_index = indices.__getitem__
         steps = [[positions[node.operation], *map(get_index, node.operands)] for node in nodes]
-        return (
-            Program(list(encodings), steps, list(map(get_index, outputs)), mode),
-            functions,
-            tuple(table.inputs),
-        )
+        windows = {indices[read]: window for read, window in find_read_windows(nodes, outputs).items()}
+        program = Program(list(encodings), steps, list(map(get_index, outputs)), mode, windows)
+        return program, functions, tuple(table.inputs)
 
 
 class _InputTable:

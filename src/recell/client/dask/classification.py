@@ -1,0 +1,45 @@
+"""Decides the kind of a node from its operation's profile and its operands."""
+
+from typing import Any
+
+from recell.client.dask import costs
+from recell.client.dask.costs import Kind
+from recell.client.dask.graph import Node, Operation
+
+
+def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size: int) -> Node:
+    """Return the node for `key`. `size` is the block size that Dask declares for it, or 0."""
+    kind = Kind.LITERAL if operation.is_data else _classify_call(operation, operands)
+    if kind is Kind.READ:
+        size = size or costs.DEFAULT_BLOCK_SIZE
+    elif kind is Kind.LOCAL:
+        for target in operands[1:]:
+            if target.kind is Kind.OPAQUE:
+                target.kind = Kind.LOCAL  # A task would return a copy of a delayed write target.
+    is_block = size > 0
+    if not is_block and Kind.LITERAL < kind < Kind.PERSISTED:
+        is_block = any(operand.is_block for operand in operands)
+        if not is_block:
+            kind = Kind.OPAQUE  # An operator of an arbitrary object runs arbitrary code.
+    return Node(key, operation, operands, kind, size, is_block)
+
+
+def _classify_call(operation: Operation, operands: tuple[Node, ...]) -> Kind:
+    kind = operation.profile.kind
+    computed = []
+    for operand in operands:
+        if operand.kind is not Kind.LITERAL:
+            computed.append(operand)
+        elif operand.operation.profile.kind > kind:
+            kind = operand.operation.profile.kind
+    if kind > Kind.READ:
+        return kind
+    if kind is Kind.LITERAL:
+        if not all(operand.is_block for operand in computed):
+            return Kind.OPAQUE  # `apply` may be given a computed function.
+        return Kind.EXACT if computed else Kind.LITERAL
+    if kind is Kind.SLICE or computed:
+        return Kind.SLICE if len(computed) == 1 and computed[0] is operands[0] else Kind.EXACT
+    operations = [operation, *(operand.operation for operand in operands)]
+    values = [constant.value for item in operations for constant in item.constants]
+    return Kind.READ if any(map(costs.is_library_array, values)) else Kind.OPAQUE

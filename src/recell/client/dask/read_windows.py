@@ -1,0 +1,109 @@
+"""Reads only the part of a block that a task slices.
+
+A monthly climatology over yearly blocks has 12 tasks that each need a twelfth of every block.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import msgspec
+
+from recell.client.dask import costs
+from recell.client.dask.costs import Kind
+from recell.client.dask.expressions import compile_code
+from recell.client.dask.graph import Node
+
+
+class ReadWindow(msgspec.Struct, array_like=True):
+    """The (start, stop) `bounds` on each axis of a block. Operand `index_position` has the block's slices."""
+
+    index_position: int
+    bounds: list[tuple[int, int]]
+
+
+class _IndexProbe:
+    def __getitem__(self, index: Any) -> Any:
+        return index if type(index) is tuple else (index,)
+
+
+def find_read_windows(nodes: Sequence[Node], outputs: Sequence[Node]) -> dict[Node, ReadWindow]:
+    """Return a window for each large read among a task's `nodes` of which the task uses at most half."""
+    reads = {node for node in nodes if node.kind is Kind.READ and node.size >= costs.MIN_WINDOWED_READ_SIZE}
+    reads.difference_update(outputs)
+    consumers: defaultdict[Node, list[Node]] = defaultdict(list)
+    for node in nodes if reads else ():
+        for operand in node.operands:
+            if operand in reads:
+                consumers[operand].append(node)
+    windows = {read: _find_window(read, slices) for read, slices in consumers.items()}
+    return {read: window for read, window in windows.items() if window}
+
+
+def read_window(read: Callable[[list[Any]], Any], operands: list[Any], window: ReadWindow) -> Any:
+    """Return the block `read(operands)`, in which the elements outside `window` may be uninitialized."""
+    import numpy as np
+
+    index = operands[window.index_position]
+    narrowed = operands.copy()
+    narrowed[window.index_position] = tuple(
+        slice(axis.start + start, axis.start + stop)
+        for axis, (start, stop) in zip(index, window.bounds, strict=True)
+    )
+    part = read(narrowed)
+    if type(part) is not np.ndarray or not part.flags.c_contiguous:
+        return read(operands)
+    block = np.empty([axis.stop - axis.start for axis in index], part.dtype)
+    block[tuple(slice(*bounds) for bounds in window.bounds)] = part
+    return block
+
+
+def _find_window(read: Node, consumers: list[Node]) -> ReadWindow | None:
+    if any(consumer.kind is not Kind.SLICE for consumer in consumers) or not read.operands:
+        return None
+    index = _evaluate_node(read.operands[-1])
+    if type(index) is not tuple or not all(map(_is_block_slice, index)):
+        return None
+    shape = [int(axis.stop - axis.start) for axis in index]
+    boxes = [_compute_bounds(_evaluate_node(consumer, _IndexProbe()), shape) for consumer in consumers]
+    bounds = [
+        (min(start for start, _ in axis), max(stop for _, stop in axis)) for axis in zip(*boxes, strict=True)
+    ]
+    is_narrow = 0 < 2 * math.prod(stop - start for start, stop in bounds) <= math.prod(shape)
+    return ReadWindow(len(read.operands) - 1, bounds) if is_narrow else None
+
+
+def _is_block_slice(axis: Any) -> bool:
+    return (
+        type(axis) is slice
+        and axis.step is None
+        and None not in (axis.start, axis.stop)
+        and 0 <= axis.start < axis.stop
+    )
+
+
+def _evaluate_node(node: Node, *first_operands: Any) -> Any:
+    """Return the value of `node`, whose operands after `first_operands` are literals."""
+    constants = [constant.value for constant in node.operation.constants]
+    operands = [*first_operands, *map(_evaluate_node, node.operands[len(first_operands) :])]
+    return compile_code(node.operation.code)(constants, operands)
+
+
+def _compute_bounds(index: tuple[Any, ...], shape: list[int]) -> list[tuple[int, int]]:
+    """Return a (start, stop) range per axis that contains every element that `index` selects."""
+    import numpy as np
+
+    whole_block = [(0, length) for length in shape]
+    bounds = []
+    for item, length in zip((item for item in index if item is not None), shape, strict=False):
+        if type(item) is slice:
+            selected = range(length)[item]
+            first, last = sorted((selected[0], selected[-1])) if selected else (0, 0)
+        elif (positions := np.asarray(item)).dtype.kind in "iu" and positions.size:
+            positions = positions.astype(np.int64) % length
+            first, last = int(positions.min()), int(positions.max())
+        else:
+            return whole_block
+        bounds.append((first, last + 1))
+    return bounds + whole_block[len(bounds) :]

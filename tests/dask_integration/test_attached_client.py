@@ -3,7 +3,7 @@
 from tests.support.dask_workloads import IMPORTS, OPEN_NETCDF, build_analysis, write_netcdf_files
 
 CLIENT = f"""{IMPORTS}
-from dask.distributed import Client, LocalCluster, as_completed, futures_of, progress, wait
+from dask.distributed import Client, LocalCluster, as_completed, futures_of, get_client, progress, wait
 client = Client(n_workers=2, memory_limit="1GB")
 """
 SQUARE = "def square(x, offset=0):\n    COUNT('square')\n    return x * x + offset"
@@ -66,7 +66,7 @@ with LocalCluster(n_workers=1) as cluster, Client(cluster) as second_client:
     assert len(wait(array).done) == len(futures_of(array)) == 2
 """,
             """
-assert client.compute(array.sum()).result() == 55
+assert get_client().compute(array.sum()).result() == 55
 assert client.gather(client.compute([array.max(), 7])) == [10, 7]
 assert client.compute(xr.DataArray(array)).result().values.tolist() == list(range(1, 11))
 assert sum(client.nthreads().values()) == 2

@@ -10,6 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from dask.highlevelgraph import HighLevelGraph
 
 import recell
 from recell.client.dask import costs
@@ -101,6 +102,14 @@ def test_partly_read_blocks(dataset, index, monkeypatch):
     array = dataset.tas.data
     for result in (array[index], array[index] + array[14, 2, 90]):
         np.testing.assert_equal(result.compute(), result.compute(scheduler="sync"))
+
+
+def test_step_with_several_slices_gets_the_whole_block(dataset, monkeypatch):
+    monkeypatch.setattr(costs, "MIN_WINDOWED_READ_SIZE", 0)
+    array = dataset.tas.data
+    first, second = [(operator.getitem, (array.name, 0, 0, 0), index) for index in (1, 7)]
+    graph = HighLevelGraph.from_collections("pair", {"pair": [first, second]}, [array])
+    np.testing.assert_equal(recell.dask_get(graph, "pair"), dask.get(graph, "pair"))
 
 
 def test_store_writes_to_an_array_in_this_process():

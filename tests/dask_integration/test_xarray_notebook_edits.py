@@ -47,6 +47,13 @@ def test_computing_a_collection_does_not_count_as_changing_it(project):
     )
 
 
+def test_dask_configuration_of_a_restored_cell_applies(project):
+    cells = [IMPORTS, "dask.config.set({'array.chunk-size': '1KiB'});", "print(da.ones(512).chunks)"]
+    project.run(cells)
+    project.check([*cells[:2], "print(da.ones(256).chunks)"])
+    project.check([cell.replace("1KiB", "2KiB") for cell in cells])
+
+
 def test_persisted_blocks_are_restored_without_their_tasks(project):
     write_netcdf_files(project.directory)
     cells = [IMPORTS, OPEN_NETCDF, SMOOTH, "persisted = smoothed.persist()"]

@@ -40,6 +40,14 @@ def hook_distributed(distributed: Any) -> None:
     def wait_for_progress(*futures: Any, **options: Any) -> None:
         wait_for_futures(futures)  # The kernel shows the progress of every cell's tasks.
 
+    def get_client(*arguments: Any, **options: Any) -> Any:
+        if arguments or options or has_external_client():
+            return distributed.worker.get_client(*arguments, **options)
+        return AttachedClient()
+
+    # Dask itself calls `distributed.worker.get_client` to decide whether it can use distributed locks.
+    get_client.__module__, get_client.__qualname__ = "distributed", "get_client"
+    distributed.get_client = get_client
     _intercept_construction(distributed.Client, _create_client)
     _intercept_construction(distributed.LocalCluster, _create_cluster)
     _intercept_construction(distributed.as_completed, create_as_completed)

@@ -23,9 +23,15 @@ class ReadWindow(msgspec.Struct, array_like=True):
     bounds: list[tuple[int, int]]
 
 
+class _Selection(msgspec.Struct):
+    index: tuple[Any, ...]
+
+
 class _IndexProbe:
-    def __getitem__(self, index: Any) -> Any:
-        return index if type(index) is tuple else (index,)
+    __iter__ = None
+
+    def __getitem__(self, index: Any) -> _Selection:
+        return _Selection(index if type(index) is tuple else (index,))
 
 
 def find_read_windows(nodes: Sequence[Node], outputs: Sequence[Node]) -> dict[Node, ReadWindow]:
@@ -62,11 +68,13 @@ def read_window(read: Callable[[list[Any]], Any], operands: list[Any], window: R
 def _find_window(read: Node, consumers: list[Node]) -> ReadWindow | None:
     if any(consumer.kind is not Kind.SLICE for consumer in consumers) or not read.operands:
         return None
+    if read.operation.profile.pass_count != 1:  # The step does more than one read.
+        return None
     index = _evaluate_node(read.operands[-1])
     if type(index) is not tuple or not all(map(_is_block_slice, index)):
         return None
     shape = [int(axis.stop - axis.start) for axis in index]
-    boxes = [_compute_bounds(_evaluate_node(consumer, _IndexProbe()), shape) for consumer in consumers]
+    boxes = [_compute_bounds(_find_index(consumer), shape) for consumer in consumers]
     bounds = [
         (min(start for start, _ in axis), max(stop for _, stop in axis)) for axis in zip(*boxes, strict=True)
     ]
@@ -81,6 +89,15 @@ def _is_block_slice(axis: Any) -> bool:
         and None not in (axis.start, axis.stop)
         and 0 <= axis.start < axis.stop
     )
+
+
+def _find_index(consumer: Node) -> tuple[Any, ...]:
+    """Return the index that `consumer` applies to its block, or () if it does anything else."""
+    try:
+        selection = _evaluate_node(consumer, _IndexProbe())
+    except (LookupError, TypeError, ValueError):
+        return ()
+    return selection.index if isinstance(selection, _Selection) else ()
 
 
 def _evaluate_node(node: Node, *first_operands: Any) -> Any:

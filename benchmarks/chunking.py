@@ -13,7 +13,9 @@ from recell.formats.merkle import CHUNK_SIZE
 
 def generate_field(day_count: int, generator: np.random.Generator) -> np.ndarray:
     day, latitude, longitude = np.ogrid[:day_count, -1.5:1.5:180j, 0:6.28:360j]
-    climate = 250 + 45 * np.cos(latitude) + 8 * np.sin(day / 58) * np.sin(latitude) + 3 * np.sin(3 * longitude)
+    climate = (
+        250 + 45 * np.cos(latitude) + 8 * np.sin(day / 58) * np.sin(latitude) + 3 * np.sin(3 * longitude)
+    )
     return (climate + generator.normal(0, 0.5, climate.shape)).astype("f4")
 
 
@@ -40,7 +42,9 @@ def compare_chunkers(field: np.ndarray, new_days: np.ndarray) -> None:
         stored = {blake3(chunk).digest() for chunk in split(data)}
         rate = len(data) / (time.process_time() - start) / 1e9
         reused = {
-            name: round(sum(len(c) for c in split(edit.tobytes()) if blake3(c).digest() in stored) / edit.nbytes, 2)
+            name: round(
+                sum(len(c) for c in split(edit.tobytes()) if blake3(c).digest() in stored) / edit.nbytes, 2
+            )
             for name, edit in edits.items()
         }
         print_record(split.__name__, gb_per_s=round(rate, 2), reused_fraction=reused)

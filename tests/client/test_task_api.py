@@ -147,7 +147,8 @@ def test_file_travels_by_content(project):
                 output.mkdir(parents=True)
                 (output / "upper.txt").write_text(pathlib.Path(file).read_text().upper())
                 return recell.File(output.parent)
-        print(pathlib.Path(convert.submit(recell.File("input.txt")).result(), "nested/upper.txt").read_text()[:3])
+        result = convert.submit(recell.File("input.txt")).result()
+        print(pathlib.Path(result, "nested/upper.txt").read_text()[:3])
     """
     project.write_file("input.txt", "abc" * 1_000_000)
     assert run_script(project, source) == ("ABC", {"convert": 1})

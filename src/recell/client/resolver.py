@@ -14,7 +14,8 @@ from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
 from recell.execution.messages import Call, Outcomes
-from recell.execution.queue_client import QueueClient, Submission
+from recell.execution.queue_client import QueueClient
+from recell.execution.submission import Submission
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.tracing.scope import suspend_thread

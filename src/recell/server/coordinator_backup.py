@@ -1,4 +1,4 @@
-"""Backups of the coordinator's records that cannot be recomputed: notebook refs, imports and audit events.
+"""Backups of the records that cannot be recomputed: notebook refs, imports, revocations and audit events.
 
 Store nodes rebuild the placement map from their own disks, and clients renew their sessions and pins.
 """
@@ -25,7 +25,8 @@ BACKUP_INTERVAL = 600.0
 _CHECK_INTERVAL = 2.0
 # A random value, written once, that distinguishes a coordinator from a recreated one.
 _INSTANCE_KEY = "cluster/instance"
-_PREFIXES = [table.prefix for table in (AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS)]
+REVOCATION_PREFIX = "revoked/"
+_PREFIXES = [REVOCATION_PREFIX, *(table.prefix for table in (AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS))]
 
 _logger = logging.getLogger(__name__)
 
@@ -71,7 +72,7 @@ def load_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
 
 
 async def restore_records(coordinator: Coordinator, records: dict[str, bytes]) -> int:
-    """Add the notebooks, imports and audit events that are missing. Returns the number of notebooks added."""
+    """Add the `records` that are missing. Returns the number of notebooks added."""
     snapshot = await coordinator.read(*_PREFIXES)
     current_histories = tuple(
         RUNS.make_key(ref.head.name) for ref in NOTEBOOKS.get_records(snapshot).values()

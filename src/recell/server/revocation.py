@@ -8,12 +8,12 @@ from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
 from recell.rpc.method import Method
 from recell.rpc.server import Server
+from recell.server.coordinator_backup import REVOCATION_PREFIX
 
 REVOKE_SERIALS = Method("credentials.revoke", list[str], None)
 LIST_REVOKED_SERIALS = Method("credentials.list_revoked", None, list[str])
 
 POLL_INTERVAL = 2.0
-_KEY_PREFIX = "revoked/"
 
 
 class RevocationService:
@@ -33,11 +33,11 @@ class RevocationService:
 
     async def load_serials(self) -> list[str]:
         """Read the list, enforce it and return it. A store node does this before it listens."""
-        serials = list((await self._coordinator.read(_KEY_PREFIX)).select_prefix(_KEY_PREFIX))
+        serials = list((await self._coordinator.read(REVOCATION_PREFIX)).select_prefix(REVOCATION_PREFIX))
         self._server.revoke_serials(serials)
         return serials
 
     async def _revoke_serials(self, serials: list[str], peer: Connection) -> None:
         for serial in serials:
-            await self._coordinator.transact({}, {_KEY_PREFIX + serial: peer.identity.user.encode()})
+            await self._coordinator.transact({}, {REVOCATION_PREFIX + serial: peer.identity.user.encode()})
         await self.load_serials()

@@ -111,8 +111,15 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--stores", type=int, default=3)
     parser.add_argument("--entries", type=int, default=200_000, help="entries stored before the fault")
+    parser.add_argument(
+        "--signals", nargs="+", default=["SIGKILL", "SIGSTOP"], choices=["SIGKILL", "SIGSTOP"]
+    )
+    parser.add_argument(
+        "--roles", nargs="+", default=["member", "controller"], choices=["member", "controller"]
+    )
     options = parser.parse_args()
-    for fault, is_controller in itertools.product([signal.SIGKILL, signal.SIGSTOP], [False, True]):
+    for signal_name, role in itertools.product(options.signals, options.roles):
+        fault, is_controller = signal.Signals[signal_name], role == "controller"
         with start_cluster(options.stores, 0) as scratch_directory:
             uvloop.run(measure_fault(scratch_directory / "cluster", fault, is_controller, options.entries))
 

@@ -66,7 +66,9 @@ class StoreService:
         self._replicator = replicator = Replicator(tracker, storage, peers)
         self._reconciler = Reconciler(tracker, storage, peers, replicator)
         self._primary = Primary(tracker, storage, replicator, self._reconciler)
-        self._backfill = Backfill(tracker, engine, peers, replicator, self._reconciler)
+        self._backfill = Backfill(
+            tracker, engine, peers, replicator, self._reconciler, lambda: self._primary.request_count
+        )
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
         self._routes = RoutingTable()
         self._lookup_count = self._publish_count = self._received_blob_bytes = 0
@@ -127,7 +129,7 @@ class StoreService:
         partitions = self.placement.partitions
         unavailable_count = sum(not partition.replicas for partition in partitions)
         return {
-            "ready": self._tracker.is_member and self.placement.members[self.node_id].is_up,
+            "ready": self._tracker.is_up,
             "store_is_controller": self._election.controller is not None,
             "store_placement_version": self.placement.version,
             "store_primary_partitions": len(self._tracker.primary_indexes),

@@ -2,8 +2,9 @@
 
 import pytest
 
-from recell.cluster.replication import planner, primary, tracker
+from recell.cluster.replication import planner, primary
 from recell.cluster.replication.backup import Backup
+from recell.cluster.replication.holdings import Holdings
 from recell.cluster.replication.replicator import Replicator
 from recell.storage.node_storage import AsyncStorage
 from tests.support.simulation.loop import run_simulation
@@ -27,7 +28,7 @@ DEFECTS = {
     "uncommitted reads": (Replicator, "is_committed", lambda *arguments: True),
     "no epoch check on reads": (Replicator, "verify_epochs", skip_step),
     "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
-    "stale records merged": (tracker, "erase_stale_records", skip_step),
+    "stale records merged": (Holdings, "_erase_record_pages", lambda *arguments: iter(())),
 }
 
 
@@ -51,6 +52,5 @@ def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
         except* AssertionError as group:
             violations += group.exceptions
         if violations:
-            print(f"seed {seed}: {violations[0]}")
             return
     pytest.fail("no seed detects the defect")

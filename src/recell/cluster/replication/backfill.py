@@ -1,7 +1,8 @@
 """Brings every replica of a recovering partition up to date, behind the client requests."""
 
+import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable
 
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.placement import ObjectName
@@ -15,8 +16,8 @@ from recell.formats.errors import RecellError
 from recell.storage.engine import StorageEngine
 
 PAGE_SIZE = 1024
-# Each partition has one page or one blob batch in flight, so this bounds the backfill's share of the node.
-CONCURRENT_PARTITIONS = 2
+# While the node serves clients, the backfill pauses after each page for this multiple of its duration.
+PAUSE_RATIO = 1.0
 
 _RETRY_DELAY = 0.5
 
@@ -31,6 +32,7 @@ class Backfill:
         peers: Peers,
         replicator: Replicator,
         reconciler: Reconciler,
+        get_request_count: Callable[[], int],
     ) -> None:
         self.recovered_epochs: dict[int, int] = {}
         """By partition index, the finished backfills that the placement map does not show yet."""
@@ -39,6 +41,7 @@ class Backfill:
         self._peers = peers
         self._replicator = replicator
         self._reconciler = reconciler
+        self._get_request_count = get_request_count
 
     async def run(self) -> None:
         while True:
@@ -50,32 +53,27 @@ class Backfill:
             if len(self.recovered_epochs) == len(epochs):
                 await self._tracker.changed.wait()
                 continue
-            indexes = iter(sorted(epochs.keys() - self.recovered_epochs.keys()))
-            results = await run_concurrently(
-                self._recover_partitions(indexes) for _ in range(CONCURRENT_PARTITIONS)
-            )
-            if error := next(filter(None, results), None):
-                _logger.info("the backfill will be retried: %s", error)
+            last_error = None
+            for index in sorted(epochs.keys() - self.recovered_epochs.keys()):
+                try:
+                    await self._recover_partition(index)
+                except RecellError as error:
+                    last_error = str(error)
+            if last_error is not None:
+                _logger.info("the backfill will be retried: %s", last_error)
                 await self._tracker.changed.wait(_RETRY_DELAY)
 
-    async def _recover_partitions(self, indexes: Iterator[int]) -> RecellError | None:
-        """Attempt each partition, and return the last error."""
-        last_error = None
-        for index in indexes:
-            try:
-                await self._recover_partition(index)
-            except RecellError as error:
-                last_error = error
-        return last_error
-
     async def _recover_partition(self, index: int) -> None:
-        placement = self._tracker.placement
+        placement, get_time = self._tracker.placement, asyncio.get_running_loop().time
         for kind in (StreamKind.RECORDS, StreamKind.BLOBS):
             after: ObjectName | None = b""
             while after is not None:
+                start_time, request_count = get_time(), self._get_request_count()
                 after = await self._reconcile_page(
                     ScanRequest(placement.version, index, kind, after, PAGE_SIZE)
                 )
+                if self._get_request_count() != request_count:
+                    await asyncio.sleep((get_time() - start_time) * PAUSE_RATIO)
         self._tracker.check_primary([index], placement.version)
         self.recovered_epochs[index] = placement.partitions[index].epoch
 

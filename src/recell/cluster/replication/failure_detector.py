@@ -42,12 +42,14 @@ class FailureDetector:
             if not _is_from_current_boot(heartbeat, members):
                 continue
             previous = members.get(node_id, heartbeat.member)
-            assessed[node_id] = replace(heartbeat.member, is_draining=previous.is_draining)
             if heartbeat.member.boot_id != previous.boot_id and (
                 heartbeat.member.disk_id != previous.disk_id
                 or heartbeat.generation < self.generations[node_id]
             ):
                 lost_disks.append(node_id)
+                # The node stays down until it has seen that it holds nothing, and erased its records.
+                heartbeat.member = replace(heartbeat.member, is_up=False)
+            assessed[node_id] = replace(heartbeat.member, is_draining=previous.is_draining)
         live = {
             member.boot_id: node_id
             for node_id, member in assessed.items()

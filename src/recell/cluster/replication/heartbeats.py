@@ -1,5 +1,6 @@
 """A store node's reports to the controller."""
 
+import contextlib
 import logging
 
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from recell.cluster.replication.election import Election
 from recell.cluster.replication.messages import Heartbeat
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.tracker import PlacementTracker
-from recell.formats.errors import ClusterError, RecellError
+from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 
 _RETRY_DELAY = 0.1
 
@@ -30,6 +31,8 @@ async def send_heartbeats(
     backfill: Backfill,
 ) -> None:
     """Join the cluster and follow the controller's placement version, until NodeReplacedError."""
+    with contextlib.suppress(ClusterUnavailableError):
+        await tracker.refresh()
     while True:
         if tracker.has_joined and not tracker.is_member:
             raise NodeReplacedError(
@@ -38,7 +41,7 @@ async def send_heartbeats(
         listed_member = tracker.placement.members.get(tracker.node_id)
         heartbeat = Heartbeat(
             tracker.node_id,
-            replace(tracker.member, is_up=not (generation.is_disk_stalled or tracker.is_outdated)),
+            replace(tracker.member, is_up=tracker.can_serve and not generation.is_disk_stalled),
             listed_member.boot_id if listed_member else "",
             generation.durable_value,
             tracker.placement.version,

@@ -1,6 +1,7 @@
 """Erases the local data of partitions that this node has stopped holding."""
 
 import asyncio
+from collections.abc import Iterator
 
 import msgspec
 
@@ -9,7 +10,8 @@ from recell.formats.errors import InvalidInputError
 from recell.storage.engine import StorageEngine
 
 _OWNER_METADATA = "owner"
-_JOIN_EPOCHS_METADATA = "join_epochs"
+_JOIN_EPOCHS_METADATA = "join_epochs_by_partition"
+_RELEASE_DELAY = 0.002
 
 
 def claim_disk(engine: StorageEngine, cluster_id: str, node_id: NodeId) -> None:
@@ -24,42 +26,91 @@ def claim_disk(engine: StorageEngine, cluster_id: str, node_id: NodeId) -> None:
         )
 
 
-async def erase_stale_records(engine: StorageEngine, node_id: NodeId, placement: Placement) -> None:
-    """Erase the records of each partition that `node_id` holds again after an interruption.
+class Holdings:
+    """Records from before an interruption may be uncommitted, or deleted by GC since, so they never merge.
 
-    They may include writes that never committed, and entries that GC has deleted since. Blobs are immutable
-    and stay. The caller must adopt `placement` before it yields.
+    Blobs are immutable. A node keeps those of its target partitions, which saves copying them back.
     """
-    join_epochs = [partition.holders.get(node_id, 0) for partition in placement.partitions]
-    encoded = engine.get_metadata(_JOIN_EPOCHS_METADATA)
-    previous = msgspec.msgpack.decode(encoded, type=list[int]) if encoded else [0] * len(join_epochs)
-    if join_epochs == previous:
-        return
-    stale = [index for index, epoch in enumerate(join_epochs) if epoch not in (0, previous[index])]
-    is_erased = False
-    while (
-        not is_erased
-    ):  # A write under the old placement may arrive at any yield, so the last pass has none.
-        is_erased = True
-        for index in stale:
-            while _erase_record_page(engine, placement.get_prefixes(index)):
-                is_erased = False
+
+    def __init__(self, engine: StorageEngine, node_id: NodeId, placement: Placement) -> None:
+        self._engine = engine
+        self._node_id = node_id
+        self._placement = placement
+        encoded = engine.get_metadata(_JOIN_EPOCHS_METADATA)
+        # For each partition with local records, its value in `Partition.holders` when they were written.
+        self._join_epochs = msgspec.msgpack.decode(encoded, type=dict[int, int]) if encoded else {}
+        self._indexes_with_blobs = set(range(len(placement.partitions)))
+        self._placement_adopted = asyncio.Event()
+
+    @property
+    def has_stale_records(self) -> bool:
+        return not all(map(self._is_held, self._join_epochs))
+
+    async def adopt_placement(self, placement: Placement, is_member: bool) -> None:
+        """Erase the stale records of partitions that `placement` assigns to this node again.
+
+        The caller must adopt `placement` before it yields.
+        """
+        join_epochs = {
+            index: partition.holders[self._node_id]
+            for index, partition in enumerate(placement.partitions)
+            if is_member and self._node_id in partition.holders
+        }
+        rejoined = [i for i, epoch in join_epochs.items() if self._join_epochs.get(i, epoch) != epoch]
+        for index in rejoined:
+            for _ in self._erase_record_pages(index):
                 await asyncio.sleep(0)
-    engine.set_metadata(_JOIN_EPOCHS_METADATA, msgspec.msgpack.encode(join_epochs))
+        for index in rejoined:  # Writes under the old placement may have arrived at any yield.
+            for _ in self._erase_record_pages(index):
+                pass
+        self._save_join_epochs(self._join_epochs | join_epochs)
+        self._indexes_with_blobs.update(join_epochs)
+        self._placement = placement
+        self._placement_adopted.set()
 
+    async def run(self) -> None:
+        while True:
+            await self._placement_adopted.wait()
+            self._placement_adopted.clear()
+            for index in sorted(self._join_epochs):
+                await self._release_records(index)
+            for index in sorted(self._indexes_with_blobs):
+                await self._release_blobs(index)
 
-def release_page(engine: StorageEngine, node_id: NodeId, placement: Placement, index: int) -> bool:
-    """Erase some data of a partition if `node_id` does not need it. Return whether there was any."""
-    partition = placement.partitions[index]
-    if not partition.is_clean or node_id in partition.holders or node_id in partition.target:
-        return False
-    prefixes = placement.get_prefixes(index)
-    digests = engine.scan_digests(prefixes)
-    engine.delete_blobs(digests)
-    return _erase_record_page(engine, prefixes) or bool(digests)
+    async def _release_records(self, index: int) -> None:
+        pages, join_epoch = self._erase_record_pages(index), self._join_epochs[index]
+        while not self._is_held(index) and self._join_epochs[index] == join_epoch:
+            if not next(pages, 0):
+                self._save_join_epochs({i: epoch for i, epoch in self._join_epochs.items() if i != index})
+                return
+            await asyncio.sleep(_RELEASE_DELAY)
 
+    async def _release_blobs(self, index: int) -> None:
+        after = b""
+        while True:
+            partition = self._placement.partitions[index]
+            if not partition.is_clean or self._is_held(index) or self._node_id in partition.target:
+                return
+            digests = self._engine.scan_digests(self._placement.get_prefixes(index), after)
+            if not digests:
+                self._indexes_with_blobs.discard(index)
+                return
+            self._engine.delete_blobs(digests)
+            after = digests[-1]
+            await asyncio.sleep(_RELEASE_DELAY)
 
-def _erase_record_page(engine: StorageEngine, prefixes: range) -> bool:
-    keys = [key for key, _ in engine.scan_records(prefixes)]
-    engine.delete_records(keys)
-    return bool(keys)
+    def _is_held(self, index: int) -> bool:
+        return self._node_id in self._placement.partitions[index].holders
+
+    def _erase_record_pages(self, index: int) -> Iterator[int]:
+        """Erase one page of records in each step, and yield its size."""
+        after = b""
+        while rows := self._engine.scan_records(self._placement.get_prefixes(index), after):
+            self._engine.delete_records(key for key, _ in rows)
+            after = rows[-1][0]
+            yield len(rows)
+
+    def _save_join_epochs(self, join_epochs: dict[int, int]) -> None:
+        if join_epochs != self._join_epochs:
+            self._join_epochs = join_epochs
+            self._engine.set_metadata(_JOIN_EPOCHS_METADATA, msgspec.msgpack.encode(join_epochs))

@@ -40,6 +40,7 @@ class Primary:
     def __init__(
         self, tracker: PlacementTracker, storage: AsyncStorage, replicator: Replicator, reconciler: Reconciler
     ) -> None:
+        self.request_count = 0
         self._tracker = tracker
         self._storage = storage
         self._engine = storage.engine
@@ -175,6 +176,7 @@ class Primary:
     ) -> _Operation:
         """Make the local state of `names` current, unless the operation `is_blind` to it, and stamp them."""
         tracker, guard = self._tracker, self._tracker.guard
+        self.request_count += 1
         _validate_names(kind, names)
         if gc_epoch > guard.state.epoch:
             await tracker.refresh(lambda: gc_epoch <= guard.state.epoch)
@@ -192,12 +194,13 @@ class Primary:
                 await self._reconciler.reconcile_records(outdated, will_reveal=True)
             else:
                 await self._reconciler.reconcile_blobs(outdated)
+                self._replicator.mark_uncommitted(outdated)
             tracker.check_primary(indexes, placement.version)
         guard.stamp(names, gc_epoch)
         return _Operation(kind, names, indexes, bool(recovering))
 
     async def _confirm_operation(self, operation: _Operation) -> None:
-        if operation.is_recovering or not self._replicator.is_committed(operation.names):
+        if not self._replicator.is_committed(operation.names):
             await self._replicator.commit(operation.kind, operation.indexes, operation.names)
         else:
             await self._replicator.verify_epochs(operation.indexes)

@@ -92,20 +92,34 @@ class Reconciler:
 
     async def _reconcile_record_group(self, group: _Group, will_reveal: bool) -> None:
         partition = group.partition
+        # A holder that is down may have a higher, uncommitted version. It must not displace a revealed one.
+        needs_new_version = will_reveal and len(partition.holders) > 1 + len(partition.peers)
+        # A complete primary may ignore what its peers have in addition, because none of that is committed.
+        trusts_local = will_reveal and group.indexes <= self._tracker.complete_indexes
         keys = [
             key
             for key, record in zip(group.names, self._engine.get_records(group.names), strict=True)
-            if not is_written_since(record, partition.epoch)
+            if (record or not trusts_local) and not is_written_since(record, partition.epoch)
         ]
         if not keys:
             return
         request = ReadRequest(group.version, keys)
         peer_records = await run_concurrently(
-            self._peers.call(node_id, messages.READ_RECORDS, request) for node_id in partition.peers
+            self._peers.call(node_id, messages.READ_RECORDS, request)
+            for node_id in (() if trusts_local and needs_new_version else partition.peers)
         )
         self._tracker.check_primary(group.indexes, group.version)
-        # A holder that is down may have a higher, uncommitted version. It must not displace this one.
-        needs_new_version = will_reveal and len(partition.holders) > 1 + len(partition.peers)
+        self._write_newest(partition, keys, peer_records, needs_new_version)
+        if will_reveal:
+            self._replicator.mark_uncommitted(keys)  # A replica may not have fsynced what it reported.
+
+    def _write_newest(
+        self,
+        partition: Partition,
+        keys: list[Key],
+        peer_records: list[list[Record | None]],
+        needs_new_version: bool,
+    ) -> None:
         placement, new_version = self._tracker.placement, self._replicator.create_version()
         replica_count = len(partition.replicas)
         writes: dict[Key, Record] = {}

@@ -63,6 +63,10 @@ class Replicator:
                 pending.batch.blobs.update(changes)
                 pending.byte_count += byte_count
 
+    def mark_uncommitted(self, names: Iterable[ObjectName]) -> None:
+        self._write_number += 1
+        self._uncommitted.update(dict.fromkeys(names, self._write_number))
+
     def is_committed(self, names: Iterable[ObjectName]) -> bool:
         """Return whether every replica has fsynced all writes of `names` by this primary."""
         return not self._uncommitted or self._uncommitted.keys().isdisjoint(names)
@@ -104,8 +108,7 @@ class Replicator:
         self, changes: Mapping[ObjectName, T]
     ) -> Mapping[tuple[NodeId, ...], Mapping[ObjectName, T]]:
         """Mark `changes` as uncommitted, and return them grouped by their backups."""
-        self._write_number += 1
-        self._uncommitted.update(dict.fromkeys(changes, self._write_number))
+        self.mark_uncommitted(changes)
         placement = self._tracker.placement
         indexes = placement.get_indexes(changes)
         groups: dict[tuple[NodeId, ...], dict[ObjectName, T]] = collections.defaultdict(dict)

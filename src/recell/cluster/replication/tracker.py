@@ -11,7 +11,7 @@ from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, decode_gc_state
 from recell.cluster.placement import Member, NodeId, Placement
-from recell.cluster.replication.holdings import erase_stale_records, release_page
+from recell.cluster.replication.holdings import Holdings
 from recell.cluster.store_messages import NotPrimaryError
 from recell.formats.errors import ClusterUnavailableError
 from recell.storage.engine import StorageEngine
@@ -20,7 +20,6 @@ PLACEMENT_KEY = "replication/placement"
 
 _METADATA_NAME = "placement"
 _RETRY_DELAY = 0.1
-_RELEASE_DELAY = 0.01
 
 _logger = logging.getLogger(__name__)
 _decoder = msgspec.msgpack.Decoder(Placement)
@@ -50,12 +49,15 @@ class PlacementTracker:
         self.has_joined = False
         """Whether any placement has listed it."""
         self.primary_indexes: frozenset[int] = frozenset()
+        self.complete_indexes: frozenset[int] = frozenset()
+        """The partitions of which this process has been a replica ever since it saw them clean."""
         self.changed = Notifier()
         self.callbacks: list[Callable[[], object]] = []
         """Called in the synchronous step that adopts a placement."""
         self._initial = initial
         self._coordinator = coordinator
         self._engine = engine
+        self._holdings = Holdings(engine, node_id, self.placement)
         self._revision = -1
         self._refresh_lock = asyncio.Lock()
         self._refresh_requested = asyncio.Event()
@@ -67,8 +69,17 @@ class PlacementTracker:
         """Whether the last refresh failed. `run` repeats it until it succeeds."""
         return bool(self._refresh_error)
 
+    @property
+    def is_up(self) -> bool:
+        return self.is_member and self.placement.members[self.node_id].is_up
+
+    @property
+    def can_serve(self) -> bool:
+        """A returning node erases its stale records first, or its partitions would wait for that."""
+        return not self.is_outdated and (self.is_up or not self._holdings.has_stale_records)
+
     async def run(self) -> None:
-        await run_concurrently([self._refresh_on_request(), self._release_partitions()])
+        await run_concurrently([self._refresh_on_request(), self._holdings.run()])
 
     async def refresh(self, is_current: Callable[[], bool] = lambda: False) -> None:
         """Adopt a coordinator snapshot taken after this call, unless `is_current()` becomes true first."""
@@ -133,11 +144,16 @@ class PlacementTracker:
         previous = self.placement
         listed_member = placement.members.get(self.node_id)
         is_member = listed_member is not None and listed_member.boot_id == self.member.boot_id
-        if is_member and placement.version > previous.version:
-            await erase_stale_records(self._engine, self.node_id, placement)
+        await self._holdings.adopt_placement(placement, is_member)
         self.placement, self._revision, self.is_member = placement, revision, is_member
         self.has_joined |= is_member
         self.primary_indexes = frozenset(placement.select_primary_indexes(self.node_id) if is_member else ())
+        self.complete_indexes = frozenset(
+            index
+            for index, partition in enumerate(placement.partitions if is_member else ())
+            if (partition.is_clean or index in self.complete_indexes)
+            and all(self.node_id in nodes for nodes in partition.history)
+        )
         is_promoted = any(
             placement.partitions[index].epoch > previous.version for index in self.primary_indexes
         )
@@ -150,18 +166,9 @@ class PlacementTracker:
 
     async def _refresh_on_request(self) -> None:
         while True:
+            await self._refresh_requested.wait()
+            self._refresh_requested.clear()
             try:
                 await self.refresh()
             except ClusterUnavailableError:
                 await asyncio.sleep(_RETRY_DELAY)
-            await self._refresh_requested.wait()
-            self._refresh_requested.clear()
-
-    async def _release_partitions(self) -> None:
-        while True:
-            version = self.placement.version
-            for index in range(len(self.placement.partitions)):
-                while self.is_member and release_page(self._engine, self.node_id, self.placement, index):
-                    await asyncio.sleep(_RELEASE_DELAY)
-            if version == self.placement.version:
-                await self.changed.wait()

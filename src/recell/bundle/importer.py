@@ -69,11 +69,12 @@ class Importer:
         """Verify and commit the bundle. `output_view.directory` receives the notebook and its files."""
         reader, manifest = self._reader, self._reader.manifest
         await self._check_name()
-        records, details = await load_checked_records(reader)
+        (records, details), is_attached = await asyncio.gather(
+            load_checked_records(reader), self._check_attachable(should_attach)
+        )
         extractor = None
         if output_view:
             extractor = await asyncio.to_thread(Extractor, reader, records.source, details, output_view)
-        is_attached = should_attach and await self._check_attachable()
         try:
             while not await self._try_commit(records, is_attached):
                 pass
@@ -155,8 +156,10 @@ class Importer:
             [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries]
         )
 
-    async def _check_attachable(self) -> bool:
+    async def _check_attachable(self, should_attach: bool) -> bool:
         """Return False if the bundle is already durable here. Raises if store nodes cannot serve it."""
+        if not should_attach:
+            return False
         reader = self._reader
         imports = {record.namespace: record for record in await self._catalog.list_imports()}
         if reader.digest in imports and not imports[reader.digest].is_attached:

@@ -20,11 +20,15 @@ _ENTRY_KINDS = {EntryKind.TASK, EntryKind.CELL, EntryKind.CELL_READS}
 
 async def load_checked_records(reader: BundleReader) -> tuple[CheckpointRecords, ImportDetails]:
     """Return the bundle's records, after checking the sizes of its files and that its paths are confined."""
-    await asyncio.to_thread(reader.check_files)
-    records, details = await asyncio.gather(
-        load_checkpoint_records(reader.contents, reader.manifest.checkpoint),
-        load_record(reader.contents, reader.manifest.details, ImportDetails),
-    )
+    size_check = asyncio.ensure_future(asyncio.to_thread(reader.check_files))
+    try:
+        records, details = await asyncio.gather(
+            load_checkpoint_records(reader.contents, reader.manifest.checkpoint),
+            load_record(reader.contents, reader.manifest.details, ImportDetails),
+        )
+    finally:
+        # Its error takes precedence, because it names the cause of a failed read.
+        await size_check
     check_source(records.source)
     check_effects([*details.input_files, *(item for effects in records.effects for item in effects.files)])
     await check_entries(reader.contents, records.checkpoint.index_entries)

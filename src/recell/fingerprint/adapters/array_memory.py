@@ -75,10 +75,10 @@ def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory]:
             continue
         if len(candidates) < 2 or all(use.is_borrowed for use in candidates):
             continue
-        for cluster, start, stop in _cluster_by_bounds(_drop_shared_borrowers(candidates)):
-            if _has_overlap([use.array for use in cluster], stop - start):
-                memory = SharedMemory(cluster[0].array, start, stop)
-                layouts.update({make_layout_key(use): memory for use in cluster})
+        for group, start, stop in _group_by_bounds(_drop_shared_borrowers(candidates)):
+            if _has_overlap([use.array for use in group], stop - start):
+                memory = SharedMemory(group[0].array, start, stop)
+                layouts.update({make_layout_key(use): memory for use in group})
     return layouts
 
 
@@ -105,28 +105,28 @@ def get_bounds(array: Array) -> tuple[int, int]:
 
 def _drop_shared_borrowers(uses: list[ArrayUse]) -> list[ArrayUse]:
     """Restored borrowers do not know of each other, so those that overlap get private copies."""
-    clusters = _cluster_by_bounds([use for use in uses if use.is_borrowed])
+    groups = _group_by_bounds([use for use in uses if use.is_borrowed])
     kept = [use for use in uses if not use.is_borrowed]
-    for cluster, start, stop in clusters:
-        if not _has_overlap([use.array for use in cluster], stop - start):
-            kept += cluster
+    for group, start, stop in groups:
+        if not _has_overlap([use.array for use in group], stop - start):
+            kept += group
     return kept
 
 
-def _cluster_by_bounds(uses: list[ArrayUse]) -> Iterator[tuple[list[ArrayUse], int, int]]:
-    cluster: list[ArrayUse] = []
-    cluster_start = cluster_stop = 0
+def _group_by_bounds(uses: list[ArrayUse]) -> Iterator[tuple[list[ArrayUse], int, int]]:
+    group: list[ArrayUse] = []
+    group_start = group_stop = 0
     for (start, stop), use in sorted(
         ((get_bounds(use.array), use) for use in uses), key=lambda item: item[0]
     ):
-        if start >= cluster_stop:
-            if cluster:
-                yield cluster, cluster_start, cluster_stop
-            cluster, cluster_start = [], start
-        cluster.append(use)
-        cluster_stop = max(cluster_stop, stop)
-    if cluster:
-        yield cluster, cluster_start, cluster_stop
+        if start >= group_stop:
+            if group:
+                yield group, group_start, group_stop
+            group, group_start = [], start
+        group.append(use)
+        group_stop = max(group_stop, stop)
+    if group:
+        yield group, group_start, group_stop
 
 
 def _has_overlap(arrays: list[Array], span_size: int) -> bool:

@@ -38,12 +38,16 @@ def test_equal_values_have_equal_digests(first, second):
             "xr.Dataset({'t': ('x', [1])}, {'x': [5]})",
             "value.attrs, value.t.encoding, value.sel(x=5), value.x.attrs",
         ),
-        ("xr.DataArray([1, 2], {'t': pd.date_range('2000', periods=2)})", "value.groupby('t.month').mean()"),
+        (
+            "xr.DataArray([1, 2], {'t': pd.date_range('2000', periods=2)})",
+            "value[1], value.groupby('t.month').mean()",
+        ),
         (
             "pd.DataFrame({'a': [1], 'b': ['x']}, ['i'])",
             "value.describe(), value.loc['i'], value.b.str.len()",
         ),
         ("pd.Series([1], pd.MultiIndex.from_tuples([(1, 'a')]))", "value.loc[1], value.unstack()"),
+        ("pd.Series(pd.Categorical(['a']), pd.period_range('2000', periods=1))", "value.iloc[0], value[:1]"),
         ("scipy.sparse.csr_array(np.eye(2))", "value.has_canonical_format, value @ value"),
         ("np.ma.array([1.0], mask=[1])", "value.fill_value, value[:], value.sum()"),
         ("cftime.DatetimeNoLeap(2000, 1, 1)", "value.dayofyr"),
@@ -54,9 +58,12 @@ def test_equal_values_have_equal_digests(first, second):
         ("create_counter", "[value(1)() for _ in range(1000)]"),
     ],
 )
-def test_reading_a_value_keeps_its_digest(expression, use):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_reading_a_value_keeps_its_digest(expression, use, is_restored):
     namespace = execute_cell(f"{PRELUDE}\nvalue = {expression}")
     expected = compute_digest(namespace["value"])
+    if is_restored:
+        namespace["value"] = copy_value(namespace["value"])
     exec(f"repr(value), {use}", namespace)
     assert compute_digest(namespace["value"]) == expected
 

@@ -24,6 +24,8 @@ class EncodingContext(msgspec.Struct):
     variable_ids: frozenset[int] = frozenset()
     # The output is only hashed, so definitions need no tokens.
     is_digest_only: bool = False
+    # File-backed values carry only their paths, because the reads of whoever loads them are observed.
+    omits_file_states: bool = False
     # Layout key of an array -> the memory that it shares with other arrays of the payload.
     array_layouts: dict[object, Any] = {}
     # ids of attribute dicts that the payload also reaches other than through their owner.

@@ -56,15 +56,16 @@ def reduce_path(path: object) -> object:
 def reduce_file(path: str, encoder: Encoder) -> Reduction:
     """As `reduce_path`, but the file's content is part of the encoding and is checked on decoding."""
     encoder.findings.files.add(path)
-    return make_call(restore_file, _resolver.get_logical_path(path), _resolver.get_file_state(path))
+    state = None if encoder.context.omits_file_states else _resolver.get_file_state(path)
+    return make_call(restore_file, _resolver.get_logical_path(path), state)
 
 
 def restore_path(logical_path: str) -> str:
     return _resolver.get_absolute_path(logical_path)
 
 
-def restore_file(logical_path: str, expected_state: bytes) -> str:
+def restore_file(logical_path: str, expected_state: bytes | None) -> str:
     path = restore_path(logical_path)
-    if _resolver.get_file_state(path) != expected_state:
+    if expected_state is not None and _resolver.get_file_state(path) != expected_state:
         raise SerializationError(f"Cannot load a value backed by {path}: the file changed or is missing")
     return path

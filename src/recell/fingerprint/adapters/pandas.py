@@ -54,7 +54,11 @@ def _reduce_parts(value: Any, convert: Any, sharing: Sharing) -> Reduction | Ref
     reduction = reduce_by_protocol(value, sharing)
     if isinstance(reduction, Reference):
         return reduction
-    return reduction._replace(arguments=visit(reduction.arguments), state=visit(reduction.state))
+    state = visit(reduction.state)
+    if isinstance(value, pandas._libs.arrays.NDArrayBacked) and type(state) is tuple and state[2:] == ({},):
+        # The instance dict is in the state only once something has created it.
+        state = state[:2]
+    return reduction._replace(arguments=visit(reduction.arguments), state=state)
 
 
 @register_reducer(pandas.api.extensions.ExtensionDtype, subclasses=True)

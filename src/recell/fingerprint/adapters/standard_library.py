@@ -91,7 +91,9 @@ def _reduce_sentinel(value: object, encoder: Encoder) -> Reduction | Reference:
         references = [
             Reference(module_name, name)
             for module_name, module in list(sys.modules.items())
-            if type(module) is types.ModuleType and not is_user_module(module_name)
+            if type(module) is types.ModuleType
+            and id(value) in list(map(id, vars(module).values()))
+            and not is_user_module(module_name)
             for name, candidate in list(vars(module).items())
             if candidate is value and module_name != "builtins"
         ]

@@ -65,7 +65,9 @@ def main() -> None:
                 slot_times.append((time.perf_counter() - middle_time) * 1e3 * options.workers / options.tasks)
                 plain_times.append((middle_time - start_time) * 1e3 / options.tasks)
             print_record(
-                function.__name__, plain_ms=summarize_samples(plain_times), slot_ms=summarize_samples(slot_times)
+                function.__name__,
+                plain_ms=summarize_samples(plain_times),
+                slot_ms=summarize_samples(slot_times),
             )
         close_session()
         os.chdir(directory.parent)

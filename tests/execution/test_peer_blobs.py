@@ -36,9 +36,10 @@ def test_late_reader_gets_the_verified_blob(cluster, peer_state, peer_blob_count
             contextlib.closing(PeerBlobs(store, "late reader", counters)) as reader,
         ):
             await store.put_blobs([blob])
-            peer = PeerBlobs(store, await server.start("127.0.0.1:0"), Counter())
-            server.register(GET_PEER_BLOBS, peer.serve_blobs)
+            address = await server.start("127.0.0.1:0")
             for _ in range(DIRECT_READER_COUNT):
+                peer = PeerBlobs(store, address, Counter())
+                server.register(GET_PEER_BLOBS, peer.serve_blobs)
                 await peer.get_blobs([blob.digest])
             if peer_state == "corrupt":
                 server.register(GET_PEER_BLOBS, lambda *_: [replace(blob, data=memoryview(bytes(1000)))])

@@ -111,6 +111,8 @@ class AccessTracker:
         self._deferred_names |= names.accessed
         self._needs_observation |= not _INTROSPECTION_ATTRIBUTES.isdisjoint(names.attributes)
         self._needs_observation |= any(name.endswith(".*") for name in names.imports)
+        if "__subclasses__" in names.attributes:
+            self.read_variables(self.handle_listing())
         self.resume_observing(STATEMENT_ACCESS_BUDGET)
         self.read_variables(
             names.unobservable | names.outer_loads if has_separate_locals else names.unobservable

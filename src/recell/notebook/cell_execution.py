@@ -62,7 +62,7 @@ class CellExecution:
         runtime.modules.loaded_names.clear()
         runtime.modules.reloaded_names.clear()
         self.tracker = AccessTracker(runtime.variables)
-        self._setup = SetupRecorder(runtime.variables, self.tracker)
+        self._setup = SetupRecorder(runtime.variables, self.tracker, source.digest)
         self._initial_threads = set(threading.enumerate())
         self._reads: set[Read] = set()
         runtime.shell.namespace.set_listener(self.tracker)
@@ -104,15 +104,22 @@ class CellExecution:
         if uses_plots and "matplotlib" in sys.modules:
             modules.add("matplotlib")
 
-        variables = self._capture_variables(
-            read_names, local_modules, "matplotlib" in get_environment(modules)
-        )
+        uses_plots = "matplotlib" in get_environment(modules)
+        variables = self._capture_variables(read_names, local_modules, uses_plots)
+        if names := self._find_untraceable_definitions(variables):
+            self._setup.record_unrestorable_change(f"set an attribute of {', '.join(names)}")
+            tracker.read_variables(
+                name for name, item in self._state.get_variables().items() if item.has_notebook_code
+            )
+            variables = self._capture_variables(
+                set(filter(is_tracked_name, tracker.reads)), local_modules, uses_plots
+            )
         for group in variables.groups:
             modules.update(*(variable.modules for variable in group.variables.values()))
         environment = get_environment(modules)
-        record.settings = self._capture_settings({*environment, *modules}, imported_modules, record)
+        record.settings = self._capture_settings({*environment, *modules}, imported_modules)
         record.groups, record.deleted_names = variables.groups, variables.deleted_names
-        record.setup = self._setup.actions
+        record.setup, record.inherited_names = self._setup.actions, variables.inherited_names
         record.dependencies = resolve_reads(self._state, sorted(self._reads))
 
         printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]
@@ -123,11 +130,11 @@ class CellExecution:
             local_modules, values.values(), trace.observations, trace.volatile_reasons
         )
         trace.observations = [*observations, *self._observe_process(environment, outputs, view)]
-        record.volatile_reasons += sorted(reasons)
+        record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
         return CellCapture(record, variables, trace, messages)
 
     def _find_volatile_reasons(self) -> list[str]:
-        reasons = list(self._setup.volatile_reasons)
+        reasons = []
         if reloaded_names := self._runtime.modules.reloaded_names:
             reasons.append(f"reloaded module {', '.join(reloaded_names)}")
             variables = self._state.get_variables()
@@ -141,6 +148,18 @@ class CellExecution:
             if any(getattr(owner, "__module__", None) == "__main__" for owner in code_owners):
                 reasons.append(f"left the thread {thread.name} running")
         return reasons
+
+    def _find_untraceable_definitions(self, changes: VariableChanges) -> list[str]:
+        """Return the mutated classes and functions that other variables may hold without naming them."""
+        namespace, values = self._runtime.shell.namespace, changes.values
+        return sorted(
+            name
+            for name in changes.mutated_names
+            if self._state.bindings[name].group.variables[name].is_definition
+            and not (
+                isinstance(values[name], type) and namespace.get(values[name].__qualname__) is values[name]
+            )
+        )
 
     def _find_used_modules(self, read_names: set[str]) -> tuple[set[str], set[str]]:
         """Return the modules that the cell could use, and the local modules that it could have imported."""
@@ -183,24 +202,23 @@ class CellExecution:
             (
                 Read(ReadKind.ALIASES, name)
                 for name in bound_names
-                if state.bindings[name] in changes.replaced_bindings
+                if state.bindings[name] in changes.mutated_bindings
             ),
             [Read(ReadKind.SHARING, " ".join(bound_names))] * (len(bound_names) > 1),
         )
         return changes
 
-    def _capture_settings(
-        self, libraries: set[str], imported_modules: set[str], record: CellRecord
-    ) -> dict[str, bytes]:
+    def _capture_settings(self, libraries: set[str], imported_modules: set[str]) -> dict[str, bytes]:
         runtime = self._runtime
         settings = runtime.process_settings.capture_changes(self._source.text, runtime.assigned_environment)
         read_settings = {WORKING_DIRECTORY, SetupScope.PROCESS.value}
         read_settings.update(runtime.library_options.list_used_settings(libraries, self.tracker.attributes))
-        cumulative_settings = dict(self._setup.settings)
+        cumulative_settings = {}
         try:
-            cumulative_settings |= runtime.library_options.capture_changes()
+            cumulative_settings = runtime.library_options.capture_changes()
         except SerializationError as error:
-            record.volatile_reasons.append(f"set a library option that cannot be saved ({error})")
+            self._setup.record_unrestorable_change(f"set a library option that cannot be saved ({error})")
+        cumulative_settings |= self._setup.settings
         read_settings.update(cumulative_settings)
         if "matplotlib" in libraries:
             read_settings.add(SetupScope.PLOTS.value)

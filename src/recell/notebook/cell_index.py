@@ -21,7 +21,12 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import decode_record, encode_record
 from recell.formats.trace import Observation
 from recell.notebook.dependencies import resolve_reads
-from recell.notebook.records import CellRecord, Dependency, compute_cell_fingerprint
+from recell.notebook.records import (
+    CellRecord,
+    Dependency,
+    compute_cell_fingerprint,
+    compute_rebase_fingerprint,
+)
 from recell.notebook.state import State
 
 T = TypeVar("T")
@@ -44,11 +49,13 @@ class SavedCell:
 class Miss:
     """`examples` are the dependencies of earlier executions of the same source.
 
-    `changed_inputs` is not empty if one of them had the same dependencies.
+    `changed_inputs` is not empty if one of them had the same dependencies. `rebase_candidate` is an
+    execution that differs only in the aliases of the variables that it read.
     """
 
     examples: list[list[Dependency]] = field(default_factory=list)
     changed_inputs: list[Observation] = field(default_factory=list)
+    rebase_candidate: SavedCell | None = None
     reason: str = ""
 
 
@@ -106,11 +113,15 @@ class CellIndex:
         reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
         reads_entry = Entry(reads_variant, build_reads_tree(record).content)
         fingerprint = compute_cell_fingerprint(record.code, record.dependencies)
-        read_sets, entries = store.publish(
-            [
-                (make_key(EntryKind.CELL_READS, record.code, namespace), reads_entry),
-                (make_key(EntryKind.CELL, fingerprint, namespace), entry),
-            ]
+        items = _list_index_entries(record.code, reads_entry, fingerprint, entry)
+        if record.inherited_names:
+            items.append(
+                IndexedEntry(
+                    EntryKind.CELL, compute_rebase_fingerprint(record.code, record.dependencies), entry
+                )
+            )
+        read_sets, entries, *_ = store.publish(
+            [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in items]
         )
         reads_entry = next(item for item in read_sets if item.variant == reads_variant)
         for winner in entries:
@@ -127,6 +138,9 @@ class CellIndex:
         return self.publish_cell(record, entry)
 
     def discard_cell(self, cell: SavedCell) -> None:
+        fingerprint = compute_rebase_fingerprint(cell.record.code, cell.record.dependencies)
+        (candidates,) = self._lookup_entries(EntryKind.CELL, [fingerprint])
+        self.discard_entries(IndexedEntry(EntryKind.CELL, fingerprint, entry) for entry in candidates)
         self.discard_entries(item for item in cell.index_entries if item.kind is EntryKind.CELL)
 
     def discard_entries(self, entries: Iterable[IndexedEntry]) -> None:
@@ -142,28 +156,33 @@ class CellIndex:
         self, code: Digest, state: State, read_sets: list[tuple[Entry, list[Dependency]]]
     ) -> SavedCell | Miss:
         miss = Miss([example for _, example in read_sets])
-        fingerprints = [
-            compute_cell_fingerprint(code, resolve_reads(state, (item.read for item in example)))
-            for example in miss.examples
-        ]
-        candidates = zip(
-            read_sets, fingerprints, self._lookup_entries(EntryKind.CELL, fingerprints), strict=True
-        )
-        for (reads_entry, _), fingerprint, entries in candidates:
+        resolved = [resolve_reads(state, (item.read for item in example)) for example in miss.examples]
+        exact_fingerprints = [compute_cell_fingerprint(code, dependencies) for dependencies in resolved]
+        fingerprints = exact_fingerprints + [compute_rebase_fingerprint(code, item) for item in resolved]
+        entry_lists = self._lookup_entries(EntryKind.CELL, fingerprints)
+        for (reads_entry, _), fingerprint, entries in zip(
+            read_sets * 2, fingerprints, entry_lists, strict=True
+        ):
             for entry in entries:
-                index_entries = _list_index_entries(code, reads_entry, fingerprint, entry)
-                try:
-                    if changes := self._find_changed_inputs(entry):
-                        miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
-                        continue
-                    self._require_current_tasks(entry)
-                    return SavedCell(
-                        load_record(self._session.store, entry.result, CellRecord), entry, index_entries
-                    )
-                except ContentMissingError:
-                    self.discard_entries(index_entries[1:])
-                    miss.reason = LOST_RESULTS
+                cell = self._validate_entry(_list_index_entries(code, reads_entry, fingerprint, entry), miss)
+                if cell is not None:
+                    miss.rebase_candidate = cell
+                    return cell if fingerprint in exact_fingerprints else miss
         return miss
+
+    def _validate_entry(self, index_entries: list[IndexedEntry], miss: Miss) -> SavedCell | None:
+        """Return the cell of `index_entries` if its inputs are unchanged. Otherwise note why in `miss`."""
+        entry = index_entries[-1].entry
+        try:
+            if changes := self._find_changed_inputs(entry):
+                miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
+                return None
+            self._require_current_tasks(entry)
+            return SavedCell(load_record(self._session.store, entry.result, CellRecord), entry, index_entries)
+        except ContentMissingError:
+            self.discard_entries(index_entries[1:])
+            miss.reason = LOST_RESULTS
+            return None
 
     def _require_current_tasks(self, entry: Entry) -> None:
         if self._session.is_superseded(entry.tasks):

@@ -62,18 +62,19 @@ class Engine:
 
     def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
-        cell = self.index.find_cell(source.digest, self.state)
-        if isinstance(cell, Miss):
-            return cell
-        if source.is_forced:
+        outcome = self.index.find_cell(source.digest, self.state)
+        cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome
+        if cell is not None and source.is_forced:
             invalidate_cell(self.session, cell)
             return Miss(reason="forced")
-        if is_interactive and cell.record.has_widgets:
+        if cell is not None and is_interactive and cell.record.has_widgets:
             return Miss(reason="shows a live widget")
+        if isinstance(outcome, Miss):
+            return outcome
         try:
-            return self.adopt_cell(index, source.text, cell)
+            return self.adopt_cell(index, source.text, outcome)
         except ContentMissingError:
-            self.index.discard_cell(cell)
+            self.index.discard_cell(outcome)
             return Miss(reason=LOST_RESULTS)
 
     def adopt_cell(self, index: int, source: str, cell: SavedCell) -> Step:

@@ -5,27 +5,32 @@ import sys
 import time
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from recell.client.dask import integration
 from recell.client.task_log import TaskLog
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import Entry
+from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import Effects, FileEffect, View, compute_variant
 from recell.notebook.cell_execution import CellCapture, CellExecution
-from recell.notebook.cell_index import SavedCell, build_reads_tree, create_unindexed_cell
+from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
 from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
 from recell.notebook.outputs import has_live_widgets
+from recell.notebook.rebasing import rebase_record
+from recell.notebook.records import SetupAction
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.runtime import Runtime
 from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Origin
 from recell.notebook.task_explanations import explain_task_groups
 from recell.notebook.value_description import is_widget
-from recell.notebook.variable_capture import retry_serialization
+from recell.notebook.variable_capture import VariableChanges, retry_serialization
 from recell.tracing.effects import save_effects
 from recell.tracing.scope import mark_volatile
 from recell.tracing.tracer import start_tracer
@@ -188,16 +193,37 @@ class Executor:
             step = self._engine.append_step(index, source, saved, capture.messages)
         else:
             step = self._engine.adopt_cell(index, source, saved)
-        own_groups = {(group.content, *group.variables) for group in capture.record.groups}
+        self._keep_live_values(step, capture.variables, capture.record.setup)
+        return step
+
+    def rebase_cell(self, index: int, source: CellSource, miss: Miss) -> Step | Miss:
+        """Restore the `rebase_candidate` of `miss`. Return `miss` if that is not possible."""
+        if (candidate := miss.rebase_candidate) is None:
+            return miss
+        self.runtime.synchronize_process(self._engine.state)
+        try:
+            rebased = rebase_record(candidate.record, self.runtime.variables, self._session.store)
+            if rebased is None:
+                return miss
+            record, changes = rebased
+            entry = replace(candidate.entry, result=_add_tree(changes.trees, record.encode()))
+            self._session.store.put_trees([*changes.trees, build_reads_tree(record)])
+            step = self._engine.adopt_cell(index, source.text, self._engine.index.publish_cell(record, entry))
+        except (ContentMissingError, SerializationError):
+            return miss
+        self._keep_live_values(step, changes, [])
+        return step
+
+    def _keep_live_values(self, step: Step, changes: VariableChanges, setup: list[SetupAction]) -> None:
+        own_groups = {(group.content, *group.variables) for group in changes.groups}
         values = {
-            binding: capture.variables.values
+            binding: changes.values
             for binding in step.state.bindings.values()
             if binding.origin is step.origin
             and (binding.group.content, *binding.group.variables) in own_groups
         }
-        self.runtime.variables.discard_values(capture.variables.mutated_bindings)
-        self.runtime.adopt_values(step.state, values, capture.record.setup)
-        return step
+        self.runtime.variables.discard_values(changes.mutated_bindings)
+        self.runtime.adopt_values(step.state, values, setup)
 
     def _handle_rebuild(self, origin: Origin, cause: str) -> None:
         self.rebuilds[origin.index] = f"rebuilds {cause}"

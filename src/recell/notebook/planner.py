@@ -36,6 +36,8 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
     for index, source in enumerate(sources, 1):
         cell = create_unindexed_cell(CellRecord(source.digest))
         outcome = cell if source.is_empty else engine.index.find_cell(source.digest, engine.state)
+        if isinstance(outcome, Miss) and outcome.rebase_candidate:
+            outcome = _drop_inherited_variables(outcome.rebase_candidate)
         written_names: set[str] = set()
         if isinstance(outcome, Miss):
             planned = _plan_miss(engine, index, source, outcome, writers)
@@ -56,6 +58,13 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
             engine.append_step(index, source.text, cell, [])
         plan.append(planned)
     return plan
+
+
+def _drop_inherited_variables(cell: SavedCell) -> SavedCell:
+    for group in cell.record.groups:
+        for name in cell.record.inherited_names:
+            group.variables.pop(name, None)
+    return cell
 
 
 def _plan_miss(

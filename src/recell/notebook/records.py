@@ -14,8 +14,9 @@ from recell.formats.records import encode_record
 class Variable(msgspec.Struct, omit_defaults=True):
     """The description of one value.
 
-    `error` says why the value is not serializable; `digest` then identifies the execution that left it.
+    `error` says why the value is not serializable; `digest` is then random.
     `global_names` are the globals that its notebook functions use, and `modules` the modules it references.
+    `is_definition` marks a notebook class or function that other variables can hold outside its group.
     """
 
     digest: Digest
@@ -26,6 +27,7 @@ class Variable(msgspec.Struct, omit_defaults=True):
     global_names: list[str] = []
     modules: list[str] = []
     has_notebook_code: bool = False
+    is_definition: bool = False
 
 
 class Group(msgspec.Struct, omit_defaults=True):
@@ -101,11 +103,15 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     `code` is the digest of the normalized source. `outputs` is a record of type list[Message].
     An empty value in `settings` resets that setting to its default. `task_components` has the parts of
     the identity of each task function, for explanations.
+
+    `inherited_names` are the members of `groups` that are there only because a new value shares objects
+    with them. It is empty if the cell mutated any variable.
     """
 
     code: Digest
     dependencies: list[Dependency] = []
     groups: list[Group] = []
+    inherited_names: list[str] = []
     deleted_names: list[str] = []
     settings: dict[str, bytes] = {}
     setup: list[SetupAction] = []
@@ -138,6 +144,12 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
 def compute_cell_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -> Digest:
     """Return the fingerprint of the CELL entry for `code` executed against `dependencies`."""
     return hash_parts(code, msgspec.msgpack.encode([(item.read, item.state) for item in dependencies]))
+
+
+def compute_rebase_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -> Digest:
+    """Return the second key of a record with `inherited_names`, which ignores the aliases of what it read."""
+    remaining = (item for item in dependencies if item.read.kind is not ReadKind.ALIASES)
+    return hash_parts(b"rebase", compute_cell_fingerprint(code, remaining))
 
 
 def get_owner_module(name: str) -> str:

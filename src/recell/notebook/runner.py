@@ -106,6 +106,9 @@ class NotebookRunner:
             report.status = "restored"
             return True
         step = self._engine.restore_cell(index, source)
+        if isinstance(step, Miss) and step.rebase_candidate:
+            with self._shell.capture_streams():
+                step = self._executor.rebase_cell(index, source, step)
         if isinstance(step, Miss):
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
             if not self.report.count_cells("executed"):

@@ -18,12 +18,13 @@ from recell.notebook.setup_statements import SetupClassifier, SetupScope
 class SetupRecorder:
     """`actions` repeat the cell's setup. `settings` has a digest of all setup so far, per scope."""
 
-    def __init__(self, variables: LiveVariables, tracker: AccessTracker) -> None:
+    def __init__(self, variables: LiveVariables, tracker: AccessTracker, code: bytes) -> None:
         self.actions: list[SetupAction] = []
         self.settings: dict[str, bytes] = {}
         self.volatile_reasons: list[str] = []
         self._variables = variables
         self._tracker = tracker
+        self._code = code
         self._classifier = SetupClassifier(variables.namespace.get)
 
     def record_imports(self, module_names: Iterable[str]) -> None:
@@ -44,7 +45,7 @@ class SetupRecorder:
         if is_repeatable:
             self.actions.append(action)
         else:
-            self.volatile_reasons.append(f"changed library state in `{source.splitlines()[0]}`")
+            self.record_unrestorable_change(f"changed library state in `{source.splitlines()[0]}`")
         self._extend_digest(scope, source.encode(), action.arguments)
 
     def record_local_modules(self, module_names: Iterable[str]) -> None:
@@ -55,6 +56,13 @@ class SetupRecorder:
                 for scope in {classifier.classify_statement(statement)[0] for statement in tree.body}:
                     if scope is not None:
                         self._extend_digest(scope, hash_local_module(name))
+
+    def record_unrestorable_change(self, reason: str) -> None:
+        """Make the cell volatile, and every later cell depend on all that it has read."""
+        read_variables = filter(None, map(self._variables.state.get_variable, sorted(self._tracker.reads)))
+        digests = (variable.digest for variable in read_variables if not variable.error)
+        self._extend_digest(SetupScope.PROCESS, self._code, *digests)
+        self.volatile_reasons.append(reason)
 
     def _extend_digest(self, scope: SetupScope, *parts: bytes) -> None:
         previous = (self._variables.state.settings | self.settings).get(scope.value, b"")

@@ -89,6 +89,8 @@ class SetupClassifier:
                 packages = [_classify_assignment([*_get_path(owner), ""], self._get_variable)]
             case ast.Expr(ast.Call(function)):
                 packages = [_classify_call(_get_path(function), self._get_variable, set())]
+            case ast.Assign([ast.Name()], ast.Call(ast.Attribute() as function)):
+                packages = [_classify_call(_get_path(function), self._get_variable, None)]
             case ast.Assign(targets) | ast.Delete(targets):
                 packages = [_classify_assignment(_get_path(target), self._get_variable) for target in targets]
             case ast.AugAssign(target) | ast.AnnAssign(target):
@@ -101,14 +103,16 @@ class SetupClassifier:
         return next(filter(None, packages), None)
 
 
-def _classify_call(path: list[str], get_global: Callable[[str], Any], visited: set[object]) -> str | None:
-    """Return the package that a call to `path` configures, if its result is discarded."""
+def _classify_call(
+    path: list[str], get_global: Callable[[str], Any], visited: set[object] | None
+) -> str | None:
+    """Return the package that a call to `path` configures. User functions count unless `visited` is None."""
     objects = _resolve_path(path, get_global)
     if not objects or len(objects) < len(path):
         return None
     function, owner = objects[-1], objects[-2] if len(objects) > 1 else None
     if isinstance(function, types.FunctionType) and _is_user_code(function):
-        return _classify_function_body(function, visited)
+        return None if visited is None else _classify_function_body(function, visited)
     package = _find_package(objects)
     name = path[-1] if owner is not None else getattr(function, "__name__", "")
     if package is None or is_local_module(package) or name in _CAPTURED_FUNCTIONS.get(package, ()):

@@ -100,10 +100,16 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
         global_names=sorted(serialized.global_names),
         modules=sorted(serialized.modules | serialized.local_modules),
         has_notebook_code=serialized.has_code,
+        is_definition=serialized.has_code
+        and _is_stateless_definition(values[0])
+        and not _holds_data(values[0]),
     )
     objects = serialized.objects
     if serialized.has_code or serialized.local_modules:
         objects = {key: item for key, item in objects.items() if not _is_stateless_definition(item)}
+        if variable.is_definition:
+            # Loading a variable that is the definition itself resets its attributes.
+            objects[id(values[0])] = values[0]
     pickle = serialized.payload.frames[0]
     return ValueDescription(variable, objects, serialized.borrowed, tree, serialized.sidecar, pickle)
 
@@ -126,6 +132,11 @@ def _is_stateless_definition(value: object) -> bool:
     if isinstance(value, types.FunctionType):
         return vars(value).keys() <= {"__wrapped__"}
     return isinstance(value, types.ModuleType) or (isinstance(value, type) and "<" not in value.__qualname__)
+
+
+def _holds_data(definition: object) -> bool:
+    """Return whether `definition` is a function that can change through its closure or default arguments."""
+    return any(getattr(definition, name, None) for name in ("__closure__", "__defaults__", "__kwdefaults__"))
 
 
 def _describe_unserializable(value: object, error: str) -> ValueDescription:

@@ -1,6 +1,5 @@
 """Finding the variables that a cell bound, mutated or deleted, by rehashing what it could reach."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -11,7 +10,7 @@ from recell.notebook.group_values import serialize_group
 from recell.notebook.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
-from recell.notebook.value_description import ValueDescription, describe_values
+from recell.notebook.value_description import ValueDescription, describe_value, describe_values
 
 _MISSING = object()
 
@@ -20,8 +19,9 @@ _MISSING = object()
 class VariableChanges:
     """`values` has the live objects of `groups`, whose contents are `trees`. The trees alias the objects.
 
-    `replaced_bindings` are the read groups of which a member was rebound, deleted or saved again, and
-    `mutated_bindings` those of which one was saved again.
+    `mutated_bindings` are the earlier groups whose objects the cell changed or made part of new values.
+    `mutated_names` are the variables that changed without being rebound.
+    `inherited_names` is as in CellRecord.
     """
 
     groups: list[Group] = field(default_factory=list)
@@ -29,13 +29,27 @@ class VariableChanges:
     trees: list[ContentTree] = field(default_factory=list)
     pickles: list[Buffer] = field(default_factory=list)
     deleted_names: list[str] = field(default_factory=list)
-    replaced_bindings: set[Binding] = field(default_factory=set)
     mutated_bindings: set[Binding] = field(default_factory=set)
+    mutated_names: set[str] = field(default_factory=set)
+    inherited_names: list[str] = field(default_factory=list)
+
+    def add_group(self, members: dict[str, ValueDescription], namespace: dict[str, Any]) -> None:
+        """Add the group of `members`, whose objects are in `values`."""
+        stored = [name for name, description in members.items() if description.tree is not None]
+        tree, sidecar = (members[stored[0]].tree, members[stored[0]].sidecar) if stored else (None, b"")
+        if any(members[name].tree is not tree for name in stored):
+            serialized = serialize_group([self.values[name] for name in stored], namespace)
+            tree, sidecar = build_tree(serialized.payload), serialized.sidecar
+        variables = {name: description.variable for name, description in members.items()}
+        self.groups.append(Group(variables, tree.content if tree else NO_CONTENT, sidecar))
+        self.pickles += [description.pickle for description in members.values()]
+        if tree is not None:
+            self.trees.append(tree)
 
 
 def capture_variables(
     variables: LiveVariables,
-    read_names: Iterable[str],
+    read_names: set[str],
     written_names: set[str],
     external_values: dict[str, Any],
     initial_digests: dict[str, bytes],
@@ -70,49 +84,61 @@ def capture_variables(
             variables.get_live_digest(name) if name in inherited else initial_digests.get(name)
         )
 
+    has_split_group = False
     for names in _partition_by_sharing(descriptions):
         bindings = {state.bindings[name] for name in names if name in inherited}
         former_members = {name for binding in bindings for name in state.list_members(binding)}
-        is_regrouped = bool(bindings) and (
-            len(bindings) > 1 or former_members & inherited & descriptions.keys() != set(names)
-        )
-        if is_regrouped or any(map(is_modified, names)):
+        is_split = not former_members & inherited & descriptions.keys() <= set(names)
+        has_split_group |= is_split
+        if is_split or len(bindings) > 1 or any(map(is_modified, names)):
             changes.mutated_bindings |= bindings
             changes.values |= {name: present[name] for name in names}
-            _add_group(changes, {name: descriptions[name] for name in names}, namespace)
-    changed_names = {*changes.values, *changes.deleted_names}
-    changes.replaced_bindings = {
-        binding for binding in read_bindings if changed_names.intersection(state.list_members(binding))
+            changes.add_group({name: descriptions[name] for name in names}, namespace)
+    changes.mutated_names = set(filter(is_modified, inherited & descriptions.keys()))
+    released_names = (rebound | unbound) & previous.keys() & read_names
+    escaped_names = {
+        name
+        for name in released_names
+        if _has_escaped(variables, name, previous[name], descriptions, rebound)
     }
+    changes.mutated_bindings |= {state.bindings[name] for name in escaped_names}
+    if not (
+        changes.mutated_names
+        or escaped_names
+        or has_split_group
+        or external_values.keys() & changes.values.keys()
+    ):
+        changes.inherited_names = sorted(inherited & changes.values.keys())
     return changes
+
+
+def _has_escaped(
+    variables: LiveVariables,
+    name: str,
+    value: object,
+    descriptions: dict[str, ValueDescription],
+    rebound: set[str],
+) -> bool:
+    """Return whether the former `value` of `name` was mutated or is part of a `rebound` variable.
+
+    Otherwise the cell's effect is the same whatever other variables share objects with that value.
+    """
+    former = describe_value(value, variables.namespace.globals)
+    return former.variable.digest != variables.get_live_digest(name) or any(
+        len(_partition_by_sharing({"": former, other: descriptions[other]})) == 1 for other in rebound
+    )
 
 
 def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> None:
     """Describe again, in place, the groups with unserializable members, such as Refs that were pending."""
     for group in filter(Group.has_errors, changes.groups):
         retry = VariableChanges(values=changes.values, trees=changes.trees)
-        _add_group(
-            retry,
+        retry.add_group(
             describe_values({name: changes.values[name] for name in group.variables}, namespace),
             namespace,
         )
         group.content, group.sidecar = retry.groups[0].content, retry.groups[0].sidecar
         group.variables = retry.groups[0].variables
-
-
-def _add_group(
-    changes: VariableChanges, members: dict[str, ValueDescription], namespace: dict[str, Any]
-) -> None:
-    stored = [name for name, description in members.items() if description.tree is not None]
-    tree, sidecar = (members[stored[0]].tree, members[stored[0]].sidecar) if stored else (None, b"")
-    if any(members[name].tree is not tree for name in stored):
-        serialized = serialize_group([changes.values[name] for name in stored], namespace)
-        tree, sidecar = build_tree(serialized.payload), serialized.sidecar
-    variables = {name: description.variable for name, description in members.items()}
-    changes.groups.append(Group(variables, tree.content if tree else NO_CONTENT, sidecar))
-    changes.pickles += [description.pickle for description in members.values()]
-    if tree is not None:
-        changes.trees.append(tree)
 
 
 def _partition_by_sharing(descriptions: dict[str, ValueDescription]) -> list[list[str]]:

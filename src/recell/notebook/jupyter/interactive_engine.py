@@ -70,6 +70,8 @@ class InteractiveEngine:
         engine, report, self._request = self.engine, request.report, request
         self.leave_idle_state()
         step = engine.restore_cell(report.index, request.source, is_interactive=True)
+        if isinstance(step, Miss):
+            step = self.executor.rebase_cell(report.index, request.source, step)
         if not isinstance(step, Miss):
             request.step = step
             self._shell.replay_messages(step.messages, report.index)

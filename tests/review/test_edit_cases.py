@@ -1,0 +1,66 @@
+"""Runs each notebook in cases/*.toml before and after an edit, and compares it with a fresh run.
+
+In every string, `<<old|new>>` stands for the text before and after the edit, `AUTHOR_DIRECTORY` for the
+directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a case are:
+
+    cells        the sources
+    files        text by relative path
+    environment  environment variables
+    prepare      Python source that runs in the directory before the first run, and again if edited
+    verify       Python source that runs in the directory after each run
+    colleague    whether the second run is another user's, in a copy of the directory
+    executed     the cells that the second run executes, if that matters
+    task_count   the number of COUNT calls in the second run, if that matters
+    requires     modules without which the case is skipped
+    known_defect why the case is expected to fail
+"""
+
+import importlib.util
+import re
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from tests.support.notebooks import Project
+
+EDIT = re.compile(r"<<(.*?)\|(.*?)>>", re.DOTALL)
+
+
+def load_cases():
+    for path in sorted(Path(__file__).with_name("cases").glob("*.toml")):
+        for name, case in tomllib.loads(path.read_text()).items():
+            missing = [module for module in case.get("requires", ()) if not importlib.util.find_spec(module)]
+            marks = [pytest.mark.skipif(bool(missing), reason=f"{missing} not installed")]
+            if "known_defect" in case:
+                marks.append(pytest.mark.xfail(reason=case["known_defect"]))
+            yield pytest.param(case, id=f"{path.stem}-{name}", marks=marks)
+
+
+def check_version(project, case, is_edited):
+    def expand_text(text):
+        text = text.replace("AUTHOR_DIRECTORY", "ROOT_DIRECTORY/project")
+        return EDIT.sub(lambda match: match[1 + is_edited], text).replace("ROOT_DIRECTORY", str(project.root))
+
+    def needs_applying(text):
+        return text is not None and (not is_edited or EDIT.search(text))
+
+    project.environment |= {name: expand_text(text) for name, text in case.get("environment", {}).items()}
+    for path, text in case.get("files", {}).items():
+        if needs_applying(text):
+            project.write_file(path, expand_text(text))
+    if needs_applying(case.get("prepare")):
+        project.run_python("-c", expand_text(case["prepare"]))
+    result = project.check(list(map(expand_text, case["cells"])), case.get("executed") if is_edited else None)
+    if "verify" in case:
+        project.run_python("-c", expand_text(case["verify"]))
+    return result
+
+
+@pytest.mark.parametrize("case", list(load_cases()))
+def test_edited_notebook_equals_fresh_run(cluster, tmp_path, case):
+    project = Project(tmp_path)
+    check_version(project, case, is_edited=False)
+    result = check_version(project.copy_for_colleague() if case.get("colleague") else project, case, True)
+    if "task_count" in case:
+        assert result.counts.total() == case["task_count"]

@@ -1,0 +1,118 @@
+"""The promise check on several machines: `python -m tests.promises --help`, and docs/promises.md."""
+
+import functools
+import json
+import sys
+import threading
+from collections import Counter
+from pathlib import Path
+
+import click
+
+from tests.promises.checker import Checker
+from tests.promises.faults import ACTIONS, TARGETS, FaultInjector
+from tests.promises.history import History, exchange_beacons
+from tests.promises.summary import summarize_history
+from tests.promises.workload import MAIN_SITE, PARTNER_SITE, Workload, run_in_threads
+from tests.support.cluster import LocalCluster
+
+PATH = click.Path(path_type=Path, resolve_path=True)
+MAX_LISTED_VIOLATIONS = 200
+
+
+@click.group()
+@click.option("--directory", type=PATH, default=".", help="Holds the cluster directories main and partner.")
+@click.option("--host", default="127.0.0.1", help="This machine's name in the host lists.")
+@click.pass_context
+def main(context, directory, host):
+    clusters = {site: directory / site for site in (MAIN_SITE, PARTNER_SITE)}
+    context.obj = Workload(clusters, directory / "work", History(directory / "history" / "events.jsonl"))
+    context.meta["host"] = host
+    if context.invoked_subcommand != "check":
+        context.obj.history.path.parent.mkdir(exist_ok=True)
+
+
+def create_injectors(workload):
+    host = click.get_current_context().meta["host"]
+    return {
+        site: FaultInjector(LocalCluster(directory), host, workload.history)
+        for site, directory in workload.cluster_directories.items()
+    }
+
+
+@main.command("start")
+@click.pass_obj
+def start_nodes(workload):
+    """Start this machine's nodes of both clusters."""
+    run_in_threads([injector.start_nodes for injector in create_injectors(workload).values()], 2)
+
+
+@main.command("beacon")
+@click.argument("receivers", nargs=-1)
+@click.option("--port", default=7400)
+@click.pass_context
+def run_beacon(context, receivers, port):
+    """Record the order of events across machines. A machine with users lists every host as RECEIVERS."""
+    exchange_beacons(context.obj.history, context.meta["host"], receivers, port)
+
+
+@main.command("users")
+@click.argument("names", nargs=-1, required=True)
+@click.option("--duration", default=600.0)
+@click.option("--reclaim-duration", default=400.0, help="Seconds during which GC keeps nothing unused.")
+@click.option("--long-pause", default=90.0, help="Seconds for which one notebook run is paused.")
+@click.option("--maintenance-interval", default=15.0, help="Mean seconds between GC cycles.")
+@click.option("--seed", default=0)
+@click.pass_obj
+def run_users(workload, names, duration, reclaim_duration, long_pause, maintenance_interval, seed):
+    """Run the workload as the users NAMES."""
+    workload.reclaim_duration, workload.long_pause, workload.seed = reclaim_duration, long_pause, seed
+    threading.Timer(duration, workload.stop_event.set).start()
+    workload.run_users(names, maintenance_interval)
+
+
+@main.command("fault")
+@click.argument("action", type=click.Choice(ACTIONS))
+@click.argument("target", type=click.Choice(TARGETS))
+@click.option("--duration", default=0.0)
+@click.pass_obj
+def inject_fault(workload, action, target, duration):
+    """Inject one fault into the main cluster, if TARGET is on this machine."""
+    create_injectors(workload)[MAIN_SITE].inject_fault(action, target, duration)
+
+
+@main.command("random-faults")
+@click.option("--mean-interval", default=30.0)
+@click.option("--max-duration", default=8.0)
+@click.pass_obj
+def inject_random_faults(workload, mean_interval, max_duration):
+    """Kill and pause this machine's nodes until this process is killed."""
+    functions = [
+        functools.partial(injector.inject_random_faults, mean_interval, max_duration, workload.stop_event)
+        for injector in create_injectors(workload).values()
+    ]
+    run_in_threads(functions, len(functions))
+
+
+@main.command("verify")
+@click.option("--threads", default=8)
+@click.pass_obj
+def verify_history(workload, threads):
+    """After the last fault, read everything that this machine's users had acknowledged."""
+    workload.verify_history(threads)
+
+
+@main.command("check")
+@click.argument("histories", nargs=-1, required=True, type=PATH)
+def check_histories(histories):
+    """Check the history files of all machines. Exits with status 1 on a violation."""
+    checker = Checker(histories)
+    violations = checker.find_violations()
+    for violation in violations[:MAX_LISTED_VIOLATIONS]:
+        click.echo(f"{violation.rule}: {violation.detail}", err=True)
+    counts = Counter(violation.rule for violation in violations)
+    click.echo(json.dumps({**summarize_history(checker), "violations": counts}))
+    sys.exit(bool(violations))
+
+
+main()

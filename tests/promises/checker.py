@@ -1,0 +1,222 @@
+"""Checks recorded histories against the promises in docs/promises.md. It never reads a timestamp."""
+
+import collections
+import itertools
+import re
+import signal
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from tests.promises.history import Event, happens_before, read_events
+from tests.promises.operations import Operation, find_commits, group_operations
+from tests.promises.workload import MAIN_SITE
+
+UNAVAILABLE = re.compile(r"The cluster (is unreachable|was unavailable)")
+NOT_FOUND = re.compile(r"There is no (notebook|checkpoint)")
+SESSION_EXPIRED = re.compile(r"was not committed: this client was disconnected")
+
+
+class Violation(NamedTuple):
+    rule: str
+    detail: str
+
+
+class Retention(NamedTuple):
+    """A value is saved from `start` on, and GC must spare it until `end`, or forever if that is None."""
+
+    start: Event
+    end: Event | None
+    operation: Operation
+
+
+class Checker:
+    def __init__(self, paths: Iterable[Path]) -> None:
+        self.events = [event for path in paths for event in read_events(path)]
+        self.operations = list(group_operations(self.events).values())
+        self.commits = find_commits(self.operations)
+        self.retentions = self._find_retentions()
+        self._reclaim_intervals = self._find_reclaim_intervals()
+
+    def find_violations(self) -> list[Violation]:
+        rules = {
+            "intact-content": self._check_content,
+            "one-result": self._check_unique_results,
+            "consistent-inputs": self._check_inputs,
+            "no-rerun": self._check_reruns,
+            "identical-restore": self._check_restores,
+            "durable-name": self._check_names,
+            "explained-failure": self._check_failures,
+            "complete-history": self._check_completeness,
+        }
+        return [Violation(rule, detail) for rule, check in rules.items() for detail in check()]
+
+    def select_operations(self, action: str) -> list[Operation]:
+        return [operation for operation in self.operations if operation["action"] == action]
+
+    def select_events(self, kind: str) -> list[Event]:
+        return [event for event in self.events if event["kind"] == kind]
+
+    def is_saved_throughout(self, retention: Retention, start: Event, end: Event) -> bool:
+        return happens_before(retention.start, start) and not self._may_be_reclaimed(retention, end)
+
+    def _find_retentions(self) -> dict[str, dict[str, list[Retention]]]:
+        """Return the retentions at the main site, by key and nonce."""
+        releases = {commit.operation: commit.release for commit in itertools.chain(*self.commits.values())}
+        retentions: dict[str, Any] = collections.defaultdict(lambda: collections.defaultdict(list))
+        for operation in self.operations:
+            # A load reads by digest, not through the index, so it may return a value whose entry is gone.
+            if operation["site"] == MAIN_SITE and operation["action"] != "load":
+                end = releases.get(operation, operation.disconnection or operation.completion)
+                for read in operation.reads:
+                    for key, nonce in read["values"].items():
+                        retentions[key][nonce].append(Retention(read, end, operation))
+        return dict(retentions)
+
+    def _find_reclaim_intervals(self) -> list[tuple[Event, Event | None]]:
+        """Return the span of each `gc --keep-unused 0s`. A failed one lasts until a later cycle succeeds."""
+        cycles = [cycle for cycle in self.select_operations("gc") if cycle["site"] == MAIN_SITE]
+
+        def find_end(cycle: Operation) -> Event | None:
+            later = [other.success for other in cycles if happens_before(cycle.completion, other.invocation)]
+            return next(filter(None, later), None)
+
+        return [
+            (cycle.invocation, cycle.success or find_end(cycle))
+            for cycle in cycles
+            if cycle["keep_unused"] == "0s"
+        ]
+
+    def _may_be_reclaimed(self, retention: Retention, event: Event) -> bool:
+        """Return whether GC may have run between the end of `retention` and `event`."""
+        return not happens_before(event, retention.end) and any(
+            not happens_before(end, retention.end) and not happens_before(event, start)
+            for start, end in self._reclaim_intervals
+        )
+
+    def _check_content(self) -> Iterator[str]:
+        executed = {(event["key"], event["nonce"]) for event in self.select_events("execution")}
+        for operation in self.operations:
+            for read in operation.reads:
+                for key in read.fields.get("corrupt_keys", ()):
+                    yield f"{operation} read wrong bytes for {key}"
+                for key, nonce in read["values"].items():
+                    if (key, nonce) not in executed:
+                        yield f"{operation} read {key}={nonce}, which no execution produced"
+
+    def _check_inputs(self) -> Iterator[str]:
+        for operation in self.operations:
+            for read in operation.reads:
+                for key in read.fields.get("inconsistent_keys", ()):
+                    yield f"{operation} read {key} beside inputs that it was not computed from"
+                if "topic" in operation.invocation.fields:
+                    for key in read["values"]:
+                        if not _is_requested(key, operation):
+                            yield f"{operation} read {key}, which belongs to another topic or variant"
+
+    def _check_unique_results(self) -> Iterator[str]:
+        def may_precede(earlier: list[Retention], later: list[Retention]) -> bool:
+            return all(self._may_be_reclaimed(old, new.start) for old in earlier for new in later)
+
+        for key, by_nonce in self.retentions.items():
+            for first, second in itertools.combinations(by_nonce.values(), 2):
+                if not may_precede(first, second) and not may_precede(second, first):
+                    yield f"{first[0].operation} and {second[0].operation} read different values of {key}"
+
+    def _check_reruns(self) -> Iterator[str]:
+        for operation in self.operations:
+            for execution in operation.executions:
+                key = execution["key"]
+                if "checkpoint" in operation.invocation.fields:
+                    yield f"{operation} executed {key}, which is in its checkpoint"
+                    continue
+                for retention in itertools.chain(*self.retentions.get(key, {}).values()):
+                    if self.is_saved_throughout(retention, operation.invocation, execution):
+                        yield f"{operation} executed {key}, which {retention.operation} had read before"
+                        break
+
+    def _check_restores(self) -> Iterator[str]:
+        """Every view of a checkpoint, at any site, has the same values and variable digests."""
+        first_views: dict[tuple[str, str], tuple[Operation, object]] = {}
+        for operation in self.operations:
+            if not (success := operation.success):
+                continue
+            checkpoint = (success.fields | operation.invocation.fields).get("checkpoint")
+            if operation["action"] in ("export", "import") and success["checkpoint"] != checkpoint:
+                yield f"{operation} returned checkpoint {success['checkpoint']}; expected {checkpoint}"
+            for event, field in itertools.product({*operation.reads, success}, ("values", "digests")):
+                if checkpoint and field in event.fields:
+                    other, expected = first_views.setdefault((checkpoint, field), (operation, event[field]))
+                    if event[field] != expected:
+                        yield f"{operation} and {other} read different {field} from checkpoint {checkpoint}"
+
+    def _check_names(self) -> Iterator[str]:
+        """A listing shows the outcome of a name's last change, if that was acknowledged before it began."""
+        for listing, ((site, name), commits) in itertools.product(
+            self.select_operations("list"), self.commits.items()
+        ):
+            if not listing.success or listing["site"] != site:
+                continue
+            started = [c for c in commits if not happens_before(listing.success, c.operation.invocation)]
+            if not started or not happens_before(started[-1].operation.success, listing.invocation):
+                continue
+            commit, head = started[-1], listing.success["heads"].get(name)
+            if happens_before(listing.success, commit.release):
+                if head != commit.checkpoint:
+                    yield f"{listing} shows {name} at {head}; expected {commit.checkpoint}"
+            elif head and happens_before(commit.removal.success, listing.invocation):
+                yield f"{listing} shows {name} after {commit.removal}"
+
+    def _check_failures(self) -> Iterator[str]:
+        """At most one disk is lost at a time, so missing content and fsck findings are never explained."""
+        verifications = {event.host: event for event in self.select_events("verification")}
+        long_pauses = [event for event in self.select_events("fault") if "session timeout" in event["fault"]]
+        for operation in self.operations:
+            if not (failure := operation.failure):
+                continue
+            output = failure["output"]
+            is_explained = (
+                failure["status"] == -signal.SIGKILL
+                or UNAVAILABLE.search(output)
+                or (SESSION_EXPIRED.search(output) and any(_is_during(p, operation) for p in long_pauses))
+                or ((NOT_FOUND.search(output) or _is_miss(operation)) and self._may_be_absent(operation))
+            )
+            if not is_explained or not happens_before(operation.invocation, verifications.get(failure.host)):
+                yield f"{operation} exited with status {failure['status']}: {output}"
+
+    def _may_be_absent(self, operation: Operation) -> bool:
+        """Return whether no acknowledged checkpoint that `operation` names was retained until it ended."""
+        arguments = operation.invocation.fields
+        return all(
+            commit.removal is not operation and not happens_before(operation.completion, commit.release)
+            for commit in self.commits.get((operation["site"], arguments.get("name")), ())
+            if commit.checkpoint and commit.checkpoint == arguments.get("checkpoint", commit.checkpoint)
+        )
+
+    def _check_completeness(self) -> Iterator[str]:
+        operation_ids = {operation["id"] for operation in self.operations}
+        if unknown_ids := {event["id"] for event in self.select_events("execution")} - operation_ids:
+            yield f"{len(unknown_ids)} operations caused executions but are in no history"
+        user_hosts = {operation.invocation.host for operation in self.operations}
+        for host in user_hosts - {event.host for event in self.select_events("verified")}:
+            yield f"the final verification did not finish on {host}"
+        if not self.retentions:
+            yield "no result was acknowledged"
+
+
+def _is_requested(key: str, operation: Operation) -> bool:
+    stage, topic, *numbers = key.partition("<")[0].split("/")
+    has_variant = stage not in ("sample", "state")
+    return int(topic) == operation["topic"] and (not has_variant or int(numbers[0]) in operation["variants"])
+
+
+def _is_miss(operation: Operation) -> bool:
+    return operation["action"] == "load" and "ContentMissingError" in operation.failure["output"]
+
+
+def _is_during(fault: Event, operation: Operation) -> bool:
+    return (
+        fault["user"] == operation["user"]
+        and happens_before(operation.invocation, fault)
+        and happens_before(fault, operation.completion)
+    )

@@ -1,0 +1,50 @@
+"""A workload on a local cluster, whose store nodes may have a seeded defect."""
+
+import dataclasses
+import os
+from pathlib import Path
+
+import pytest
+
+from tests.promises.checker import Checker
+from tests.promises.defects import drop_unsynced_writes
+from tests.promises.faults import FaultInjector
+from tests.promises.history import History
+from tests.promises.workload import MAIN_SITE, Workload
+from tests.support.cluster import LocalCluster
+
+
+@dataclasses.dataclass
+class LocalRun:
+    cluster: LocalCluster
+    workload: Workload
+    injector: FaultInjector
+
+    def cut_power(self) -> None:
+        """Kill every node, discard their unsynced writes and start them again."""
+        self.workload.history.append("fault", fault="power loss")
+        self.cluster.kill_nodes()
+        drop_unsynced_writes(self.cluster.path)
+        self.injector.start_nodes()
+
+    def verify_history(self) -> Checker:
+        self.workload.verify_history(thread_count=3)
+        return Checker([self.workload.history.path])
+
+
+@pytest.fixture
+def start_run(create_cluster, tmp_path, monkeypatch):
+    def start_local_run(defect: str | None = None, workers: int = 1) -> LocalRun:
+        patch_directory, history = tmp_path / "patches", History(tmp_path / "history" / "events.jsonl")
+        history.path.parent.mkdir()
+        patch_directory.mkdir()
+        (patch_directory / "defects.py").symlink_to(Path(__file__).with_name("defects.py"))
+        (patch_directory / "sitecustomize.py").write_text(
+            f"import defects\ndefects.patch_store_node({defect!r})\n"
+        )
+        monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
+        cluster = create_cluster(workers=workers)
+        workload = Workload({MAIN_SITE: cluster.path}, tmp_path / "work", history)
+        return LocalRun(cluster, workload, FaultInjector(cluster, "127.0.0.1", history, seed=0))
+
+    return start_local_run

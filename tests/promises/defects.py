@@ -1,0 +1,102 @@
+"""Patches for store node processes: seeded defects, and two faults that signals cannot produce.
+
+A generated `sitecustomize` module calls `patch_store_node`, so the product has no switch for any of them.
+"""
+
+import fcntl
+import os
+import sys
+from pathlib import Path
+
+ISOLATION_MARKER = "{node_id}.isolated"
+
+
+def patch_store_node(defect: str | None) -> None:
+    node_files = [Path(argument) for argument in sys.orig_argv if "/nodes/store-" in argument]
+    if node_files:
+        _track_unsynced_writes()
+        _support_coordinator_isolation(Path(ISOLATION_MARKER.format(node_id=node_files[0].stem)))
+        if defect:
+            globals()[defect]()
+
+
+def drop_unsynced_writes(data_directory: Path) -> None:
+    """Do to a killed node's packs what a power loss would."""
+    for marker in data_directory.rglob("*.pack.unsynced"):
+        if marker.with_suffix("").exists():
+            os.truncate(marker.with_suffix(""), int(os.readlink(marker)))
+        marker.unlink()
+
+
+def _track_unsynced_writes() -> None:
+    """Keep the offset of each pack's first unsynced write in a symbolic link beside it."""
+    write = os.pwrite
+
+    def get_marker(descriptor: int) -> Path:
+        return Path(os.readlink(f"/proc/self/fd/{descriptor}") + ".unsynced")
+
+    def write_and_mark(descriptor, data, offset, sync_flag=os.O_DSYNC):
+        if not fcntl.fcntl(descriptor, fcntl.F_GETFL) & sync_flag and not get_marker(descriptor).is_symlink():
+            get_marker(descriptor).symlink_to(str(offset))
+        return write(descriptor, data, offset)
+
+    def sync_and_unmark(descriptor, sync=os.fsync):
+        sync(descriptor)
+        if isinstance(descriptor, int):
+            get_marker(descriptor).unlink(missing_ok=True)
+
+    os.pwrite, os.fsync, os.fdatasync = write_and_mark, sync_and_unmark, sync_and_unmark
+
+
+def _support_coordinator_isolation(marker: Path) -> None:
+    """While `marker` exists in the cluster directory, the node cannot read the placement map."""
+    from recell.cluster.replication.tracker import PlacementTracker
+    from recell.formats.errors import ClusterUnavailableError
+
+    adopt_snapshot = PlacementTracker._adopt_snapshot
+
+    async def adopt_unless_isolated(self):
+        if marker.exists():
+            raise ClusterUnavailableError("the coordinator is unreachable")
+        await adopt_snapshot(self)
+
+    PlacementTracker._adopt_snapshot = adopt_unless_isolated
+
+
+def acknowledge_one_copy() -> None:
+    """A primary confirms writes that it has not sent to its backups."""
+    from recell.cluster.replication.replicator import Replicator
+
+    register_writes = Replicator._register_writes
+    Replicator._register_writes = lambda self, changes: register_writes(self, changes) and {}
+
+
+def skip_fsync() -> None:
+    """Packs are opened without O_DSYNC."""
+    os.O_DSYNC = 0
+
+
+def skip_fence() -> None:
+    """A backup applies and confirms the writes of a primary whose epoch has ended."""
+    from msgspec.structs import replace
+
+    from recell.cluster.replication.backup import Backup
+
+    receive_batch = Backup._receive_batch
+
+    async def receive_any_epoch(self, batch, peer):
+        return replace(await receive_batch(self, batch, peer), version=batch.version)
+
+    Backup._receive_batch = receive_any_epoch
+    Backup._select_unfenced = lambda self, changes, version: changes
+
+
+def let_last_write_win() -> None:
+    """Publishing replaces the entry of the same variant."""
+    from recell.cluster.replication import primary
+
+    def replace_entry(entries, entry):
+        entries[:] = [*(stored for stored in entries if stored.variant != entry.variant), entry]
+        return True
+
+    primary._add_entry = replace_entry

@@ -1,0 +1,79 @@
+"""Faults of the node processes on this machine."""
+
+import asyncio
+import random
+import shutil
+import threading
+import time
+
+from recell.cluster.config import NodeConfig
+from recell.formats.errors import ClusterError
+from recell.server.administration import wait_for_recovery
+from recell.server.cluster_status import get_cluster_status
+from recell.server.etcd_member import call_gateway
+from tests.promises.history import History
+from tests.support.cluster import LocalCluster
+
+TARGETS = ("store", "worker", "etcd", "controller", "etcd-leader")
+ACTIONS = ("kill", "pause", "replace-disk")
+RECOVERY_TIMEOUT = 12
+
+
+class FaultInjector:
+    """Acts on the nodes of `cluster` whose address is on `host`."""
+
+    def __init__(self, cluster: LocalCluster, host: str, history: History, seed: int | None = None) -> None:
+        self._cluster = cluster
+        self._config = cluster.config
+        self._nodes = [node for node in self._config.nodes if node.host == host]
+        self._history = history
+        self._random = random.Random(seed)
+
+    def start_nodes(self) -> None:
+        self._cluster.start_nodes(*(node.id for node in self._nodes))
+
+    def inject_fault(self, action: str, target: str, duration: float) -> None:
+        """Apply `action` for `duration` seconds to one local node that matches `target`, if there is one.
+
+        A disk is replaced only if every partition has all of its replicas.
+        """
+        if not (nodes := [node for node in self._nodes if self._is_target(node, target)]):
+            return
+        if action == "replace-disk" and not self.wait_for_replicas(RECOVERY_TIMEOUT):
+            return
+        cluster, node_id = self._cluster, self._random.choice(nodes).id
+        if cluster.get_pid(node_id) is None:
+            return
+        self._history.append("fault", fault=f"{action} {target}", node=node_id, duration=duration)
+        if action == "pause":
+            cluster.pause_node(node_id)
+            time.sleep(duration)
+            cluster.resume_node(node_id)
+            return
+        cluster.kill_nodes(node_id)
+        if action == "replace-disk":
+            shutil.rmtree(cluster.get_data_directory(node_id))
+        time.sleep(duration)
+        cluster.start_nodes(node_id)
+
+    def inject_random_faults(self, mean_interval: float, max_duration: float, stop: threading.Event) -> None:
+        """Kill and pause nodes. Machines do this independently, so their faults overlap."""
+        while not stop.wait(self._random.expovariate(1 / mean_interval)):
+            action, target = self._random.choice(["kill", "pause"]), self._random.choice(TARGETS)
+            self.inject_fault(action, target, self._random.uniform(0, max_duration))
+
+    def wait_for_replicas(self, timeout: float) -> bool:
+        try:
+            asyncio.run(asyncio.wait_for(wait_for_recovery(self._config, print), timeout))
+        except (TimeoutError, ClusterError):
+            return False
+        return True
+
+    def _is_target(self, node: NodeConfig, target: str) -> bool:
+        if target == "controller" and "store" in node.roles:
+            statuses = get_cluster_status(self._config)
+            return any(item.id == node.id and item.metrics.get("store_is_controller") for item in statuses)
+        if target == "etcd-leader" and "etcd" in node.roles:
+            status = call_gateway(self._config, node, "maintenance/status", {})
+            return status is not None and status.get("leader") == status["header"]["member_id"]
+        return target in node.roles

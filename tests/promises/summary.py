@@ -1,0 +1,37 @@
+"""Counts that show how much a history exercised."""
+
+import itertools
+from collections import Counter
+from typing import Any
+
+from tests.promises.checker import Checker
+
+
+def summarize_history(checker: Checker) -> dict[str, Any]:
+    """`late_executions` were requested before their task was saved, but started afterwards."""
+    executions = checker.select_events("execution")
+    outcomes: dict[str, Counter[str]] = {}
+    for operation in checker.operations:
+        outcome = operation.completion["kind"] if operation.completion else "interrupted"
+        outcomes.setdefault(operation["action"], Counter())[outcome] += 1
+    cycles = [cycle.success for cycle in checker.select_operations("gc") if cycle.success]
+    return {
+        "machines": len({event.host for event in checker.events}),
+        "users": len({operation["user"] for operation in checker.operations} - {"admin"}),
+        "operations": len(checker.operations),
+        "outcomes": outcomes,
+        "faults": Counter(event["fault"] for event in checker.select_events("fault")),
+        "values_read": sum(len(read["values"]) for item in checker.operations for read in item.reads),
+        "keys": len(checker.retentions),
+        "saved_values": sum(map(len, checker.retentions.values())),
+        "executions": len(executions),
+        "late_executions": sum(
+            any(
+                checker.is_saved_throughout(retention, execution, execution)
+                for retention in itertools.chain(*checker.retentions.get(execution["key"], {}).values())
+            )
+            for execution in executions
+        ),
+        "reclaimed_entries": sum(cycle["reclaimed_entries"] for cycle in cycles),
+        "reclaimed_bytes": sum(cycle["reclaimed_bytes"] for cycle in cycles),
+    }

@@ -1,0 +1,94 @@
+"""The nondeterministic tasks of the workload. Each user's directory gets a copy, as a local module.
+
+Every execution draws a nonce, so a second result for one fingerprint is visible. A value's payload follows
+from its nonce, so any reader can verify every byte without recell's digests.
+"""
+
+import hashlib
+import json
+import os
+import time
+import zlib
+
+import recell
+
+SAMPLE_COUNT = 16
+VARIANTS = (0, 1, 2)
+MULTI_CHUNK_SIZE = 2_500_000
+# Every task result of this topic fits in its index entry, so publishing needs no upload.
+INLINE_TOPIC = 1
+# Executions block while the history's path with this suffix exists.
+BARRIER_SUFFIX = ".barrier"
+
+
+def get_untracked_variable(name):
+    """Read an environment variable without making it an input, as `os.environ[name]` would."""
+    return os.environ._data[name.encode()].decode()
+
+
+def log_event(kind, **fields):
+    """Append to this machine's history, on behalf of the operation that caused this code to run."""
+    event = {"kind": kind, "id": get_untracked_variable("PROMISE_OPERATION"), **fields}
+    with open(get_untracked_variable("PROMISE_HISTORY"), "ab", buffering=0) as file:
+        file.write(f"\n{json.dumps(event)}\n".encode())
+
+
+def generate_payload(key, nonce, size):
+    return hashlib.shake_128(f"{key}={nonce}".encode()).digest(size)
+
+
+def create_value(name, inputs=(), size=0):
+    """`key` identifies the computation as a fingerprint should: by `name` and the values of `inputs`."""
+    key, nonce = compute_key(name, inputs), os.urandom(5).hex()
+    log_event("execution", key=key, nonce=nonce)
+    while os.path.exists(get_untracked_variable("PROMISE_HISTORY") + BARRIER_SUFFIX):
+        time.sleep(0.01)
+    time.sleep(0.3 if zlib.crc32(name.encode()) % 32 == 0 else 0.003)
+    return {"key": key, "nonce": nonce, "size": size, "payload": generate_payload(key, nonce, size)}
+
+
+def compute_key(name, inputs):
+    nonces = "".join(value["nonce"] for value in inputs)
+    return f"{name}<{hashlib.sha256(nonces.encode()).hexdigest()[:8]}" if inputs else name
+
+
+def choose_size(topic, index):
+    if index == 0 and topic % 3 == 0:
+        return MULTI_CHUNK_SIZE
+    return 20_000 if index % 4 == 0 and topic != INLINE_TOPIC else 0
+
+
+@recell.task
+def draw_sample(index, topic):
+    return create_value(f"sample/{topic}/{index}", size=choose_size(topic, index))
+
+
+@recell.task
+def transform_sample(index, sample, topic, variant):
+    return create_value(f"transform/{topic}/{variant}/{index}", [sample], choose_size(topic, index + 1))
+
+
+@recell.task
+def combine_values(values, topic, variant):
+    return create_value(f"combine/{topic}/{variant}", values)
+
+
+def describe_values(samples, transformed, combined, *cell_values):
+    """Return the nonce of each key, and the keys whose bytes or inputs are wrong."""
+    values = [*samples, *transformed, combined, *cell_values]
+    inputs = [*([] for _ in samples), *([sample] for sample in samples), transformed]
+    if cell_values:
+        inputs += [[], [cell_values[0], combined]]
+    return {
+        "values": {value["key"]: value["nonce"] for value in values},
+        "corrupt_keys": [
+            value["key"]
+            for value in values
+            if value["payload"] != generate_payload(value["key"], value["nonce"], value["size"])
+        ],
+        "inconsistent_keys": [
+            value["key"]
+            for value, expected in zip(values, inputs, strict=True)
+            if value["key"] != compute_key(value["key"].partition("<")[0], expected)
+        ],
+    }

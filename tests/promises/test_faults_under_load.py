@@ -1,0 +1,59 @@
+"""The short form of the promise check."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.promises.history import read_events
+from tests.promises.operations import group_operations
+from tests.promises.workload import MAIN_SITE, PARTNER_SITE
+from tests.support.cluster import wait_until
+
+USERS = ("ada", "ben", "cyd")
+FAULTS = (
+    ("kill", "store", 0.5),
+    ("pause", "controller", 3),
+    ("kill", "worker", 0),
+    ("replace-disk", "store", 0),
+    ("pause", "worker", 3),
+    ("kill", "controller", 0.5),
+    ("replace-disk", "store", 0),
+)
+REQUIRED_OPERATIONS = {
+    *((MAIN_SITE, action) for action in ("compute", "run", "load", "delete", "gc", "export")),
+    *((PARTNER_SITE, action) for action in ("import", "load", "run")),
+}
+
+
+def test_promises_hold_under_faults(start_run, create_cluster):
+    run, partner = start_run(workers=2), create_cluster(stores=2, workers=1)
+    workload = run.workload
+    workload.cluster_directories[PARTNER_SITE] = partner.path
+    workload.reclaim_duration, workload.topic_interval = float("inf"), 4
+    for user in USERS:
+        run.cluster.issue_credential(user)
+        partner.issue_credential(user)
+
+    def list_successes():
+        assert not users.done(), users.exception()
+        workload.stop_event.wait(0.3)
+        operations = group_operations(read_events(workload.history.path)).values()
+        return [(operation["site"], operation["action"]) for operation in operations if operation.success]
+
+    def wait_for_successes(count):
+        expected_count = len(list_successes()) + count
+        wait_until(lambda: len(list_successes()) >= expected_count, timeout=300)
+
+    with ThreadPoolExecutor(1) as executor:
+        users = executor.submit(workload.run_users, USERS, maintenance_interval=4)
+        try:
+            for fault in FAULTS:
+                wait_for_successes(3)
+                run.injector.inject_fault(*fault)
+            wait_until(lambda: REQUIRED_OPERATIONS.issubset(list_successes()), timeout=300)
+            workload.reclaim_duration = 0
+            wait_for_successes(6)
+            run.cut_power()
+        finally:
+            workload.stop_event.set()
+        users.result()
+
+    assert run.verify_history().find_violations() == []

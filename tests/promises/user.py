@@ -1,0 +1,172 @@
+"""One user's operations. Each is a new process on the public interface, recorded in the history."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+from tests.promises.history import History
+from tests.support.cluster import RECELL_COMMAND
+
+OPERATION_TIMEOUT = 300
+CELLS = (
+    "import json\nimport tasks",
+    "topic = {topic}\nindexes = range(tasks.SAMPLE_COUNT)",
+    "samples = tasks.draw_sample.map(indexes, topic=topic)",
+    "state = tasks.create_value('state/%d' % topic, size=tasks.choose_size(topic + 1, 0))",
+    "variant = {variant}",
+    "transformed = tasks.transform_sample.map(indexes, samples, topic=topic, variant=variant)\n"
+    "combined = tasks.combine_values.submit(transformed, topic, variant)",
+    "summary = tasks.create_value('summary/%d/%d' % (topic, variant), [state, combined.result()])",
+    "print(json.dumps(tasks.describe_values(\n"
+    "    samples.result(), transformed.result(), combined.result(), state, summary)))",
+)
+
+Result = dict[str, Any]
+Interference = Callable[[subprocess.Popen], object]
+
+
+@dataclasses.dataclass(frozen=True)
+class User:
+    """`site` names the cluster in the history. An operation returns None if it fails."""
+
+    name: str
+    site: str
+    cluster_file: Path
+    directory: Path
+    history: History
+
+    def __post_init__(self) -> None:
+        self.directory.mkdir(parents=True, exist_ok=True)
+        for file_name in ("tasks.py", "script.py"):
+            shutil.copy(Path(__file__).with_name(file_name), self.directory)
+
+    def compute_topic(
+        self, topic: int, variants: Sequence[int], interfere: Interference | None = None
+    ) -> Result | None:
+        command = [sys.executable, "script.py", "compute", topic, *variants]
+        return self._run_process("compute", command, interfere, topic=topic, variants=variants)
+
+    def load_checkpoint(self, name: str, checkpoint: str) -> Result | None:
+        command = [sys.executable, "script.py", "load", f"{name}@{checkpoint}"]
+        return self._run_process("load", command, name=name, checkpoint=checkpoint)
+
+    def run_notebook(
+        self, name: str, topic: int, variant: int, interfere: Interference | None = None
+    ) -> Result | None:
+        path = self.directory / "analysis.ipynb"
+        write_notebook(path, [source.format(topic=topic, variant=variant) for source in CELLS])
+        return self.run_notebook_file(name, path, interfere, topic=topic, variants=[variant])
+
+    def run_notebook_file(
+        self, name: str, path: Path, interfere: Interference | None = None, **arguments: object
+    ) -> Result | None:
+        output, report = path.with_name("output.ipynb"), path.with_name("report.json")
+
+        def read_result(stdout: str) -> Result:
+            outputs = json.loads(output.read_text())["cells"][-1]["outputs"]
+            text = "".join("".join(item["text"]) for item in outputs if item["name"] == "stdout")
+            return {"checkpoint": json.loads(report.read_text())["checkpoint"], **json.loads(text)}
+
+        command = [*RECELL_COMMAND, "run", path, "--name", name, "-o", output, "--report", report]
+        return self._run_process("run", command, interfere, read_result, name=name, **arguments)
+
+    def show_checkpoint(self, name: str, checkpoint: str) -> Result | None:
+        def read_result(stdout: str) -> Result:
+            return {"digests": {key: item["digest"] for key, item in json.loads(stdout)["variables"].items()}}
+
+        command = [*RECELL_COMMAND, "show", f"{name}@{checkpoint}", "--json"]
+        return self._run_process("show", command, None, read_result, name=name, checkpoint=checkpoint)
+
+    def list_notebooks(self) -> Result | None:
+        def read_result(stdout: str) -> Result:
+            return {"heads": {item["name"]: item["checkpoint"] for item in json.loads(stdout)["notebooks"]}}
+
+        return self._run_process("list", [*RECELL_COMMAND, "list", "--json"], None, read_result)
+
+    def delete_notebook(self, name: str) -> Result | None:
+        return self._run_process("delete", [*RECELL_COMMAND, "delete", name], name=name)
+
+    def prune_notebook(self, name: str) -> Result | None:
+        return self._run_process("prune", [*RECELL_COMMAND, "prune", name, "--keep", 1], name=name)
+
+    def collect_garbage(self, keep_unused: str) -> Result | None:
+        command = [*RECELL_COMMAND, "gc", "--keep-unused", keep_unused, "--json"]
+        return self._run_process("gc", command, None, json.loads, keep_unused=keep_unused)
+
+    def check_store(self) -> Result | None:
+        return self._run_process("fsck", [*RECELL_COMMAND, "fsck", "--json"], None, json.loads)
+
+    def export_bundle(
+        self, name: str, checkpoint: str, bundle: Path, interfere: Interference | None = None
+    ) -> Result | None:
+        command = [*RECELL_COMMAND, "export", f"{name}@{checkpoint}", bundle, "--json"]
+        return self._run_process("export", command, interfere, json.loads, name=name, checkpoint=checkpoint)
+
+    def import_bundle(self, name: str, export: Result, output_directory: Path) -> Result | None:
+        command = [*RECELL_COMMAND, "import", export["location"], "--name", name, "-o", output_directory]
+        command += ["--expect-digest", export["digest"], "--json"]
+        checkpoint = export["checkpoint"]
+        return self._run_process("import", command, None, json.loads, name=name, checkpoint=checkpoint)
+
+    def _run_process(
+        self,
+        action: str,
+        command: Sequence[object],
+        interfere: Interference | None = None,
+        read_result: Callable[[str], Result] = lambda stdout: {},
+        **arguments: object,
+    ) -> Result | None:
+        operation_id = os.urandom(6).hex()
+        environment = os.environ | {
+            "RECELL_CLUSTER": str(self.cluster_file),
+            "RECELL_HOME": str(self.directory.with_name(f"{self.directory.name}-home")),
+            "RECELL_IGNORE_PATHS": str(self.history.path.parent),
+            "PROMISE_HISTORY": str(self.history.path),
+            "PROMISE_OPERATION": operation_id,
+        }
+        self.history.append(
+            "invocation", id=operation_id, action=action, user=self.name, site=self.site, **arguments
+        )
+        with subprocess.Popen(
+            list(map(str, command)),
+            cwd=self.directory,
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as process:
+            try:
+                if interfere:
+                    interfere(process)
+                stdout, stderr = process.communicate(timeout=OPERATION_TIMEOUT)
+                status = process.returncode
+            except subprocess.TimeoutExpired:
+                status, stdout, stderr = None, "", f"no response within {OPERATION_TIMEOUT} s"
+            finally:
+                process.kill()
+        if status != 0:
+            self.history.append("failure", id=operation_id, status=status, output=(stdout + stderr)[-3000:])
+            return None
+        result = read_result(stdout)
+        self.history.append("success", id=operation_id, **result)
+        return result
+
+
+def write_notebook(path: Path, sources: Sequence[str]) -> None:
+    empty_cell = {"cell_type": "code", "metadata": {}, "outputs": [], "execution_count": None}
+    cells = [{**empty_cell, "source": source} for source in sources]
+    path.write_text(json.dumps({"nbformat": 4, "nbformat_minor": 4, "metadata": {}, "cells": cells}))
+
+
+def is_running_after(process: subprocess.Popen, delay: float) -> bool:
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(delay)
+    return process.returncode is None

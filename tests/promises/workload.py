@@ -1,0 +1,221 @@
+"""Concurrent users whose work overlaps, and the final reading of everything that they were promised.
+
+A topic is one family of tasks. All users move through the topics at the same rate, so they race on the
+newest and revisit older ones. Notebooks of odd topics are deleted again, so that GC has work to do.
+"""
+
+import collections
+import dataclasses
+import functools
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.promises.history import History, read_events
+from tests.promises.operations import find_commits, group_operations
+from tests.promises.tasks import VARIANTS
+from tests.promises.user import Result, User, is_running_after
+
+MAIN_SITE, PARTNER_SITE = "main", "partner"
+EXPORT_ATTEMPTS = 3
+
+
+@dataclasses.dataclass
+class Workload:
+    """`cluster_directories` has, by site, a directory with `users/<name>.toml` and `cluster.toml`.
+
+    `gc --keep-unused 0s` runs for the first `reclaim_duration` seconds. Later results must all survive.
+    Midway through that period, one notebook run is paused for `long_pause` seconds.
+    """
+
+    cluster_directories: dict[str, Path]
+    work_directory: Path
+    history: History
+    reclaim_duration: float = 0
+    topic_interval: float = 1
+    long_pause: float = 0
+    seed: int = 0
+    stop_event: threading.Event = dataclasses.field(default_factory=threading.Event)
+    revisions: list[tuple[str, str]] = dataclasses.field(default_factory=list)
+    gc_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
+    start_time: float = dataclasses.field(default_factory=time.monotonic)
+
+    @property
+    def elapsed_time(self) -> float:
+        return time.monotonic() - self.start_time
+
+    @property
+    def keep_unused(self) -> str:
+        return "0s" if self.elapsed_time < self.reclaim_duration else "14d"
+
+    def create_user(self, name: str, site: str = MAIN_SITE) -> User:
+        """Return a user with a new directory and an empty client cache."""
+        file_name = "cluster.toml" if name == "admin" else f"users/{name}.toml"
+        directory = self.work_directory / f"{name}-{os.urandom(4).hex()}"
+        return User(name, site, self.cluster_directories[site] / file_name, directory, self.history)
+
+    def run_users(self, names: Sequence[str], maintenance_interval: float) -> None:
+        """Run until `stop_event` is set. Each site gets a GC or fsck about every `maintenance_interval`."""
+        functions = [RandomUser(self, name).run_operations for name in names]
+        functions += [
+            functools.partial(self._run_maintenance, site, maintenance_interval)
+            for site in self.cluster_directories
+        ]
+        run_in_threads(functions, len(functions))
+
+    def verify_history(self, thread_count: int) -> None:
+        """Read every result and remaining checkpoint in this machine's history again."""
+        operations = group_operations(read_events(self.history.path)).values()
+        self.history.append("verification")
+        readers = {site: self.create_user("admin", site) for site in self.cluster_directories}
+        variants_by_topic = collections.defaultdict(set)
+        for operation in operations:
+            if operation.reads and "topic" in operation.invocation.fields:
+                variants_by_topic[operation["topic"]].update(operation["variants"])
+        functions = [reader.check_store for reader in readers.values()]
+        functions += [reader.list_notebooks for reader in readers.values()]
+        functions += [
+            functools.partial(readers[site].load_checkpoint, name, commit.checkpoint)
+            for (site, name), commits in find_commits(operations).items()
+            for commit in commits
+            if commit.checkpoint and not commit.removal
+        ]
+        functions += [
+            functools.partial(readers[MAIN_SITE].compute_topic, topic, sorted(variants))
+            for topic, variants in variants_by_topic.items()
+        ]
+        run_in_threads(functions, thread_count)
+        self.history.append("verified")
+
+    def collect_unless_busy(self, user: User) -> Result | None:
+        """GC waits for every recovery, so only one user at a time calls it and the rest keep working."""
+        if self.keep_unused != "0s" or not self.gc_lock.acquire(blocking=False):
+            return None
+        try:
+            return user.collect_garbage("0s")
+        finally:
+            self.gc_lock.release()
+
+    def _run_maintenance(self, site: str, interval: float) -> None:
+        admin, rng = self.create_user("admin", site), random.Random(self.seed)
+        while not self.stop_event.wait(rng.uniform(0, 2 * interval)):
+            if rng.random() < 0.1:
+                admin.check_store()
+                admin.list_notebooks()
+            else:
+                admin.collect_garbage(self.keep_unused)
+
+
+class RandomUser:
+    def __init__(self, workload: Workload, name: str) -> None:
+        self._workload = workload
+        self._user = workload.create_user(name)
+        self._partner = workload.create_user(name, PARTNER_SITE)
+        self._random = random.Random(f"{workload.seed}/{name}")
+        self._temporary_names: list[str] = []
+
+    def run_operations(self) -> None:
+        steps = [self._share_notebook, *[self._read_checkpoint] * 2]
+        steps += [self._compute_topic, self._edit_notebook] * 4
+        while True:
+            for step in self._random.sample(steps, len(steps)):
+                if self._workload.stop_event.is_set():
+                    return
+                step()
+                if self._temporary_names and self._random.random() < 0.5:
+                    self._user.delete_notebook(self._temporary_names.pop(0))
+
+    def _choose_topic(self) -> int:
+        newest = int(self._workload.elapsed_time / self._workload.topic_interval)
+        age = 0 if self._random.random() < 0.4 else int(self._random.expovariate(1 / 20))
+        return newest - age % (newest + 1)
+
+    def _create_name(self) -> str:
+        return f"{self._user.name}/{os.urandom(4).hex()}"
+
+    def _compute_topic(self) -> None:
+        self._user.compute_topic(self._choose_topic(), [self._random.choice(VARIANTS)], self._disturb_client)
+
+    def _edit_notebook(self) -> None:
+        name, topic = self._create_name(), self._choose_topic()
+        for variant in self._random.sample(VARIANTS, self._random.randint(1, 2)):
+            if run := self._user.run_notebook(name, topic, variant, self._disturb_run):
+                self._workload.revisions.append((name, run["checkpoint"]))
+        if topic % 2:
+            self._temporary_names.append(name)
+        elif self._random.random() < 0.3:
+            self._user.prune_notebook(name)
+
+    def _read_checkpoint(self) -> None:
+        if revisions := self._workload.revisions[-self._random.choice([10, 1000]) :]:
+            self._user.load_checkpoint(*self._random.choice(revisions))
+
+    def _share_notebook(self) -> None:
+        """Export a notebook while it is deleted and collected, and use the bundle at the partner site."""
+        user, name = self._user, self._create_name()
+        if not (run := user.run_notebook(name, self._choose_topic() | 1, self._random.choice(VARIANTS))):
+            return
+        user.show_checkpoint(name, run["checkpoint"])
+        bundle = self._workload.work_directory / f"bundle-{os.urandom(4).hex()}"
+
+        def delete_during_export(process: subprocess.Popen) -> None:
+            while not any(bundle.rglob("*pack*")) and is_running_after(process, 0.005):
+                pass
+            process.send_signal(signal.SIGSTOP)
+            is_deleted = user.delete_notebook(name) is not None
+            if self._workload.collect_unless_busy(user) and is_deleted and process.poll() is None:
+                user.history.append("fault", fault="delete and collect during export")
+            process.send_signal(self._random.choice([signal.SIGCONT, signal.SIGKILL]))
+
+        for attempt in range(EXPORT_ATTEMPTS):
+            interfere = None if attempt else delete_during_export
+            if export := user.export_bundle(name, run["checkpoint"], bundle, interfere):
+                self._use_bundle(name, export)
+                break
+        shutil.rmtree(bundle, ignore_errors=True)
+
+    def _use_bundle(self, name: str, export: Result) -> None:
+        partner, checkpoint = self._partner, export["checkpoint"]
+        output_directory = Path(f"{export['location']}-notebook")
+        if partner.import_bundle(name, export, output_directory):
+            shutil.rmtree(export["location"])
+            partner.show_checkpoint(name, checkpoint)
+            partner.load_checkpoint(name, checkpoint)
+            partner.run_notebook_file(name, output_directory / "analysis.ipynb", checkpoint=checkpoint)
+
+    def _disturb_run(self, process: subprocess.Popen) -> None:
+        workload = self._workload
+        if workload.long_pause and workload.elapsed_time > workload.reclaim_duration / 2:
+            if is_running_after(process, self._random.uniform(0.5, 1.5)) and workload.long_pause:
+                duration, workload.long_pause = workload.long_pause, 0
+                self._pause_client(process, "pause client past its session timeout", duration)
+        else:
+            self._disturb_client(process)
+
+    def _disturb_client(self, process: subprocess.Popen) -> None:
+        if self._random.random() < 0.1 and is_running_after(process, self._random.uniform(0.2, 2)):
+            if self._random.random() < 0.5:
+                self._pause_client(process, "pause client", self._random.uniform(0, 3))
+            elif self._workload.keep_unused != "0s":
+                # A killed client's session holds back GC until it expires, which would hide GC defects.
+                self._user.history.append("fault", fault="kill client")
+                process.kill()
+
+    def _pause_client(self, process: subprocess.Popen, fault: str, duration: float) -> None:
+        self._user.history.append("fault", fault=fault, user=self._user.name)
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(duration)
+        process.send_signal(signal.SIGCONT)
+
+
+def run_in_threads(functions: Iterable[Callable[[], object]], thread_count: int) -> None:
+    with ThreadPoolExecutor(thread_count) as executor:
+        for future in [executor.submit(function) for function in functions]:
+            future.result()

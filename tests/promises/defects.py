@@ -15,7 +15,7 @@ def patch_store_node(defect: str | None) -> None:
     node_files = [Path(argument) for argument in sys.orig_argv if "/nodes/store-" in argument]
     if node_files:
         _track_unsynced_writes()
-        _support_coordinator_isolation(Path(ISOLATION_MARKER.format(node_id=node_files[0].stem)))
+        _support_isolation(Path(ISOLATION_MARKER.format(node_id=node_files[0].stem)))
         if defect:
             globals()[defect]()
 
@@ -48,19 +48,23 @@ def _track_unsynced_writes() -> None:
     os.pwrite, os.fsync, os.fdatasync = write_and_mark, sync_and_unmark, sync_and_unmark
 
 
-def _support_coordinator_isolation(marker: Path) -> None:
-    """While `marker` exists in the cluster directory, the node cannot read the placement map."""
-    from recell.cluster.replication.tracker import PlacementTracker
+def _support_isolation(marker: Path) -> None:
+    """While `marker` exists, the node reaches its peers but neither the coordinator nor the controller."""
+    from recell.cluster.coordinator_sqlite import SqliteCoordinator
+    from recell.cluster.replication.election import Election
     from recell.formats.errors import ClusterUnavailableError
 
-    adopt_snapshot = PlacementTracker._adopt_snapshot
+    def fail_if_isolated(method):
+        async def call_method(*arguments, **options):
+            if marker.exists():
+                raise ClusterUnavailableError(f"{marker} exists")
+            return await method(*arguments, **options)
 
-    async def adopt_unless_isolated(self):
-        if marker.exists():
-            raise ClusterUnavailableError("the coordinator is unreachable")
-        await adopt_snapshot(self)
+        return call_method
 
-    PlacementTracker._adopt_snapshot = adopt_unless_isolated
+    SqliteCoordinator.read = fail_if_isolated(SqliteCoordinator.read)
+    SqliteCoordinator.transact = fail_if_isolated(SqliteCoordinator.transact)
+    Election.send_heartbeat = fail_if_isolated(Election.send_heartbeat)
 
 
 def acknowledge_one_copy() -> None:

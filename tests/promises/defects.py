@@ -1,4 +1,4 @@
-"""Patches for store node processes: seeded defects, and two faults that signals cannot produce.
+"""Patches for store node processes: seeded defects, and faults that signals cannot produce.
 
 A generated `sitecustomize` module calls `patch_store_node`, so the product has no switch for any of them.
 """
@@ -6,15 +6,19 @@ A generated `sitecustomize` module calls `patch_store_node`, so the product has 
 import fcntl
 import os
 import sys
+import time
 from pathlib import Path
 
+# The markers are in the cluster directory, which is the working directory of its nodes.
 ISOLATION_MARKER = "{node_id}.isolated"
+CLOCK_STEP_MARKER = "clock-step"
 
 
 def patch_store_node(defect: str | None) -> None:
     node_files = [Path(argument) for argument in sys.orig_argv if "/nodes/store-" in argument]
     if node_files:
         _track_unsynced_writes()
+        _support_clock_step()
         _support_isolation(Path(ISOLATION_MARKER.format(node_id=node_files[0].stem)))
         if defect:
             globals()[defect]()
@@ -46,6 +50,12 @@ def _track_unsynced_writes() -> None:
             get_marker(descriptor).unlink(missing_ok=True)
 
     os.pwrite, os.fsync, os.fdatasync = write_and_mark, sync_and_unmark, sync_and_unmark
+
+
+def _support_clock_step() -> None:
+    """While the marker exists, the wall clock is an hour ahead."""
+    get_time = time.time
+    time.time = lambda: get_time() + 3600 * os.path.exists(CLOCK_STEP_MARKER)
 
 
 def _support_isolation(marker: Path) -> None:
@@ -104,3 +114,17 @@ def let_last_write_win() -> None:
         return True
 
     primary._add_entry = replace_entry
+
+
+def ignore_pins() -> None:
+    """GC does not mark from the pins of exports."""
+    from recell.cluster.gc import roots
+
+    roots._ROOT_PREFIXES = tuple(prefix for prefix in roots._ROOT_PREFIXES if prefix != roots.PINS.prefix)
+
+
+def ignore_sessions() -> None:
+    """Open sessions do not bound the GC horizon."""
+    from recell.cluster.gc.roots import Roots
+
+    Roots.compute_horizon = lambda self, epoch: epoch

@@ -1,6 +1,7 @@
 """Each scenario passes the checker on the product, and fails it once the store nodes have a defect."""
 
 import contextlib
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,9 +9,10 @@ from pathlib import Path
 import pytest
 
 from recell.cluster.deployment.processes import stop_nodes
-from tests.promises.defects import ISOLATION_MARKER
+from tests.promises.defects import CLOCK_STEP_MARKER, ISOLATION_MARKER
 from tests.promises.history import read_events
 from tests.promises.tasks import BARRIER_SUFFIX, INLINE_TOPIC
+from tests.promises.workload import pause_exporter
 from tests.support.cluster import wait_until
 
 # Long enough for a process to send a message to a paused peer, or to handle one when it resumes.
@@ -25,6 +27,17 @@ def check_rules(run, defect, expected_rules):
         assert violations == []
 
 
+def count_events(run, kind):
+    path = run.workload.history.path
+    return path.exists() and sum(event["kind"] == kind for event in read_events(path))
+
+
+def create_barrier(run):
+    barrier = Path(f"{run.workload.history.path}{BARRIER_SUFFIX}")
+    barrier.touch()
+    return barrier
+
+
 def save_results(run):
     user = run.workload.create_user("admin")
     assert user.compute_topic(0, [0]) is not None
@@ -34,15 +47,12 @@ def save_results(run):
 @contextlib.contextmanager
 def block_first_attempt(run):
     """Yield the barrier that blocks a task on worker-0, then pause that worker and let worker-1 finish."""
-    history, user = run.workload.history, run.workload.create_user("admin")
-    barrier = Path(f"{history.path}{BARRIER_SUFFIX}")
-    barrier.touch()
+    barrier, user = create_barrier(run), run.workload.create_user("admin")
     run.cluster.kill_nodes("worker-1")
     with ThreadPoolExecutor(1) as executor:
         computation = executor.submit(user.compute_topic, INLINE_TOPIC, [0])
         try:
-            wait_until(history.path.exists)
-            wait_until(lambda: any(event["kind"] == "execution" for event in read_events(history.path)))
+            wait_until(lambda: count_events(run, "execution"))
             yield barrier
             run.cluster.pause_node("worker-0")
         finally:
@@ -101,3 +111,39 @@ def test_former_primary_publishes_after_a_failover(start_run, defect):
     marker.unlink()
     cluster.kill_nodes("worker-0")
     check_rules(run, defect, {"one-result"})
+
+
+@pytest.mark.parametrize("defect", [None, "ignore_pins"])
+def test_collection_during_an_export(start_run, tmp_path, defect):
+    run = start_run(defect)
+    user, name, bundle = run.workload.create_user("admin"), "admin/analysis", tmp_path / "bundle"
+
+    def delete_and_collect(process):
+        pause_exporter(process, bundle)
+        user.delete_notebook(name)
+        user.collect_garbage("0s")
+        process.send_signal(signal.SIGCONT)
+
+    user.export_bundle(name, user.run_notebook(name, 3, 0)["checkpoint"], bundle, delete_and_collect)
+    check_rules(run, defect, {"explained-failure"})
+
+
+@pytest.mark.parametrize(("defect", "steps_clock"), [(None, False), ("ignore_sessions", False)])
+def test_collection_during_a_script(start_run, defect, steps_clock):
+    run = start_run(defect)
+    user = run.workload.create_user("admin")
+    user.compute_topic(0, [0])
+    barrier, read_count = create_barrier(run), count_events(run, "read")
+
+    def collect_and_compute(process):
+        wait_until(lambda: count_events(run, "read") > read_count)
+        process.send_signal(signal.SIGSTOP)
+        barrier.unlink()
+        if steps_clock:
+            (run.cluster.path / CLOCK_STEP_MARKER).touch()
+        user.collect_garbage("0s")
+        user.compute_topic(0, [0])
+        process.send_signal(signal.SIGCONT)
+
+    user.compute_topic(0, [1], collect_and_compute)
+    check_rules(run, defect, {"one-result", "no-rerun"})

@@ -166,9 +166,7 @@ class RandomUser:
         bundle = self._workload.work_directory / f"bundle-{os.urandom(4).hex()}"
 
         def delete_during_export(process: subprocess.Popen) -> None:
-            while not any(bundle.rglob("*pack*")) and is_running_after(process, 0.005):
-                pass
-            process.send_signal(signal.SIGSTOP)
+            pause_exporter(process, bundle)
             is_deleted = user.delete_notebook(name) is not None
             if self._workload.collect_unless_busy(user) and is_deleted and process.poll() is None:
                 user.history.append("fault", fault="delete and collect during export")
@@ -213,6 +211,13 @@ class RandomUser:
         process.send_signal(signal.SIGSTOP)
         time.sleep(duration)
         process.send_signal(signal.SIGCONT)
+
+
+def pause_exporter(process: subprocess.Popen, bundle: Path) -> None:
+    """Pause `process` once it has begun to write `bundle`, which it does after pinning the checkpoint."""
+    while not bundle.exists() and is_running_after(process, 0.002):
+        pass
+    process.send_signal(signal.SIGSTOP)
 
 
 def run_in_threads(functions: Iterable[Callable[[], object]], thread_count: int) -> None:

@@ -162,7 +162,8 @@ def test_environment_difference_is_reported_with_a_lock_file(author, partner, bu
 
 
 def test_attached_bundle_is_usable_before_it_is_ingested(author, create_cluster, bundle_path):
-    partner = create_partner(author, create_cluster(stores=2, workers=1))
+    private_cluster = create_cluster(stores=2, workers=1)
+    partner = create_partner(author, private_cluster)
     author.run(build_cells())
     author.run_command("export", author.name, bundle_path)
     intact = {f"/{path.relative_to(bundle_path)}": path.read_bytes() for path in bundle_path.rglob("*.*")}
@@ -178,11 +179,26 @@ def test_attached_bundle_is_usable_before_it_is_ingested(author, create_cluster,
         assert partner.run().executed == []
         check_threshold_edit(author, partner)
         assert "attached" in list_names(partner)
+        private_cluster.kill_nodes()
         bodies.update(intact)
+        private_cluster.start()
         wait_until(lambda: "attached" not in list_names(partner))
     partner.run_command("gc", "--keep-unused", "0s")
     partner.run_command("fsck")
     assert partner.run(build_cells(threshold=5)).counts == {"count": FILE_COUNT}
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/self/cwd"), reason="needs procfs")
+def test_client_streams_a_bundle_that_store_nodes_cannot_reach(author, partner):
+    # Each process resolves this path against its own working directory.
+    location = "/proc/self/cwd/bundle"
+    author.run(build_cells())
+    author.run_command("export", author.name, location)
+    (author.directory / "bundle").rename(partner.directory / "bundle")
+    assert "without --attach" in partner.run_command("import", location, "--attach", exit_code=1).stderr
+    partner.run_command("import", location, "-o", partner.directory)
+    assert partner.run().executed == []
+    check_threshold_edit(author, partner)
 
 
 def test_bundle_travels_through_s3(tmp_path, create_cluster):

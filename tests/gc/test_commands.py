@@ -79,7 +79,7 @@ def test_c15_prune_delete_and_gc_return_disk_space(private_cluster, project):
     assert project.check().counts == {"generate": TASK_COUNT}
 
 
-def test_c7_fsck_finds_and_repairs_a_flipped_bit_and_a_deleted_pack(private_cluster, project):
+def test_c7_fsck_finds_and_repairs_zeroed_bytes_and_a_deleted_pack(private_cluster, project):
     project.run(make_cells(1))
     for node_id in STORE_IDS[:2]:
         pack = max(list_store_files(private_cluster, [node_id]), key=lambda path: path.stat().st_size)

@@ -16,6 +16,7 @@ from recell.cluster.gc.driver import TraversalDriver
 from recell.cluster.gc.guard import GcGuard
 from recell.cluster.gc.messages import Phase
 from recell.cluster.gc.roots import Roots
+from recell.cluster.gc.traversal import Traversal
 from recell.cluster.replication.messages import WRITE, WriteBatch
 from recell.cluster.store_service import StoreService
 from recell.formats.content import get_digest
@@ -176,29 +177,32 @@ class Races:
         if await self.other.lookup(EntryKind.TASK, task):
             await self.other.verify_contents(entry.result)
 
+    async def drain_node(self):
+        await self.user.store.change_member("store-1", "drain")
+        await asyncio.sleep(10)
+
     async def move_partitions_before_blob_sweep(self):
         """A new primary has none of its partition's marks."""
         checkpoint = await self.user.run_notebook("notebook", CELL)
 
-        async def drain_node():
-            await self.user.store.change_member("store-1", "drain")
-            await asyncio.sleep(10)
-
-        self.interleave(TraversalDriver, "run_phase", lambda phase: phase is Phase.SWEEP_BLOBS, drain_node)
+        self.interleave(
+            TraversalDriver, "run_phase", lambda phase: phase is Phase.SWEEP_BLOBS, self.drain_node
+        )
         await self.other.collect_garbage()
         await self.other.verify_checkpoint(checkpoint)
 
     async def move_partitions_before_trace(self):
         """A former primary that has released a partition finds no entries in it."""
-        await self.create_garbage()
-        await self.user.catalog.open_session()
-        results = [(await self.user.run_task(task)).result for task in CELL]
-
-        async def add_node():
+        # Some nodes must share no partition with the drained one, or the promotion floor protects all.
+        for _ in range(3):
             self.cluster.add_node().start()
-            await asyncio.sleep(10)
-
-        self.interleave(TraversalDriver, "run_phase", lambda phase: True, add_node)
+        await asyncio.sleep(20)
+        for task in range(50):
+            await self.other.run_task(task)
+        await self.other.collect_garbage(keep_unused=3600)
+        await self.user.catalog.open_session()
+        results = [(await self.user.run_task(task)).result for task in range(50)]
+        self.interleave(TraversalDriver, "run_phase", lambda phase: True, self.drain_node)
         await self.other.collect_garbage()
         await self.other.verify_contents(*results)
 
@@ -313,6 +317,10 @@ GUARDS = {
         Races.overlap_two_cycles,
         (GcGuard, "select_unstamped", select_at_latest_horizon),
     ),
+    "placement_change_aborts": (
+        Races.move_partitions_before_trace,
+        (Traversal, "check_placement", do_nothing),
+    ),
     "unreadable_root_aborts": (
         Races.collect_with_unreadable_checkpoint,
         (collector, "_require_readable_checkpoints", do_nothing),
@@ -346,7 +354,6 @@ def test_race_loses_data_without_its_guard(guard_name, monkeypatch):
     "race",
     [
         Races.collect_during_registration,
-        Races.move_partitions_before_trace,
         Races.move_partitions_before_blob_sweep,
         Races.discard_reused_entry_then_collect,
     ],

@@ -1,6 +1,7 @@
 """Power loss at every disk operation keeps a prefix of the writes that includes all acknowledged ones."""
 
 import asyncio
+import copy
 import itertools
 import random
 
@@ -8,11 +9,12 @@ import pytest
 
 from recell.formats.errors import FormatVersionError
 from recell.formats.pack import PACK_HEADER
-from recell.storage import table
+from recell.storage import compaction, table
 from recell.storage.compaction import compact_packs
 from recell.storage.log import GROUP_HEADER_SIZE
 from tests.support.blobs import create_random_blob
 from tests.support.simulated_disk import PowerLoss, SimulatedDisk, SimulatedStorage
+from tests.support.simulation.loop import run_simulation
 
 
 def read_state(engine):
@@ -26,7 +28,7 @@ class Workload:
 
     def __init__(self, engine, seed):
         self.random = random.Random(seed)
-        self.storage = SimulatedStorage(engine)
+        self.storage = SimulatedStorage(engine, lambda: self.random.random() / 1000)
         self.blobs = [create_random_blob(self.random, 3000) for _ in range(24)]
         self.states = [read_state(engine)]
 
@@ -44,7 +46,7 @@ class Workload:
 
     async def _write(self):
         engine = self.storage.engine
-        for _ in range(30):
+        for _ in range(60):
             records, digests = self.states[-1]
             added, deleted = self.random.sample(self.blobs, 4), self.random.sample(self.blobs, 3)
             new_records = {b"\1" + blob.digest: self.random.randbytes(8) for blob in added}
@@ -82,7 +84,7 @@ def test_c32_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monke
             disk.operations_until_power_loss = countdown
             workload = Workload(engine, seed + crash_count)
             try:
-                asyncio.run(workload.run())
+                run_simulation(workload.run())
             except PowerLoss:
                 crash_count += 1
             engine = disk.open_engine(pack_size=20_000)
@@ -91,6 +93,20 @@ def test_c32_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monke
         if crash_count < 2:
             break
     assert operation_count > 20
+
+
+def test_compaction_loses_data_if_it_removes_a_pack_before_the_copy_is_durable(monkeypatch):
+    rewrite_packs = compaction._rewrite_packs
+
+    async def rewrite_without_sync(storage, packs):
+        unsynced_storage = copy.copy(storage)
+        unsynced_storage.sync = lambda: asyncio.sleep(0)
+        await rewrite_packs(unsynced_storage, packs)
+
+    monkeypatch.setattr(compaction, "_rewrite_packs", rewrite_without_sync)
+    with pytest.raises(AssertionError, match="None not in"):
+        for seed in range(12):
+            test_c32_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monkeypatch)
 
 
 @pytest.fixture

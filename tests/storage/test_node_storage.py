@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 
 import pytest
 
@@ -175,6 +176,46 @@ def test_compaction_returns_space_while_readers_never_miss(tmp_path):
         assert compaction.result() > 100 * 50_000
         assert sum(storage.engine.files.list_packs().values()) < 1.02 * 100 * 50_000
         assert await storage.read_blobs(digests[:2]) == [None, blobs[1]]
+
+    run_with_storage(tmp_path, scenario)
+
+
+def test_compaction_shrinks_the_index(tmp_path):
+    keys = [b"\1" + index.to_bytes(32, "little") for index in range(20_000)]
+    index_file = tmp_path / "index" / "data.mdb"
+
+    async def scenario(storage):
+        storage.engine.put_records((key, key) for key in keys)
+        await compact_packs(storage)
+        full_size = index_file.stat().st_size
+        storage.engine.delete_records(keys[1000:])
+        await compact_packs(storage)
+        # A twentieth of the rows remain, and LMDB merges pages only below a quarter full.
+        assert index_file.stat().st_size < full_size / 4
+
+    run_with_storage(tmp_path, scenario)
+    with contextlib.closing(NodeStorage(tmp_path)) as storage:
+        assert storage.engine.get_records(keys[:1001]) == [*keys[:1000], None]
+
+
+def test_cancelled_flush_waits_for_its_commit(tmp_path):
+    async def scenario(storage):
+        index, started, released = storage.engine.index, threading.Event(), threading.Event()
+
+        def commit_slowly():
+            del index.commit
+            started.set()
+            released.wait()
+            index.commit()
+
+        index.commit = commit_slowly
+        flush = asyncio.create_task(storage.flush_index())
+        await asyncio.to_thread(started.wait)
+        flush.cancel()
+        finished, _ = await asyncio.wait([flush], timeout=0.05)
+        released.set()
+        assert not finished
+        await storage.flush_index()
 
     run_with_storage(tmp_path, scenario)
 

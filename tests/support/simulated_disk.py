@@ -99,6 +99,9 @@ class SimulatedDisk:
         self.rows = {key: value for key, value in (self.rows | self._staged).items() if value is not None}
         self._staged.clear()
 
+    def shrink(self, free_bytes):
+        yield None
+
     def clear(self):
         self.rows, self._staged = {}, {}
 

@@ -15,7 +15,7 @@ MAX_BLOBS_PER_PASS = 250_000
 
 
 async def compact_packs(storage: AsyncStorage) -> int:
-    """Rewrite the packs that are over MAX_DEAD_FRACTION dead, and return the bytes freed.
+    """Rewrite the packs that are over MAX_DEAD_FRACTION dead, and return the pack bytes freed.
 
     It runs concurrently with reads and writes, but not with another compaction.
     """
@@ -38,6 +38,8 @@ async def compact_packs(storage: AsyncStorage) -> int:
     )
     for selected in split_by_weight({pack: blob_counts[pack] for pack in packs}, MAX_BLOBS_PER_PASS):
         await _rewrite_packs(storage, selected)
+    await storage.flush_index()
+    await storage.shrink_index()
     return sum(sizes[pack] - live_bytes[pack] for pack in packs)
 
 

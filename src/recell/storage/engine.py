@@ -12,7 +12,7 @@ from recell.formats.entry import EntryKind, Key
 from recell.formats.errors import CorruptDataError, StorageFullError
 from recell.formats.pack import encode_record_header, parse_record
 from recell.storage.files import PackFiles
-from recell.storage.index import Index
+from recell.storage.index import Index, Steps
 from recell.storage.log import GROUP_HEADER_SIZE, Changes, LogPosition, encode_group
 from recell.storage.reads import read_records
 from recell.storage.recovery import recover_table
@@ -27,7 +27,6 @@ from recell.storage.rows import (
     USE_TIME_SIZE,
     Location,
 )
-from recell.storage.table import Steps
 
 PACK_SIZE = 64 * 1024 * 1024
 # Space that new writes must leave for deletions, index flushes and compaction.
@@ -67,6 +66,7 @@ class StorageEngine:
         create_disk_id: Callable[[], str] = lambda: uuid.uuid4().hex,
     ) -> None:
         self.files = files
+        self.index = index
         self.pack_size = pack_size
         self.get_time = get_time
         self.write_position = 0

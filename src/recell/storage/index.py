@@ -4,19 +4,23 @@ import contextlib
 import errno
 import itertools
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
-from typing import Protocol
+from typing import Protocol, TypeAlias
 from zlib import crc32
 
 import lmdb
 
 from recell.formats.errors import CorruptDataError
-from recell.storage.files import create_directory, resize_file, sync_directory
+from recell.storage.files import create_directory, resize_file, sync_directory, sync_file
 
 INITIAL_MAP_SIZE = 1 << 30
+MAX_FREE_PAGE_FRACTION = 0.3
 # The CRC-32 of any message followed by its own little-endian CRC-32.
 _CRC_RESIDUE = 0x2144DF1C
+
+# A long operation in short steps. The driver runs each yielded callable, which blocks on the disk.
+Steps: TypeAlias = Generator[Callable[[], object] | None, None, None]
 
 
 class Index(Protocol):
@@ -32,6 +36,9 @@ class Index(Protocol):
 
     def commit(self) -> None:
         """Apply the staged rows atomically and durably."""
+
+    def shrink(self, free_bytes: int) -> Steps:
+        """Return unused space to a file system that has `free_bytes`. Nothing may be staged meanwhile."""
 
     def clear(self) -> None:
         """Replace the index with an empty one."""
@@ -91,6 +98,28 @@ class LmdbIndex:
                 # LMDB does not write free pages at the end of the file, which would look like truncation.
                 if self._data_path.stat().st_size < _get_used_size(environment):
                     resize_file(self._data_path, _get_used_size(environment))
+
+    def shrink(self, free_bytes: int) -> Steps:
+        with self._open() as environment:
+            stats = environment.stat()
+            live_size = stats["psize"] * (
+                stats["branch_pages"] + stats["leaf_pages"] + stats["overflow_pages"]
+            )
+            if live_size > min(_get_used_size(environment) * (1 - MAX_FREE_PAGE_FRACTION), free_bytes / 2):
+                return
+        copy_path = self._data_path.with_suffix(".copy")
+
+        def write_copy() -> None:
+            with self._open() as environment, open(copy_path, "wb") as file:
+                environment.copyfd(file.fileno(), compact=True)
+                sync_file(file.fileno())
+
+        try:
+            yield write_copy
+            self.close()
+            copy_path.replace(self._data_path)
+        finally:
+            copy_path.unlink(missing_ok=True)
 
     def clear(self) -> None:
         self.close()

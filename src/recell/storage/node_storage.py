@@ -18,7 +18,7 @@ from recell.formats.errors import CorruptDataError, StorageFullError
 from recell.formats.pack import RECORD_HEADER_SIZE, parse_record_header
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
-from recell.storage.index import LmdbIndex
+from recell.storage.index import LmdbIndex, Steps
 from recell.storage.reads import read_records
 from recell.storage.rows import Location
 
@@ -45,7 +45,7 @@ class AsyncStorage:
         self.on_durable: Callable[[], None] = lambda: None
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._commit_requested = asyncio.Event()
-        self._flush_lock = asyncio.Lock()
+        self._index_lock = asyncio.Lock()
         self._commit_count = 0
         engine.on_write = self._commit_requested.set
 
@@ -103,10 +103,10 @@ class AsyncStorage:
         return children | {blob.digest: blob.children for blob in reread if blob}
 
     async def flush_index(self) -> None:
-        async with self._flush_lock:
-            with contextlib.closing(self.engine.flush_index()) as steps:
-                for step in steps:
-                    await (asyncio.sleep(0) if step is None else self.run_blocking(step))
+        await self._update_index(self.engine.flush_index())
+
+    async def shrink_index(self) -> None:
+        await self._update_index(self.engine.index.shrink(self.engine.files.get_free_bytes()))
 
     def get_metrics(self) -> dict[str, float]:
         return {
@@ -115,6 +115,21 @@ class AsyncStorage:
             "storage_corrupt_blobs": len(self.engine.corrupt_digests),
             "storage_fsyncs_total": self._commit_count,
         }
+
+    async def _update_index(self, steps: Steps) -> None:
+        async with self._index_lock:
+            with contextlib.closing(steps):
+                for step in steps:
+                    await (asyncio.sleep(0) if step is None else self._run_to_completion(step))
+
+    async def _run_to_completion(self, function: Callable[[], object]) -> None:
+        """Delay cancellation until the thread returns, so that the index never has two writers."""
+        call = asyncio.ensure_future(self.run_blocking(function))
+        try:
+            await asyncio.shield(call)
+        except asyncio.CancelledError:
+            await asyncio.wait([call])
+            raise
 
     async def _read_records(self, locations: dict[Digest, Location]) -> dict[Digest, Buffer]:
         files = self.engine.files

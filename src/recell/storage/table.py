@@ -3,19 +3,15 @@
 import bisect
 import heapq
 import itertools
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from typing import TypeAlias
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from recell.formats.errors import CorruptDataError
-from recell.storage.index import Index
+from recell.storage.index import Index, Steps
 from recell.storage.log import Changes, LogPosition
 from recell.storage.rows import LOG_POSITION, LOG_POSITION_KEY
 
 ROWS_PER_STEP = 1024
 STEPS_PER_COMMIT = 16
-
-# A long operation in short steps. The driver runs each yielded callable, which blocks on the disk.
-Steps: TypeAlias = Generator[Callable[[], object] | None, None, None]
 
 
 class Table:

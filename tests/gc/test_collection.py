@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from recell.cluster.catalog_messages import ImportRecord, PinKind
+from recell.cluster.catalog_messages import SESSION_TIMEOUT, ImportRecord, PinKind
 from recell.cluster.gc import messages, schedule, use_times
 from recell.cluster.gc.client import call_collector
 from recell.formats.content import get_digest, make_stored_content
@@ -120,10 +120,11 @@ async def test_kernel_pins_and_abandoned_sessions_expire():
         assert (await other.collect_garbage()).reclaimed_bytes == 0
         await user.catalog.open_session()
         await user.run_cell(CELL)
-        await asyncio.sleep(70)
-        assert (await other.collect_garbage()).open_sessions == 1
-        user.store.close()
+        await asyncio.sleep(2 * SESSION_TIMEOUT)
         cluster.clock_offset += 15 * DAY
+        assert (await other.collect_garbage()).open_sessions == 1
+        cluster.network.partition_hosts([user.store.pool.process.host], cluster.nodes)
+        await asyncio.sleep(2 * SESSION_TIMEOUT)
         assert (await other.collect_garbage()).live_bytes == 0
 
 

@@ -7,6 +7,7 @@ import os
 import pytest
 
 from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
+from recell.cluster.catalog_tables import SESSIONS
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
 from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
 from tests.support.simulation.faults import FaultInjector
@@ -39,7 +40,15 @@ class Workload:
     async def prune_notebook(self, user):
         await user.catalog.prune(self.random.choice(NAMES), self.random.choice([0, 0, 1]))
         if self.random.random() < 0.3:
-            self.cluster.clock_offset += self.random.choice([-100, 1000])
+            self.cluster.clock_offset += (step := self.random.choice([-100, 1000]))
+            if step > 0:
+                self.expire_sessions()
+
+    def expire_sessions(self):
+        state = self.cluster.coordinator_state
+        state.apply_transaction(
+            {}, {key: None for key in state.records if key.startswith(SESSIONS.prefix)}, ()
+        )
 
     async def export_notebook(self, user):
         # A request that timed out may still arrive, so pins with one id would interfere.
@@ -78,7 +87,7 @@ async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(se
         for pin in await user.catalog.list_pins():
             await user.catalog.unpin(pin.pin_id)
         await asyncio.sleep(5)
-        cluster.clock_offset += 86400
+        workload.expire_sessions()
         assert (await user.collect_garbage()).live_bytes == 0
         for node in cluster.nodes.values():
             assert node.storage.engine.scan_digests() == node.storage.engine.scan_records() == []

@@ -128,7 +128,7 @@ def test_collection_during_an_export(start_run, tmp_path, defect):
     check_rules(run, defect, {"explained-failure"})
 
 
-@pytest.mark.parametrize(("defect", "steps_clock"), [(None, False), ("ignore_sessions", False)])
+@pytest.mark.parametrize(("defect", "steps_clock"), [(None, False), (None, True), ("ignore_sessions", False)])
 def test_collection_during_a_script(start_run, defect, steps_clock):
     run = start_run(defect)
     user = run.workload.create_user("admin")

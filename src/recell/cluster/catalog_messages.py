@@ -26,7 +26,8 @@ class SessionToken(msgspec.Struct, frozen=True):
 class SessionRecord(msgspec.Struct, frozen=True):
     user: str
     epoch: int
-    expires_at: float
+    is_expired: bool = False
+    """A renewal clears this. The session stays valid until a GC cycle removes it."""
 
 
 class Run(msgspec.Struct, frozen=True):

@@ -71,7 +71,7 @@ class CatalogService:
         while True:
             snapshot = await self._coordinator.read(GC_STATE_KEY)
             epoch = decode_gc_state(snapshot.get_value(GC_STATE_KEY)).epoch
-            writes = {SESSIONS.make_key(session_id): self._encode_session(epoch, peer)}
+            writes = {SESSIONS.make_key(session_id): encode(SessionRecord(peer.identity.user, epoch))}
             if await self._write_if_unchanged(snapshot, [GC_STATE_KEY], writes):
                 return SessionToken(session_id, epoch)
 
@@ -79,7 +79,9 @@ class CatalogService:
         key = SESSIONS.make_key(session.session_id)
         snapshot = await self._coordinator.read(key)
         _check_session(snapshot, session)
-        await self._write_if_unchanged(snapshot, [key], {key: self._encode_session(session.epoch, peer)})
+        await self._write_if_unchanged(
+            snapshot, [key], {key: encode(SessionRecord(peer.identity.user, session.epoch))}
+        )
 
     async def _close_session(self, session_id: str, peer: Connection) -> None:
         await self._coordinator.transact({}, {SESSIONS.make_key(session_id): None})
@@ -195,9 +197,6 @@ class CatalogService:
     ) -> bool:
         conditions = {key: snapshot.get_revision(key) for key in keys}
         return await self._coordinator.transact(conditions, writes) is not None
-
-    def _encode_session(self, epoch: int, peer: Connection) -> bytes:
-        return encode(SessionRecord(peer.identity.user, epoch, self._get_time() + messages.SESSION_TIMEOUT))
 
     def _make_audit_write(
         self, peer: Connection, action: str, name: str, detail: str

@@ -68,7 +68,7 @@ async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
     """Remove expired sessions and kernel pins, unused imports and the oldest audit events."""
     snapshot = await coordinator.read(*_ROOT_PREFIXES, AUDIT_EVENTS.prefix)
     used_namespaces = {run.namespace for run in Roots(snapshot).runs}
-    keys = [key for key, session in SESSIONS.get_records(snapshot).items() if session.expires_at < now]
+    keys = [key for key, session in SESSIONS.get_records(snapshot).items() if session.is_expired]
     keys += [
         key
         for key, pin in PINS.get_records(snapshot).items()

@@ -3,6 +3,7 @@
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.collector import Collector
 from recell.cluster.gc.schedule import GcSchedule
+from recell.cluster.gc.session_monitor import SessionMonitor
 from recell.cluster.gc.traversal_service import TraversalService
 from recell.cluster.gc.use_times import UseTimes
 from recell.cluster.store_service import StoreService
@@ -15,6 +16,7 @@ def create_maintenance_services(store: StoreService, coordinator: Coordinator) -
         use_times,
         TraversalService(store, use_times),
         Collector(store, coordinator),
+        SessionMonitor(store, coordinator),
         GcSchedule(store, coordinator),
         Scrubber(store.storage),
     ]

@@ -74,6 +74,8 @@ def test_lost_coordinator_is_detected_and_restored(create_cluster, tmp_path, opt
     for index in range(3):
         expected = project.run(["import os\nvalue = os.urandom(100_000)", f"value[{index}:16]"]).texts
     history = project.run_command("log", project.name, "--json").stdout
+    revoked_file = cluster.issue_credential("former")
+    cluster.run_recell("credential", "revoke", "former")
     backup = tmp_path / "backup.json"
     cluster.run_recell("cluster", "backup", backup)
     cluster.kill_nodes()
@@ -87,6 +89,7 @@ def test_lost_coordinator_is_detected_and_restored(create_cluster, tmp_path, opt
     assert "restored: 1" in cluster.run_recell("cluster", "restore", backup).stdout
     cluster.start()
 
+    assert "revoked" in run_recell("list", "--cluster", revoked_file, check=False).stderr
     assert project.run_command("log", project.name, "--json").stdout == history
     result = project.run()
     assert (result.executed, result.texts) == ([], expected)

@@ -63,6 +63,24 @@ def test_present_inputs_are_checked_by_content(author, partner, bundle_path):
     assert partner.check(cells).counts == {"load": 1, "clean": 1, "count": 1}
 
 
+def test_thin_intermediates_are_recomputed_when_needed(author, partner, bundle_path):
+    author.run(build_cells())
+    author.run_command("export", author.name, bundle_path, "--thin", "--with-inputs")
+    partner.run_command("import", bundle_path, "-o", partner.directory)
+    partner.name = author.name
+    partner.write_file("helpers.py", "def reverse(data): return data[::-2]")
+    assert partner.check(build_cells()).counts == dict.fromkeys(["load", "clean", "count"], FILE_COUNT)
+
+
+def test_export_does_not_overwrite_other_files(author, bundle_path):
+    author.run(["x = 1"])
+    author.run_command("export", author.name, bundle_path)
+    author.run(["x = 2"])
+    for location in (bundle_path, author.directory):
+        assert "not empty" in author.run_command("export", author.name, location, exit_code=2).stderr
+    assert author.name not in author.run_command("export", "--list").stdout
+
+
 def test_r17_lazy_dataset_is_remapped_to_the_partners_data_root(author, partner, bundle_path, tmp_path):
     import xarray
 
@@ -148,6 +166,8 @@ def test_r27_excluded_values_do_not_leave_and_nothing_is_unpickled(author, partn
     assert not partner.take_counts()[1]
     script = f"import recell; print(recell.load_checkpoint({author.name!r})['length'])"
     assert partner.run_python("-c", script).stdout == "24\n"
+    partner.name, partner.environment["STATION_TOKEN"] = author.name, "own-token"
+    assert partner.run([*cells, "print(token, length)"]).texts[-1] == "own-token 9\n"
 
 
 def test_environment_difference_is_reported_with_a_lock_file(author, partner, bundle_path, tmp_path):

@@ -103,7 +103,6 @@ class Exporter:
         )
 
     async def pin_run(self, run: Run) -> Run:
-        await asyncio.to_thread(self._check_location, run)
         await self._catalog.pin(self._export_id, PinKind.EXPORT, run.name, run.checkpoint, self._location.url)
         self._is_first_attempt = True
         return run
@@ -112,6 +111,7 @@ class Exporter:
         """Write the bundle of the pinned `run`, then release the pin."""
         selection = Selection(self._store, run, self._options)
         try:
+            await asyncio.to_thread(self._check_location, run)
             await selection.load_checkpoint()
             writer = await asyncio.to_thread(BundleWriter, self._location, self._export_id)
         except (InvalidInputError, BundleAccessError, ContentMissingError):
@@ -138,8 +138,8 @@ class Exporter:
             self._store, {item: selection.blob_sizes[item] for item in data_digests}, on_progress
         )
         digest = await asyncio.to_thread(writer.finish_bundle, manifest)
-        await asyncio.to_thread(self._location.remove_file, MARKER_NAME)
         await self._catalog.unpin(self._export_id)
+        await asyncio.to_thread(self._location.remove_file, MARKER_NAME)
         return ExportReport(
             run.name,
             self._location.url,

@@ -70,7 +70,7 @@ class Importer:
         reader, manifest = self._reader, self._reader.manifest
         await self._check_name()
         (records, details), is_attached = await asyncio.gather(
-            load_checked_records(reader), self._check_attachable(should_attach)
+            load_checked_records(reader, is_sample=should_attach), self._check_attachable(should_attach)
         )
         extractor = None
         if output_view:

@@ -11,6 +11,8 @@ from recell.formats.errors import InvalidInputError, RecellError
 
 # Concurrent small requests to one location.
 MAX_REQUEST_COUNT = 64
+# The sizes of up to this many files are requested one by one, without listing their directories.
+MAX_UNLISTED_COUNT = 32
 
 
 class BundleLocation:
@@ -59,7 +61,7 @@ class BundleLocation:
     def get_sizes(self, names: Sequence[str]) -> list[int | None]:
         """Return the size of each file, or None if it is missing."""
         listed: dict[str, int | None] = {}
-        for directory in {os.path.dirname(name) for name in names}:
+        for directory in {os.path.dirname(name) for name in names if len(names) > MAX_UNLISTED_COUNT}:
             # An HTTP server may have no listing, or one without sizes.
             with contextlib.suppress(BundleAccessError):
                 listed |= self.list_files(directory)

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import functools
+import random
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar
@@ -10,7 +11,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 
 from recell.bundle.errors import InvalidBundleError
-from recell.bundle.location import MAX_REQUEST_COUNT, BundleLocation
+from recell.bundle.location import MAX_REQUEST_COUNT, MAX_UNLISTED_COUNT, BundleLocation
 from recell.bundle.manifest import Extent, read_extent, read_manifest
 from recell.bundle.packs import Record, read_records
 from recell.bundle.table_of_contents import get_shard_index, parse_shard
@@ -23,6 +24,7 @@ from recell.formats.digest import Digest
 T = TypeVar("T")
 R = TypeVar("R")
 
+_LISTING_PAGE_SIZE = 1000
 _MAX_CACHED_SHARDS = 128
 # Reading a gap this large costs less than another request.
 _MAX_GAP_SIZE = 128 * 1024
@@ -41,9 +43,14 @@ class BundleReader:
         self.contents = ContentClient(self)
         self._load_shard = functools.lru_cache(_MAX_CACHED_SHARDS)(self._read_shard)
 
-    def check_files(self) -> None:
-        """Raise InvalidBundleError unless every file exists with the size that the manifest gives."""
+    def check_files(self, is_sample: bool = False) -> None:
+        """Raise InvalidBundleError unless every file exists with the size that the manifest gives.
+
+        With `is_sample`, a bundle too large for one listing request has only some of its files checked.
+        """
         expected_sizes = self.manifest.get_file_sizes()
+        if is_sample and len(expected_sizes) > _LISTING_PAGE_SIZE:
+            expected_sizes = dict(random.sample(list(expected_sizes.items()), MAX_UNLISTED_COUNT))
         sizes = self.location.get_sizes(list(expected_sizes))
         for (name, expected_size), size in zip(expected_sizes.items(), sizes, strict=True):
             path = f"{self.location.url}/{name}"

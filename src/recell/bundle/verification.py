@@ -18,9 +18,11 @@ from recell.formats.trace import Effects
 _ENTRY_KINDS = {EntryKind.TASK, EntryKind.CELL, EntryKind.CELL_READS}
 
 
-async def load_checked_records(reader: BundleReader) -> tuple[CheckpointRecords, ImportDetails]:
+async def load_checked_records(
+    reader: BundleReader, is_sample: bool = False
+) -> tuple[CheckpointRecords, ImportDetails]:
     """Return the bundle's records, after checking the sizes of its files and that its paths are confined."""
-    size_check = asyncio.ensure_future(asyncio.to_thread(reader.check_files))
+    size_check = asyncio.ensure_future(asyncio.to_thread(reader.check_files, is_sample))
     try:
         records, details = await asyncio.gather(
             load_checkpoint_records(reader.contents, reader.manifest.checkpoint),

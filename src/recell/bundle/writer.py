@@ -50,7 +50,6 @@ class BundleWriter:
         self._entries: list[Extent] = []
         location.create_directory("")
         location.write_file(MARKER_NAME, [export_id.encode()])
-        location.remove_file(MANIFEST_NAME)
         location.create_directory(PACK_DIRECTORY)
         location.create_directory(INDEX_DIRECTORY)
         files = location.list_files(PACK_DIRECTORY).items()
@@ -126,6 +125,7 @@ class BundleWriter:
         packs = [self._packs[name] for name in sorted(self._packs)]
         manifest.packs, manifest.entries = [pack for pack, _ in packs], self._entries
         manifest.contents = write_table(location, [written for _, written in packs])
+        location.remove_file(MANIFEST_NAME)
         # An earlier attempt with other options may have written content that is now excluded.
         present = location.list_files(PACK_DIRECTORY) | location.list_files(INDEX_DIRECTORY)
         for name in present.keys() - manifest.get_file_sizes().keys():

@@ -41,7 +41,6 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     key: Key
     arguments: Sequence[Argument]
     rejected_variants: Sequence[bytes] = ()
-    preferred_worker: str = ""
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -53,7 +52,6 @@ class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     index: int
     entries: list[Entry]
     executed: bool = False
-    producer: str = ""
 
 
 class Volatile(msgspec.Struct, array_like=True, gc=False):

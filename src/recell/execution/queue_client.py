@@ -47,7 +47,6 @@ class QueueClient:
         self._connections: list[Connection] = []
         self._background = BackgroundTasks()
         self._last_group: tuple[TaskGroup, protocol.EncodedGroup] | None = None
-        self._producers: dict[bytes, str] = {}
         self._primaries = store.routes.primaries
         store.pool.register(protocol.UPDATE_BATCHES, self._apply_updates)
         store.add_placement_callback(self._reroute_batches)
@@ -63,13 +62,6 @@ class QueueClient:
         """Deliver one outcome per call to `on_outcomes`, unless `on_error` ends the submission first."""
         if self._last_group is None or self._last_group[0] is not group:
             self._last_group = (group, encode_group(group))
-        # Off by default: locality saves a download per large input, but makes tasks wait for busy workers.
-        # Set RECELL_LOCALITY only to measure it (journal/result-placement.md).
-        if "RECELL_LOCALITY" in group.view.environ:
-            for call in calls:
-                for argument in call.arguments:
-                    if isinstance(argument, bytes) and argument in self._producers:
-                        call.preferred_worker = self._producers.pop(argument)
         submission = Submission(
             self._last_group[1], calls, on_outcomes, on_error, on_notice, self._end_submission, len(calls)
         )
@@ -170,9 +162,6 @@ class QueueClient:
         submission = batch.submission
         columns = (outcomes.saved, outcomes.volatile, outcomes.failed, outcomes.input_missing)
         if indexes := [outcome.index for column in columns for outcome in column]:
-            self._producers.update(
-                (item.entries[-1].result, item.producer) for item in outcomes.saved if item.producer
-            )
             batch.indexes.difference_update(indexes)
             submission.pending_count -= len(indexes)
             if not batch.indexes:

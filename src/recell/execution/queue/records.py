@@ -72,7 +72,6 @@ class WorkerRecord(msgspec.Struct, eq=False):
     environment: frozenset[tuple[str, str]]
     claims: dict[TaskId, Task] = {}
     silent_time: float = 0.0
-    reserved: dict[Task, float] = {}
 
     def accepts_user(self, user: str) -> bool:
         return self.info.owner in (None, user)

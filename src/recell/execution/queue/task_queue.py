@@ -24,15 +24,12 @@ from recell.execution.queue.fair_share import FairShare
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Batch, Lane, Task, TaskState, Waiter, WorkerRecord
 from recell.execution.queue.workers import WorkerRegistry
-from recell.formats.content import get_size
 from recell.formats.entry import DIGEST_ONLY, Entry
 
 MAX_CALL_COUNT = 500_000
 MAX_INLINE_GROUP_SIZE = 32 * 1024
 MAX_CRASH_COUNT = 3
 HEDGE_FACTOR = 3
-RESERVATION_TIMEOUT = 0.5
-MIN_LOCAL_SIZE = 256 * 1024
 MAX_LOST_WORKER_COUNT = 5
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
 ISOLATION_LOST_WORKER_COUNT = 2
@@ -133,8 +130,6 @@ class TaskQueue:
                 continue
             if entries and not self._answer_from_index(task, entries, gc_epoch):
                 continue
-            if task.waiters[0].call.preferred_worker and self._reserve_task(task):
-                continue
             task.state = _QUEUED
             for waiter in task.waiters:
                 lane = waiter.batch.lane
@@ -165,7 +160,6 @@ class TaskQueue:
         if worker is None:
             return
         self.workers.remove(worker)
-        self._expire_reservations(worker, RESERVATION_TIMEOUT)
         self.counters["lost_claims_total"] += len(worker.claims)
         for task in list(worker.claims.values()):
             task.lost_worker_count += 1
@@ -187,21 +181,13 @@ class TaskQueue:
             return Grant([], has_more=False)
         worker.silent_time = 0.0
         leases: list[Lease] = []
-        while worker.reserved and len(leases) < request.lease_count:
-            task, _ = worker.reserved.popitem()
-            if task.state is _CHECKING:
-                waiter = task.waiters[0]
-                waiter.batch.lane.queued[waiter] = None
-                waiter.batch.lane.queued.move_to_end(waiter, last=False)
-                leases.append(self._create_lease(waiter.batch.lane, worker, 1))
-                self.counters["local_tasks_total"] += 1
         while (lane := self.lanes.find_lane(worker)) and len(leases) < request.lease_count:
             even_share = -(-len(lane.queued) * request.queue_count // max(self.workers.slot_count, 1))
             size = min(request.lease_sizes.get(lane.group.id, 1), even_share, MAX_LEASE_SIZE)
             leases.append(self._create_lease(lane, worker, max(size, 1)))
         if lane is None:
             self.workers.park_worker(worker)
-        return Grant(leases, has_more=lane is not None or bool(worker.reserved))
+        return Grant(leases, has_more=lane is not None)
 
     def decline_wake(self, peer: Hashable) -> None:
         """Wake two workers instead of the busy `peer`, to find an idle one in logarithmic time."""
@@ -271,9 +257,6 @@ class TaskQueue:
     def advance_time(self, elapsed: float) -> None:
         """Expire the claims of silent workers, and repeat wake-ups that had no effect."""
         self.lanes.advance_time(elapsed)
-        for worker in self.workers:
-            if worker.reserved:
-                self._expire_reservations(worker, elapsed)
         for worker in [worker for worker in self.workers if worker.claims]:
             worker.silent_time += elapsed
             if worker.silent_time > CLAIM_TIMEOUT:
@@ -293,25 +276,6 @@ class TaskQueue:
                     update.blocked_reason, update.has_environment_mismatch = blockage
 
     # Transitions
-
-    def _reserve_task(self, task: Task) -> bool:
-        """Hold `task` for the worker that produced its input, for at most RESERVATION_TIMEOUT."""
-        call = task.waiters[0].call
-        worker = self.workers.get(self.workers.peers_by_id.get(call.preferred_worker))
-        call.preferred_worker = ""
-        if worker is not None:
-            worker.reserved[task] = RESERVATION_TIMEOUT
-            self._outbox.wakes.append(worker.peer)
-        return worker is not None
-
-    def _expire_reservations(self, worker: WorkerRecord, elapsed: float) -> None:
-        for task in list(worker.reserved):
-            worker.reserved[task] -= elapsed
-            if worker.reserved[task] <= 0:
-                del worker.reserved[task]
-                self.counters["expired_reservations_total"] += 1
-                if task.state is _CHECKING:
-                    self._restart_task(task)
 
     def _hedge_stragglers(self, worker: WorkerRecord, elapsed: float) -> None:
         """Queue a second attempt of each slow task whose lane is empty. The first result wins."""
@@ -417,12 +381,10 @@ class TaskQueue:
 
     def _deliver_entries(self, task: Task, group_id: GroupId, entries: list[Entry]) -> None:
         is_attributed = False
-        is_large = task.claimant and get_size(entries[-1].result) >= MIN_LOCAL_SIZE
-        producer = task.claimant.info.node_id if task.claimant and is_large else ""
         for waiter in task.waiters:
             executed = not is_attributed and waiter.batch.lane.group.id == group_id
             is_attributed |= executed
-            self._answer(waiter).saved.append(Saved(waiter.index, entries, executed, producer))
+            self._answer(waiter).saved.append(Saved(waiter.index, entries, executed))
         self._finish_task(task)
 
     def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:

@@ -14,7 +14,6 @@ class WorkerRegistry:
 
     def __init__(self, generator: random.Random) -> None:
         self.slot_count = 0
-        self.peers_by_id: dict[str, Hashable] = {}
         self._generator = generator
         self._workers: dict[Hashable, WorkerRecord] = {}
         self._parked: dict[WorkerRecord, None] = {}
@@ -33,7 +32,6 @@ class WorkerRegistry:
             self._workers[peer].environment = environment
             return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
-        self.peers_by_id[info.node_id] = peer
         self.slot_count += info.slot_count
 
     def remove(self, worker: WorkerRecord) -> None:

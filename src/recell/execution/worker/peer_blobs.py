@@ -13,7 +13,7 @@ from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.pool import ConnectionPool
 
-CACHE_SIZE = 512 * 1024 * 1024
+CACHE_SIZE = 64 * 1024 * 1024
 PEER_TIMEOUT = 2.0
 
 
@@ -21,6 +21,7 @@ class PeerBlobs:
     """A BlobStore. A peer that is slow, down or wrong costs at most PEER_TIMEOUT."""
 
     def __init__(self, store: StoreClient, address: str, counters: Counter[str]) -> None:
+        self.put_blobs = store.put_blobs
         self.confirm_blobs = store.confirm_blobs
         self._store = store
         self._address = address
@@ -30,13 +31,7 @@ class PeerBlobs:
         self._cache_size = 0
         self._arrivals: dict[Digest, asyncio.Event] = {}
 
-    async def put_blobs(self, blobs: list[Blob]) -> None:
-        self._cache_blobs({blob.digest: blob for blob in blobs})
-        await self._store.put_blobs(blobs)
-
     async def get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
-        if all(digest in self._cache for digest in digests):
-            return [self._cache[digest] for digest in digests]
         arrival = asyncio.Event()
         self._arrivals.update(dict.fromkeys(digests, arrival))
         found: dict[Digest, Blob] = {}

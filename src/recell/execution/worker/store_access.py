@@ -27,7 +27,7 @@ class StoreAccess(BlockingStore):
         for contents in (self.contents, shared_contents):
             contents.fallbacks.append(functools.partial(get_attached_blobs, client))
         self.inputs = InputCache(self.contents, shared_contents, scratch_directory)
-        self.uploader = Uploader(peers)
+        self.uploader = Uploader(client)
 
     async def serve_request(
         self, request: channel.StoreRequest, uploads: list[asyncio.Task[None]]

@@ -40,7 +40,6 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
     retries: int
     cache: bool
     data: bytes
-    hedge: bool = False
 
 
 class CallBatch(msgspec.Struct, array_like=True):

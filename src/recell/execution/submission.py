@@ -57,7 +57,4 @@ class Submission(msgspec.Struct, eq=False):
 def encode_group(group: TaskGroup) -> EncodedGroup:
     data = msgspec.msgpack.encode(group)
     group_id = hash_parts(data)[:GROUP_ID_SIZE]
-    # Off by default: hedging can shorten a tail caused by slow machines, but repeats work and side effects.
-    # Set RECELL_HEDGE only to measure it (journal/stragglers.md).
-    hedge = "RECELL_HEDGE" in group.view.environ
-    return EncodedGroup(group_id, group.name, group.environment, group.retries, group.cache, data, hedge)
+    return EncodedGroup(group_id, group.name, group.environment, group.retries, group.cache, data)

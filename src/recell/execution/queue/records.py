@@ -25,7 +25,6 @@ class Lane(msgspec.Struct, eq=False):
     group: EncodedGroup
     queued: "OrderedDict[Waiter, None]" = msgspec.field(default_factory=OrderedDict)
     batches: "set[Batch]" = set()
-    mean_duration: float = 0.0
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
 
 
@@ -60,8 +59,6 @@ class Task(msgspec.Struct, eq=False, gc=False):
     failure_count: int = 0
     crash_count: int = 0
     lost_worker_count: int = 0
-    running_time: float = 0.0
-    straggler: Hashable = None
 
 
 class WorkerRecord(msgspec.Struct, eq=False):

@@ -29,7 +29,6 @@ from recell.formats.entry import DIGEST_ONLY, Entry
 MAX_CALL_COUNT = 500_000
 MAX_INLINE_GROUP_SIZE = 32 * 1024
 MAX_CRASH_COUNT = 3
-HEDGE_FACTOR = 3
 MAX_LOST_WORKER_COUNT = 5
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
 ISOLATION_LOST_WORKER_COUNT = 2
@@ -226,13 +225,6 @@ class TaskQueue:
         self.counters["saved_tasks_total"] += len(entry_lists)
         for result, entries in zip(completion.results, entry_lists, strict=True):
             if (task := self.tasks.get(result.task_id)) is not None:
-                if task.owner is not None:
-                    lane = task.owner.batch.lane
-                    lane.mean_duration += (result.entry.duration - lane.mean_duration) * (
-                        0.2 if lane.mean_duration else 1
-                    )
-                if task.straggler not in (None, peer):
-                    self._outbox.revocations.setdefault(task.straggler, []).append(task.id)
                 if task.claimant is not worker:
                     self._revoke_claim(task)
                 self._deliver_entries(task, completion.group_id, entries)
@@ -262,7 +254,6 @@ class TaskQueue:
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
                 self._outbox.expired_workers.append(worker.peer)
-            self._hedge_stragglers(worker, elapsed)
         for lane in self.lanes:
             if lane.queued:
                 self._outbox.wakes += self.workers.unpark_workers(lane, len(lane.queued))
@@ -276,17 +267,6 @@ class TaskQueue:
                     update.blocked_reason, update.has_environment_mismatch = blockage
 
     # Transitions
-
-    def _hedge_stragglers(self, worker: WorkerRecord, elapsed: float) -> None:
-        """Queue a second attempt of each slow task whose lane is empty. The first result wins."""
-        for task in list(worker.claims.values()):
-            lane = task.owner.batch.lane if task.owner else None
-            if lane and lane.group.hedge and task.straggler is None:
-                task.running_time += elapsed
-                if not lane.queued and task.running_time > max(1.0, HEDGE_FACTOR * lane.mean_duration):
-                    task.straggler = worker.peer
-                    self.counters["hedges_total"] += 1
-                    self._restart_task(task)
 
     def _create_lease(self, lane: Lane, worker: WorkerRecord, size: int) -> Lease:
         group = lane.group

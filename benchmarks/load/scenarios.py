@@ -8,7 +8,14 @@ import time
 
 import recell
 from benchmarks.harness import check_equal
-from benchmarks.load.tasks import derive_bytes, draw_token, increment_key, produce_bytes, sample_bytes
+from benchmarks.load.tasks import (
+    derive_bytes,
+    draw_token,
+    increment_key,
+    produce_bytes,
+    sample_bytes,
+    time_production,
+)
 from recell.client.session import get_session
 from recell.execution.protocol import GET_QUEUE_STATUS
 
@@ -25,26 +32,34 @@ def count_slots() -> int:
 
 
 def submit_uniform_tasks(options: argparse.Namespace, salt: str) -> recell.RefList:
-    return produce_bytes.map(
+    return time_production.map(
         range(options.tasks), duration=options.task_seconds, size=options.size, salt=salt
     )
 
 
 def run_fan_out(options: argparse.Namespace, user: str) -> Samples:
-    """Edits that each rerun `tasks` equal tasks. The overhead assumes that the workers are idle."""
+    """Edits that each rerun `tasks` equal tasks. The overhead assumes that the workers are idle.
+
+    `overhead_s` is the wait above the tasks' CPU time per slot. `idle_s` is the wait above their elapsed time
+    per slot, which leaves out the time that other processes, the worker included, took from their cores.
+    """
     slot_count = count_slots()
-    bound = options.task_seconds * max(options.tasks / slot_count, 1)
-    waits = []
+    parallelism = min(slot_count, options.tasks)
+    samples: Samples = {"wait_s": [], "overhead_s": [], "idle_s": [], "slots": [slot_count]}
     for edit in range(options.edits):
         salt = f"{options.salt}/{user}/{edit}"
         start_time = time.perf_counter()
         refs = submit_uniform_tasks(options, salt)
         refs.wait()
-        waits.append(time.perf_counter() - start_time)
+        wait, task_time = time.perf_counter() - start_time, 0.0
         for start in range(0, options.tasks, 10_000):
-            for key, data in enumerate(refs[start : start + 10_000].result(), start):
+            for key, (data, elapsed) in enumerate(refs[start : start + 10_000].result(), start):
                 check_equal("result", data, derive_bytes(salt, key, options.size))
-    return {"wait_s": waits, "overhead_s": [wait - bound for wait in waits], "slots": [slot_count]}
+                task_time += elapsed
+        samples["wait_s"].append(wait)
+        samples["overhead_s"].append(wait - options.tasks * options.task_seconds / parallelism)
+        samples["idle_s"].append(wait - task_time / parallelism)
+    return samples
 
 
 def run_throughput(options: argparse.Namespace, user: str) -> Samples:

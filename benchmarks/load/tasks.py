@@ -31,6 +31,14 @@ def produce_bytes(key: int, duration: float, size: int, salt: str) -> bytes:
 
 
 @recell.task
+def time_production(key: int, duration: float, size: int, salt: str) -> tuple[bytes, float]:
+    start_time, start_cpu_time = time.perf_counter(), time.thread_time()
+    data = derive_bytes(salt, key, size)
+    consume_cpu(duration, start_cpu_time)
+    return data, time.perf_counter() - start_time
+
+
+@recell.task
 def sample_bytes(key: int, data: bytes) -> tuple[int, bytes]:
     return len(data), data[:16]
 

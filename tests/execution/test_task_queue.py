@@ -161,6 +161,13 @@ def test_small_edit_overtakes_a_backlog(driver, user, number):
     assert driver.pull_tasks("worker") == [create_key(number)]
 
 
+def test_small_edit_precedes_backlogs_that_have_not_started(driver):
+    for user_number in range(5):
+        driver.submit_calls(f"user-{user_number}", range(100 * user_number, 100 * user_number + 100))
+    driver.submit_calls("editor", [5000])
+    assert driver.pull_tasks("worker") == [create_key(5000)]
+
+
 def test_nested_tasks_precede_further_parents(driver):
     driver.submit_calls("alice", range(10))
     driver.submit_calls("worker", [20, 21, 22], is_nested=True)

@@ -88,6 +88,26 @@ def test_task_of_a_killed_worker_runs_elsewhere(create_client):
     assert len(read_output(script)) == 16
 
 
+def test_append_repeated_after_a_lost_worker_is_reported(create_client):
+    cluster, client = create_client(stores=1, workers=1)
+    (client.directory / "series.txt").write_text("0")
+    source = """
+        @recell.task
+        def append_step():
+            with open("series.txt", "a") as file:
+                file.write("1")
+            wait_for_gate(0)
+
+        append_step.submit().result()
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.kill_nodes("worker-0")
+    client.open_gate()
+    cluster.start_nodes("worker-0")
+    assert "may have been applied twice" in script.communicate(timeout=120)[1]
+
+
 def test_c27_paused_worker_cannot_replace_the_first_committed_result(create_client):
     cluster, client = create_client(stores=1, workers=2)
     cluster.kill_nodes("worker-1")

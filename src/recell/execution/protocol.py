@@ -72,6 +72,8 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
 
     `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
     package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
+    `has_modified_in_place` says that a volatile task appended to or updated a file, and `has_lost_attempt`
+    that an earlier attempt of it was lost with its worker.
     """
 
     batch_id: int
@@ -80,6 +82,8 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     blocked_reason: str = ""
     has_environment_mismatch: bool = False
     error: bytes = b""
+    has_modified_in_place: bool = False
+    has_lost_attempt: bool = False
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
@@ -144,6 +148,7 @@ class VolatileResult(msgspec.Struct, array_like=True):
     task_id: TaskId
     entry: Entry
     reasons: list[str]
+    has_modified_in_place: bool = False
 
 
 class TaskFailure(msgspec.Struct, array_like=True):

@@ -9,7 +9,7 @@ from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.background import BackgroundTasks
 from recell.execution.messages import Call, Outcomes, TaskGroup
-from recell.execution.submission import RoutedBatch, Submission, encode_group
+from recell.execution.submission import REFILL_SIZE, RoutedBatch, Submission, Window, encode_group
 from recell.execution.task_context import get_task_context
 from recell.formats.errors import (
     ClusterError,
@@ -21,9 +21,6 @@ from recell.formats.errors import (
 from recell.rpc.connection import Connection
 from recell.rpc.errors import ConnectionLostError, decode_error
 
-# The calls of one submission that the queues hold at once, and the least number sent to refill that window.
-WINDOW_SIZE = 32_768
-REFILL_SIZE = 4096
 # After a failover, workers get this long to reclaim their running tasks before the calls arrive again.
 RESUBMIT_DELAY = 0.25
 # Seconds without a suitable worker until the user is told, and until an environment mismatch is an error.
@@ -43,6 +40,7 @@ class QueueClient:
         self._environment_timeout = environment_timeout
         self._batch_ids = itertools.count()
         self._batches: dict[int, RoutedBatch] = {}
+        self._windows: dict[protocol.GroupId, Window] = {}
         self._unsent: dict[str, list[RoutedBatch]] = {}
         self._connections: list[Connection] = []
         self._background = BackgroundTasks()
@@ -65,22 +63,26 @@ class QueueClient:
         submission = Submission(
             self._last_group[1], calls, on_outcomes, on_error, on_notice, self._end_submission, len(calls)
         )
-        self._fill_window(submission)
+        self._windows.setdefault(submission.group.id, Window()).backlog.append(submission)
+        self._fill_window(submission.group.id)
         return submission
 
     async def close(self) -> None:
         """Withdraw every call. Running tasks finish and are saved."""
         self._background.cancel_tasks()
+        for window in self._windows.values():
+            window.backlog.clear()
         self._withdraw_batches(list(self._batches.values()), interrupt=False)
 
     # Sending
 
-    def _fill_window(self, submission: Submission) -> None:
-        call_count = len(submission.calls)
-        limit = call_count - submission.pending_count + WINDOW_SIZE - REFILL_SIZE
-        while submission.pending_count and (start := submission.next_index) < min(call_count, limit + 1):
-            submission.next_index = min(start + REFILL_SIZE, call_count)
-            self._route_calls(submission, range(start, submission.next_index))
+    def _fill_window(self, group_id: protocol.GroupId) -> None:
+        if (window := self._windows.get(group_id)) is None:
+            return
+        for submission, indexes in window.admit_calls():
+            self._route_calls(submission, indexes)
+        if not window.call_count:
+            del self._windows[group_id]
 
     def _route_calls(self, submission: Submission, indexes: Sequence[int]) -> None:
         addresses = self._store.get_primaries([submission.calls[index].key for index in indexes])
@@ -149,8 +151,7 @@ class QueueClient:
         for update in updates:
             if (batch := self._batches.get(update.batch_id)) is None:
                 continue
-            batch.running_count = update.running_count
-            self._deliver_outcomes(batch, update.outcomes)
+            self._deliver_outcomes(batch, update)
             if update.error:
                 self._retry_batches([batch], decode_error(update.error))
             elif update.blocked_reason:
@@ -158,15 +159,24 @@ class QueueClient:
             else:
                 batch.submission.failure_time = batch.submission.blockage_time = None
 
-    def _deliver_outcomes(self, batch: RoutedBatch, outcomes: Outcomes) -> None:
-        submission = batch.submission
+    def _deliver_outcomes(self, batch: RoutedBatch, update: protocol.BatchUpdate) -> None:
+        submission, outcomes = batch.submission, update.outcomes
         columns = (outcomes.saved, outcomes.volatile, outcomes.failed, outcomes.input_missing)
-        if indexes := [outcome.index for column in columns for outcome in column]:
+        indexes = [outcome.index for column in columns for outcome in column]
+        started_count = len(indexes) + update.running_count - batch.running_count
+        batch.running_count = update.running_count
+        self._windows[submission.group.id].record_progress(started_count, len(indexes))
+        self._fill_window(submission.group.id)
+        if update.has_modified_in_place and (update.has_lost_attempt or submission.was_resubmitted):
+            submission.notify_once(
+                f"a {submission.group.name} task modified a file in place, and was started again after a "
+                "node failure; the change may have been applied twice"
+            )
+        if indexes:
             batch.indexes.difference_update(indexes)
             submission.pending_count -= len(indexes)
             if not batch.indexes:
                 del self._batches[batch.id], submission.batches[batch.id]
-            self._fill_window(submission)
             submission.on_outcomes(outcomes)
 
     def _record_blockage(self, submission: Submission, update: protocol.BatchUpdate) -> None:
@@ -176,9 +186,8 @@ class QueueClient:
         elapsed, reason = now - submission.blockage_time, update.blocked_reason
         if update.has_environment_mismatch and elapsed >= self._environment_timeout:
             self._fail_submission(submission, EnvironmentMismatchError(reason))
-        elif elapsed >= BLOCKAGE_NOTICE_DELAY and submission.on_notice and reason not in submission.notices:
-            submission.notices.add(reason)
-            submission.on_notice(reason)
+        elif elapsed >= BLOCKAGE_NOTICE_DELAY:
+            submission.notify_once(reason)
 
     # Failures
 
@@ -203,6 +212,7 @@ class QueueClient:
         batches = list(filter(self._is_active, batches))
         self._withdraw_batches(batches, interrupt=False)
         for batch in batches:
+            batch.submission.was_resubmitted |= batch.connection is not None
             self._background.start_task(self._resubmit_calls(batch.submission, batch.indexes, error))
 
     async def _resubmit_calls(self, submission: Submission, indexes: set[int], error: RecellError) -> None:
@@ -232,7 +242,13 @@ class QueueClient:
             submission.on_error(error)
 
     def _end_submission(self, submission: Submission, *, interrupt: bool = True) -> None:
+        if not submission.pending_count:
+            return
+        unadmitted_count = len(submission.calls) - submission.next_index
+        self._windows[submission.group.id].record_progress(0, submission.pending_count - unadmitted_count)
         submission.pending_count = 0
+        # Deferred, because the group's other submissions are usually cancelled in the same step.
+        asyncio.get_running_loop().call_soon(self._fill_window, submission.group.id)
         self._withdraw_batches(list(submission.batches.values()), interrupt=interrupt)
 
     def _withdraw_batches(self, batches: list[RoutedBatch], *, interrupt: bool) -> None:

@@ -1,6 +1,7 @@
 """The client's record of one group's calls on their way through the task queues."""
 
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
@@ -11,6 +12,9 @@ from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 
 GROUP_ID_SIZE = 16
+REFILL_SIZE = 4096
+WINDOW_GROWTH = 8
+MAX_WINDOW_SIZE = 32_768
 
 
 class RoutedBatch(msgspec.Struct, eq=False):
@@ -42,6 +46,7 @@ class Submission(msgspec.Struct, eq=False):
     batches: dict[int, RoutedBatch] = {}
     failure_time: float | None = None
     blockage_time: float | None = None
+    was_resubmitted: bool = False
     notices: set[str] = set()
 
     @property
@@ -49,9 +54,41 @@ class Submission(msgspec.Struct, eq=False):
         """The number of calls that a worker has claimed. Any thread may read it."""
         return sum(batch.running_count for batch in list(self.batches.values()))
 
+    def notify_once(self, notice: str) -> None:
+        if self.on_notice and notice not in self.notices:
+            self.notices.add(notice)
+            self.on_notice(notice)
+
     def cancel(self) -> None:
         """Deliver nothing more, and stop the tasks for which no other call waits."""
         self.on_cancel(self)
+
+
+class Window:
+    """Limits how many of one group's calls the queues hold, which is `call_count`.
+
+    It grows by WINDOW_GROWTH per started call, so calls that would wait for minutes stay in the client.
+    """
+
+    def __init__(self) -> None:
+        self.backlog: deque[Submission] = deque()
+        self.call_count = 0
+        self._size = REFILL_SIZE // 2
+
+    def admit_calls(self) -> Iterator[tuple[Submission, range]]:
+        while self.backlog and self.call_count < self._size:
+            submission = self.backlog[0]
+            start, total_count = submission.next_index, len(submission.calls)
+            if not submission.pending_count or start == total_count:
+                self.backlog.popleft()
+                continue
+            submission.next_index = min(start + REFILL_SIZE, total_count)
+            self.call_count += submission.next_index - start
+            yield submission, range(start, submission.next_index)
+
+    def record_progress(self, started_count: int, finished_count: int) -> None:
+        self._size = min(self._size + WINDOW_GROWTH * max(started_count, 0), MAX_WINDOW_SIZE - REFILL_SIZE)
+        self.call_count -= finished_count
 
 
 def encode_group(group: TaskGroup) -> EncodedGroup:

@@ -12,8 +12,8 @@ from recell.tracing.hooks.patching import Function, wrap_function
 _SERIALIZER_PREFIX = "recell.fingerprint."
 _ADAPTER_PREFIX = "recell.fingerprint.adapters."
 
-# The names of the importing and the imported module.
-_imports: set[tuple[object, str]] = set()
+# The names of the importing and the imported module, and whether the importer was itself being imported.
+_imports: set[tuple[object, str, bool]] = set()
 
 
 def install_import_recorder() -> None:
@@ -28,11 +28,12 @@ def install_import_recorder() -> None:
         level: int = 0,
     ) -> ModuleType:
         if not level:
-            _imports.add(((globals or sys._getframe(1).f_globals).get("__name__"), name))
+            frame = sys._getframe(1)
+            _imports.add((frame.f_globals.get("__name__"), name, frame.f_code.co_name == "<module>"))
         return original_import(name, globals, locals, fromlist, level)
 
     def import_module(name: str, package: str | None = None) -> ModuleType:
-        _imports.add((sys._getframe(1).f_globals.get("__name__"), package or name))
+        _imports.add((sys._getframe(1).f_globals.get("__name__"), package or name, False))
         return original_import_module(name, package)
 
     # The serializer finds a library function by its module and name.
@@ -44,7 +45,7 @@ def install_import_recorder() -> None:
 def _record_backend(original: Function, engine: object) -> object:
     """A task uses the plugin that opens its dataset, such as cfgrib, without importing it."""
     backend = original(engine)
-    _imports.add(("__main__", type(backend).__module__))
+    _imports.add(("__main__", type(backend).__module__, False))
     return backend
 
 
@@ -52,9 +53,9 @@ def take_used_packages() -> set[str]:
     """Return the libraries that user code or the serializer imported since the last call."""
     packages = set()
     while _imports:
-        importer, name = _imports.pop()
+        importer, name, is_module_body = _imports.pop()
         package = name.removeprefix(_ADAPTER_PREFIX).partition(".")[0]
-        if str(importer).startswith(_SERIALIZER_PREFIX) or is_user_module(importer):
+        if is_user_module(importer) or (str(importer).startswith(_SERIALIZER_PREFIX) and not is_module_body):
             packages.add(package)
     return {package for package in packages if package in sys.modules and not is_user_module(package)}
 

@@ -22,6 +22,8 @@ class FairShare:
     """
 
     HALF_LIFE = 10.0
+    # A lane's backlog counts as leases, up to this many, so that short lanes go first.
+    MAX_CREDIT = 32
 
     def __init__(self) -> None:
         self._shares: dict[str, _UserShare] = {}
@@ -54,7 +56,8 @@ class FairShare:
             if share.lease_count < best_count:
                 for lane in share.lanes.values():
                     if lane.queued and worker.can_run(lane):
-                        best_lane, best_count = lane, share.lease_count
+                        if (count := share.lease_count + min(len(lane.queued), self.MAX_CREDIT)) < best_count:
+                            best_lane, best_count = lane, count
                         break
         return best_lane
 

@@ -18,6 +18,7 @@ from recell.execution.protocol import (
     QueueFullError,
     TaskFailure,
     TaskId,
+    VolatileResult,
     WorkerInfo,
 )
 from recell.execution.queue.fair_share import FairShare
@@ -231,9 +232,7 @@ class TaskQueue:
         for volatile in completion.volatile:
             if task := self._get_claim(peer, volatile.task_id):
                 if owner := task.owner:
-                    self._answer(owner).volatile.append(
-                        Volatile(owner.index, volatile.entry, volatile.reasons)
-                    )
+                    self._deliver_volatile(owner, volatile)
                 self._split_task(task)
         for failure in completion.failures:
             if task := self._get_claim(peer, failure.task_id):
@@ -366,6 +365,13 @@ class TaskQueue:
             is_attributed |= executed
             self._answer(waiter).saved.append(Saved(waiter.index, entries, executed))
         self._finish_task(task)
+
+    def _deliver_volatile(self, owner: Waiter, result: VolatileResult) -> None:
+        if result.has_modified_in_place:
+            update = self._outbox.get_update(owner.batch)
+            update.has_modified_in_place = True
+            update.has_lost_attempt |= owner.task.lost_worker_count > 0
+        self._answer(owner).volatile.append(Volatile(owner.index, result.entry, result.reasons))
 
     def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:
         """Fail the calls that share the group of `owner`. In another view the task may succeed."""

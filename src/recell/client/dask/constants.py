@@ -9,7 +9,6 @@ from typing import Any
 from recell.client.dask.costs import Kind, is_opaque_function
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph import Constant, Graph, Operation
-from recell.client.dask.program import SerializedInput
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
@@ -30,13 +29,12 @@ _DASK_COLLECTION_PACKAGES = ("dask.array", "dask.bag", "dask.dataframe")
 class CapturedConstant:
     """What stands for all the equal constants of a graph.
 
-    `argument` arrives in a task as the value, and `recipe_argument` replaces it in a recipe. If
-    `is_function`, it is the callable itself, which belongs in the task's function snapshot.
+    `argument` arrives in a task as the value. If `is_function`, it is the callable itself, which
+    belongs in the task's function snapshot.
     """
 
     argument: Any
     packages: frozenset[str] = frozenset()
-    recipe_argument: SerializedInput | None = None
     is_function: bool = False
     may_be_random: bool = False
 
@@ -47,7 +45,8 @@ class ConstantTable:
         self._store = get_session().store
         self.captured: dict[Constant, CapturedConstant] = {}
         self._interned: dict[Content | Digest, CapturedConstant] = {}
-        self._context = EncodingContext()
+        # Tasks observe the files that they read, so workers hash them and this process does not.
+        self._context = EncodingContext(omits_file_states=True)
         self._verified_types: set[type] = set()
         self._trees: list[ContentTree] = []
 
@@ -95,9 +94,8 @@ class ConstantTable:
         if tree.content not in self._interned:
             if tree.nodes:
                 self._trees.append(tree)
-            serialized = SerializedInput(tuple(map(bytes, payload.frames))) if findings.files else None
             ref = RefList.from_contents([tree.content])[0]
-            self._interned[tree.content] = CapturedConstant(ref, packages, serialized)
+            self._interned[tree.content] = CapturedConstant(ref, packages)
         return self._interned[tree.content]
 
 

@@ -14,7 +14,7 @@ from recell.client.dask.costs import get_package
 from recell.client.dask.expressions import compile_code
 from recell.client.dask.read_windows import ReadWindow, read_window
 from recell.client.failures import InputMismatchError
-from recell.fingerprint.values import deserialize, hash_value
+from recell.fingerprint.values import hash_value
 from recell.formats.digest import Digest
 from recell.tracing.scope import ignore_reads
 
@@ -51,13 +51,6 @@ class BlockDigest:
     """Stands for a block that is cheaper to recompute than to store."""
 
     digest: Digest
-
-
-@dataclass(frozen=True)
-class SerializedInput:
-    """A file-backed input of a recipe. Loading it reads its files, so it is loaded with the recipe."""
-
-    frames: tuple[bytes, ...]
 
 
 @dataclass(frozen=True)
@@ -123,7 +116,6 @@ def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
     """Return the block that `recipe` computes. Its reads are not inputs, because its digest is one."""
     code, inputs = recipe
     with ignore_reads():
-        inputs = [deserialize(item.frames) if isinstance(item, SerializedInput) else item for item in inputs]
         (block,) = _run_program(_decode_program(code), (), inputs)
         if hash_value(block) != expected.digest:
             raise InputMismatchError(

@@ -86,13 +86,8 @@ class Submission:
 
     def _collect_recipes(self, stage: Stage) -> dict[int, Recipe] | None:
         recipes = {
-            index: (source.code, list(map(self._get_recipe_argument, source.inputs)))
+            index: (source.code, list(map(self._get_argument, source.inputs)))
             for index, source in enumerate(stage.inputs)
             if isinstance(source, Stage) and source.mode is ResultMode.DIGEST
         }
         return recipes or None
-
-    def _get_recipe_argument(self, source: Source) -> Any:
-        if isinstance(source, CapturedConstant) and source.recipe_argument:
-            return source.recipe_argument
-        return self._get_argument(source)

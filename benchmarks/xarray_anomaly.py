@@ -1,7 +1,7 @@
 """An xarray anomaly and threshold analysis over monthly netCDF files, on recell and on dask.distributed.
 
 Each run is a new process and each repeat has new data. Times cover opening the files and computing; they
-exclude imports and the start of either cluster. Every recell answer is compared with Dask's.
+exclude the start of either cluster and imports, in workers too. Every recell answer is compared with Dask's.
 """
 
 import argparse
@@ -36,7 +36,9 @@ temperature = xr.apply_ufunc(remove_spikes, temperature, dask="parallelized", ou
 _SCHEDULERS = {
     "recell": """import recell, recell.client.session
 dask.config.set(scheduler=recell.dask_get)
-recell.client.session.get_session().on_notice = exit  # A local fallback would invalidate the run.""",
+recell.client.session.get_session().on_notice = exit  # A local fallback would invalidate the run.
+libraries = dask.array, netCDF4, scipy.ndimage, xr
+recell.task(lambda _: libraries and time.sleep(0.5), cache=False).map(range(2 * {worker_count})).result()""",
     "dask": """from distributed import Client
 client = Client(n_workers={worker_count}, threads_per_worker=1, dashboard_address="127.0.0.1:0")
 client.run(exec, "import dask.array, netCDF4, scipy.ndimage, xarray")""",

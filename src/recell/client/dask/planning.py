@@ -54,7 +54,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
         if node in partial_results and node.size * costs.MIN_REDUCTION_RATIO > node.loaded_size:
             continue
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
-        if gain_per_use * use_counts.get(node, 1) > _estimate_save_cost(node):
+        if gain_per_use * use_counts.get(node, 1) > _estimate_save_cost(node.size):
             _mark_saved(node)
     return _choose_splits(graph, slices)
 
@@ -65,8 +65,8 @@ def _mark_saved(node: Node) -> None:
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
 
 
-def _estimate_save_cost(node: Node) -> int:
-    return costs.MIN_TASK_COST + node.size * costs.SAVE_COST_PER_BYTE
+def _estimate_save_cost(size: int) -> int:
+    return costs.MIN_TASK_COST + size * costs.SAVE_COST_PER_BYTE
 
 
 def _plan_slice(node: Node, sibling_count: int) -> None:
@@ -102,7 +102,7 @@ def _plan_step(node: Node) -> None:
 
 
 def _choose_splits(graph: Graph, slices: dict[Node, list[Node]]) -> dict[Node, list[Node]]:
-    """Save the slices of each node that too many tasks would otherwise obtain whole, and return them."""
+    """Where many tasks slice one node, save it or its slices if that is cheaper. Return the latter."""
     splits = {}
     # The roots of the tasks that need each node. Consumers come first, so a set is complete when it is read.
     task_roots: defaultdict[Node, set[Node]] = defaultdict(set, {node: {node} for node in graph.outputs})
@@ -113,11 +113,17 @@ def _choose_splits(graph: Graph, slices: dict[Node, list[Node]]) -> dict[Node, l
             roots = {node}
         if node in slices:
             repeated_roots = slicing_roots.pop(node)
-            split_cost = _estimate_save_cost(node) + len(slices[node]) * costs.PART_COST
-            if (len(repeated_roots) - 1) * node.cost > split_cost:
-                splits[node] = slices[node]
-                for part in slices[node]:
+            repeat_cost = (len(repeated_roots) - 1) * node.cost
+            fetch_cost = len(repeated_roots) * node.size * costs.FETCH_COST_PER_BYTE
+            whole_cost = _estimate_save_cost(node.size) + fetch_cost
+            parts = slices[node]
+            split_cost = _estimate_save_cost(sum(part.size for part in parts)) + len(parts) * costs.PART_COST
+            if split_cost < min(repeat_cost, whole_cost):
+                splits[node] = parts
+                for part in parts:
                     _mark_saved(part)
+            elif whole_cost < repeat_cost:
+                _mark_saved(node)
             elif not node.is_saved:
                 roots |= repeated_roots
         if node.kind is Kind.SLICE:

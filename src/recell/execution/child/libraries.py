@@ -6,6 +6,7 @@ import sys
 from collections.abc import Mapping, Sequence
 from types import ModuleType
 
+from recell.fingerprint import environment
 from recell.fingerprint.modules import is_user_module
 from recell.tracing.hooks.patching import Function, wrap_function
 
@@ -55,7 +56,8 @@ def take_used_packages() -> set[str]:
     while _imports:
         importer, name, is_module_body = _imports.pop()
         package = name.removeprefix(_ADAPTER_PREFIX).partition(".")[0]
-        if is_user_module(importer) or (str(importer).startswith(_SERIALIZER_PREFIX) and not is_module_body):
+        is_serializer = str(importer).startswith(_SERIALIZER_PREFIX) and importer != environment.__name__
+        if is_user_module(importer) or (is_serializer and not is_module_body):
             packages.add(package)
     return {package for package in packages if package in sys.modules and not is_user_module(package)}
 

@@ -88,13 +88,12 @@ class ResultWriter:
         details: TaskDetails,
         staged: list[_StagedResult],
     ) -> Attempt:
+        has_modified_in_place = bool(details.log and details.log.modified_in_place)
         if details.missing_digests:
             return MissingInput(task_id, details.missing_digests)
         if details.failure is not None:
             failure = msgspec.structs.replace(details.failure, stdout=details.stdout, stderr=details.stderr)
-            return TaskFailure(
-                task_id, failure, can_retry=not (details.log and details.log.modified_in_place)
-            )
+            return TaskFailure(task_id, failure, can_retry=not has_modified_in_place)
         trace = resolve_trace(details.log, group.view, self._digests, _get_outputs(record))
         try:
             written = save_effects(trace.writes, self._store)
@@ -120,7 +119,7 @@ class ResultWriter:
             *([] if group.cache else [UNCACHED_REASON]),
         ]
         if reasons:
-            return VolatileResult(task_id, entry, reasons)
+            return VolatileResult(task_id, entry, reasons, has_modified_in_place)
         result = TaskResult(task_id, entry)
         if written and trace.can_install_early and not details.effects:
             staged.append(_StagedResult(result, trace.writes, written))

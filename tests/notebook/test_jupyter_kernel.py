@@ -205,3 +205,13 @@ def test_autoreload_invalidates_cells_that_use_the_module(project):
 def test_missing_cluster_file_is_reported_under_the_cell(tmp_path):
     with start_kernel(tmp_path, {"RECELL_CLUSTER": str(tmp_path / "absent.toml")}) as kernel:
         assert "absent.toml" in kernel.execute_cell("1", expected_status="error").reply["evalue"]
+
+
+def test_installed_kernel_runs_a_notebook_under_nbclient(project, cluster):
+    project.write_notebook(["x = 6 * 7", "x"])
+    project.run_command(
+        "kernel", "install", "--name", "lab", "--prefix", "prefix", "--cluster", cluster.cluster_file
+    )
+    project.environment |= {"JUPYTER_PATH": "prefix/share/jupyter", "RECELL_NAME": project.name}
+    project.run_python("-m", "jupyter", "execute", "--kernel_name", "lab", project.notebook_path)
+    project.check(executed=[])

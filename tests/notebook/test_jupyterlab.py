@@ -93,6 +93,7 @@ def test_edit_after_restart_restores_the_first_eight_cells(notebook_url, tmp_pat
         page.goto(notebook_url)
         page.wait_for_function("window.jupyterapp?.shell.currentWidget?.sessionContext?.isReady")
         page.evaluate("jupyterapp.shell.collapseLeft()")
+        page.get_by_role("button", name="No", exact=True).click()  # Declines the news notification.
         _, first_outputs = run_all_cells(page)
 
         page.evaluate(restart)

@@ -60,9 +60,10 @@ class ForkClient:
         if process_number in self._exits:
             self._send_request(channel.Kill(process_number))
 
-    def close_when_idle(self) -> None:
-        """Kill the fork server after its last task process. Unlike `close`, keep the scratch directory."""
-        asyncio.gather(*self._exits.values()).add_done_callback(lambda _: self.process.kill())
+    def kill_if_idle(self) -> None:
+        """Kill the fork server if it has no task process. Unlike `close`, keep the scratch directory."""
+        if not self._exits:
+            self.process.kill()
 
     def close(self) -> None:
         """Make the fork server kill its task processes and exit."""

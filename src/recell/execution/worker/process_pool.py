@@ -22,6 +22,7 @@ class ProcessPool:
         self._start_fork_client = functools.partial(ForkClient, slot_count, scratch_directory, environ)
         self._counters = counters
         self._fork_client = self._start_fork_client()
+        self._replaced: list[ForkClient] = []
         self._can_preload = True
         self._idle = [self._fork_process()]
 
@@ -56,11 +57,18 @@ class ProcessPool:
         """Make later tasks import every library anew. Running tasks finish first."""
         while self._idle:
             self._idle.pop().close()
-        self._fork_client.close_when_idle()
+        self._replaced.append(self._fork_client)
         self._fork_client = self._start_fork_client()
 
+    def remove_replaced_servers(self) -> None:
+        """This deletes the files that their tasks staged, so no result may be waiting to be saved."""
+        self._replaced = [client for client in self._replaced if client.process.poll() is None]
+        for client in self._replaced:
+            client.kill_if_idle()
+
     def close(self) -> None:
-        self._fork_client.close()
+        for client in (*self._replaced, self._fork_client):
+            client.close()
 
     def _fork_process(self) -> TaskProcess:
         self._counters["forks_total"] += 1

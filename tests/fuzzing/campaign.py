@@ -13,10 +13,9 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tests.fuzzing.oracle import call_in_new_process, describe_checkpoint, execute_cells
 from tests.fuzzing.programs import PREAMBLE, Program
 from tests.support.notebooks import Project
-
-ORACLE_PATH = Path(__file__).with_name("oracle.py")
 
 
 def write_inputs(program, directory):
@@ -31,19 +30,18 @@ def write_inputs(program, directory):
 
 
 def check_run(program, project, seen_inputs):
-    """Assert that outputs, variables and written files are right. Return the needlessly executed cells too."""
+    """Assert that outputs, variables and written files are right. Return the run and its needless cells."""
     reference_directory = project.root / "reference"
     shutil.rmtree(reference_directory, ignore_errors=True)
     for directory in (project.directory, reference_directory):
         write_inputs(program, directory)
     project.environment.update(program.environment)
-    oracle = project.run_python(ORACLE_PATH, "execute", reference_directory, json.dumps(program.cells))
-    expected = json.loads(oracle.stdout)
+    expected = call_in_new_process(execute_cells, program.cells, reference_directory, project.environment)
 
     result = project.run(program.cells)
 
     assert result.texts == expected["texts"], f"outputs {result.texts}, expected {expected['texts']}"
-    variables = json.loads(project.run_python(ORACLE_PATH, "checkpoint", project.name).stdout)
+    variables = call_in_new_process(describe_checkpoint, project.name, project.directory, project.environment)
     assert variables == expected["variables"], sorted(variables.items() ^ expected["variables"].items())
     for path in (reference_directory / "output").iterdir():
         assert (project.directory / "output" / path.name).read_text() == path.read_text(), path.name
@@ -61,7 +59,7 @@ def run_sequence(seed, edit_count):
             kind = program.apply_edit() if step else "first run"
             try:
                 result, needless = check_run(program, project, seen_inputs)
-            except AssertionError as error:
+            except Exception as error:
                 cells = "\n".join(
                     f"--- {index}\n{cell}" for index, cell in [*enumerate(program.cells, 1)][len(PREAMBLE) :]
                 )

@@ -1,17 +1,15 @@
-"""Prints the state of a notebook as JSON, from a checkpoint or from plain execution without recell.
-
-Usage: oracle.py checkpoint NAME | oracle.py execute DIRECTORY CELLS_JSON
-"""
+"""Describes the state of a notebook, from a checkpoint or from plain execution without recell."""
 
 import ast
 import contextlib
 import io
-import json
+import multiprocessing
 import os
 import random
 import re
 import sys
 import types
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -73,7 +71,7 @@ def describe_code(value):
 
 
 def describe_inputs(source, namespace):
-    """Return all that a cell can depend on: its code, the variables it reaches with their aliases, and outside state."""
+    """Describe a cell's code, the variables that it reaches with their aliases, and outside state."""
     text, seen = ast.unparse(ast.parse(source)), set()
     identities = {
         name: find_mutable_ids(namespace[name]) for name in namespace if VARIABLE_NAME.fullmatch(name)
@@ -96,9 +94,7 @@ def describe_inputs(source, namespace):
     return text + repr([state for marker, state in outside_state.items() if marker in text])
 
 
-def execute_cells(directory, cells):
-    os.chdir(directory)
-    sys.path.insert(0, directory)
+def execute_cells(cells):
     sys.modules["recell"] = types.SimpleNamespace(task=SerialTask)
     namespace, texts, inputs = {"__name__": "__main__"}, [], []
     for source in cells:
@@ -109,11 +105,21 @@ def execute_cells(directory, cells):
     return {"variables": describe_variables(namespace), "texts": texts, "inputs": inputs}
 
 
-if __name__ == "__main__":
-    if sys.argv[1] == "execute":
-        print(json.dumps(execute_cells(sys.argv[2], json.loads(sys.argv[3]))))
-    else:
-        import recell
+def describe_checkpoint(name):
+    import recell
 
-        sys.path.insert(0, os.getcwd())
-        print(json.dumps(describe_variables(recell.load_checkpoint(sys.argv[2]))))
+    return describe_variables(recell.load_checkpoint(name))
+
+
+def call_in_new_process(function, argument, directory, environment):
+    """The process is forked from a server that has imported pandas, which halves the cost of an edit."""
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload(["pandas", "recell.notebook.checkpoint_mapping"])
+    with ProcessPoolExecutor(1, context, enter_directory, (directory, {**os.environ, **environment})) as pool:
+        return pool.submit(function, argument).result()
+
+
+def enter_directory(directory, environment):
+    os.chdir(directory)
+    os.environ.update(environment)
+    sys.path.insert(0, str(directory))

@@ -19,7 +19,7 @@ from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import find_accessor_modules, get_import_setting
 from recell.notebook.outputs import has_mime_type
-from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY
+from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY, is_secret
 from recell.notebook.records import CellRecord, Message, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder
@@ -117,7 +117,14 @@ class CellExecution:
         for group in variables.groups:
             modules.update(*(variable.modules for variable in group.variables.values()))
         environment = get_environment(modules)
+        # Ignoring warnings cannot affect a cell that showed none while none were ignored.
+        has_stderr = any(message.content.get("name") == "stderr" for message in messages)
+        if has_stderr or "warnings" in modules or SetupScope.WARNINGS.value in self._state.settings:
+            self._reads.add(Read(ReadKind.SETTING, SetupScope.WARNINGS.value))
         record.settings = self._capture_settings({*environment, *modules}, imported_modules)
+        record.volatile_reasons += [
+            f"set the secret {name}" for name, value in record.settings.items() if is_secret(name, value)
+        ]
         record.groups, record.deleted_names = variables.groups, variables.deleted_names
         record.setup, record.inherited_names = self._setup.actions, variables.inherited_names
         record.dependencies = resolve_reads(self._state, sorted(self._reads))

@@ -129,7 +129,7 @@ class CellIndex:
             if winner == entry:
                 return SavedCell(record, entry, index_entries)
             try:
-                if winner.variant == entry.variant or not self._find_changed_inputs(winner):
+                if winner.variant == entry.variant or not self.find_changed_inputs(winner):
                     self._require_current_tasks(winner)
                     return SavedCell(load_record(store, winner.result, CellRecord), winner, index_entries)
             except ContentMissingError:
@@ -174,7 +174,7 @@ class CellIndex:
         """Return the cell of `index_entries` if its inputs are unchanged. Otherwise note why in `miss`."""
         entry = index_entries[-1].entry
         try:
-            if changes := self._find_changed_inputs(entry):
+            if changes := self.find_changed_inputs(entry):
                 miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
                 return None
             self._require_current_tasks(entry)
@@ -188,7 +188,7 @@ class CellIndex:
         if self._session.is_superseded(entry.tasks):
             raise ContentMissingError("A task result that the cell used is no longer the saved one")
 
-    def _find_changed_inputs(self, entry: Entry) -> list[Observation]:
+    def find_changed_inputs(self, entry: Entry) -> list[Observation]:
         validator = self._session.create_validator()
         changes = validator.find_changes(
             load_record(self._session.store, entry.observations, list[Observation])

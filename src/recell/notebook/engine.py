@@ -47,6 +47,7 @@ class Engine:
         self.on_notice = on_notice
         self.index = CellIndex(session)
         self.steps: list[Step] = []
+        self.unrebuildable_origins: set[Origin] = set()
         head = session.store.run(session.catalog.get_head(name))
         self._previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := namespace or (head.namespace if head else ""):
@@ -107,7 +108,9 @@ class Engine:
         positions = [
             position
             for position, step in enumerate(self.steps)
-            if step.cell.entry.result in missing or self.session.is_superseded(step.cell.entry.tasks)
+            if step.cell.entry.result in missing
+            or step.origin in self.unrebuildable_origins
+            or self.session.is_superseded(step.cell.entry.tasks)
         ]
         for position in positions:
             self.index.discard_cell(self.steps[position].cell)

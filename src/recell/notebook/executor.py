@@ -1,8 +1,10 @@
 """Executing cells under observation and saving them."""
 
 import contextlib
+import itertools
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -14,7 +16,7 @@ from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
-from recell.formats.trace import Effects, FileEffect, View, compute_variant
+from recell.formats.trace import Effects, FileEffect, ObservationKind, View, compute_variant
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
@@ -69,7 +71,7 @@ class Executor:
         integration.install()
         self._tracer = start_tracer()
         self.runtime = Runtime(
-            shell, session.store, session.directory, engine.process_settings, self._handle_rebuild
+            shell, session.store, session.directory, engine.process_settings, self._guard_rebuild
         )
 
     def begin_cell(self, index: int, source: CellSource) -> RunningCell:
@@ -88,7 +90,8 @@ class Executor:
 
     def stop_cell(self, cell: RunningCell, timeout: float | None = None) -> bool:
         """Stop observing, and return whether the cell's tasks finished within `timeout`."""
-        cell.scopes.close()
+        with cell.scopes:
+            self.runtime.modules.import_reachable_modules()
         if isinstance(self._shell.cell_error, KeyboardInterrupt):
             cell.tasks.cancel()
         try:
@@ -225,16 +228,27 @@ class Executor:
         self.runtime.variables.discard_values(changes.mutated_bindings)
         self.runtime.adopt_values(step.state, values, setup)
 
-    def _handle_rebuild(self, origin: Origin, cause: str) -> None:
+    @contextlib.contextmanager
+    def _guard_rebuild(self, origin: Origin, cause: str) -> Iterator[None]:
+        """Check that the cell `origin` would read the same files, and undo its writes over later ones."""
+        engine = self._engine
+        cells = [
+            step.cell for step in itertools.dropwhile(lambda step: step.origin is not origin, engine.steps)
+        ]
+        changes = engine.index.find_changed_inputs(cells[0].entry) if cells else []
+        if any(item.kind is ObservationKind.FILE for item in changes):
+            engine.unrebuildable_origins.add(origin)
+            raise ContentMissingError(
+                f"Cell {origin.index} cannot rebuild {cause}, because a file that it read has changed"
+            )
+        yield
         self.rebuilds[origin.index] = f"rebuilds {cause}"
-        self._engine.on_notice(
+        engine.on_notice(
             f"Cell {origin.index} was executed again to rebuild {cause}. "
             "A value that is not saved cannot be restored exactly if its cell is nondeterministic."
         )
-        steps = self._engine.steps
-        position = next((position for position, step in enumerate(steps) if step.origin is origin), None)
-        if position is not None and steps[position].cell.entry.effects:
-            self._engine.install_effects(step.cell for step in steps[position:])
+        if cells and cells[0].entry.effects:
+            engine.install_effects(cells)
 
 
 def _add_tree(trees: list[ContentTree], payload: Payload) -> Content:

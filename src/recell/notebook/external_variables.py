@@ -4,23 +4,27 @@ It covers the data of local modules and pyplot's open figures. Such a variable e
 when a cell changes it or a notebook variable shares objects with it.
 """
 
+import contextlib
+import enum
+import functools
 import importlib
 import sys
-from collections.abc import Iterable
-from types import ModuleType
+from collections.abc import Iterable, Iterator, Mapping
+from types import FunctionType, ModuleType
 from typing import Any
 
 PYPLOT = "matplotlib.pyplot"
 OPEN_FIGURES = f"{PYPLOT}:figures"
+# Nested definitions that are searched for data: a class, its method, and what decorators wrap around that.
+MAX_DEPTH = 4
 
 
 def collect_external_values(module_names: Iterable[str]) -> dict[str, Any]:
-    """Return the data attributes of the imported modules among `module_names`."""
+    """Return the data of the imported modules among `module_names`, their classes and their functions."""
     return {
-        f"{module_name}:{attribute}": value
-        for module_name in module_names
-        for attribute, value in list(getattr(sys.modules.get(module_name), "__dict__", {}).items())
-        if not attribute.startswith("__") and _is_data(value)
+        f"{name}:{path}": value
+        for name in module_names
+        for path, value in _iterate_data(getattr(sys.modules.get(name), "__dict__", {}), name, MAX_DEPTH)
     }
 
 
@@ -53,16 +57,52 @@ def install_external_values(values: dict[str, Any]) -> dict[str, Any]:
         if name == OPEN_FIGURES:
             set_open_figures(values[name])
         elif attribute:
-            module = importlib.import_module(module_name)
-            present = vars(module).get(attribute)
-            if is_single_object and present is not values[name] and _copy_in_place(values[name], present):
-                values = dict.fromkeys(values, present)
-            setattr(module, attribute, values[name])
+            *path, key = attribute.split(".")
+            owner = functools.reduce(_get_child, path, importlib.import_module(module_name))
+            present = _get_child(owner, key)
+            is_in_place = is_single_object or key.isdecimal()
+            if is_in_place and present is not values[name] and _copy_in_place(values[name], present):
+                values = {
+                    other: present if value is values[name] else value for other, value in values.items()
+                }
+            if not key.isdecimal():
+                setattr(owner, key, values[name])
     return values
 
 
-def _is_data(value: object) -> bool:
-    return not isinstance(value, ModuleType) and not (callable(value) and hasattr(value, "__name__"))
+def _iterate_data(attributes: Mapping[str, Any], module_name: str, depth: int) -> Iterator[tuple[str, Any]]:
+    """Yield the dotted path and the value of each datum in `attributes` or in a definition among them."""
+    for name, value in list(attributes.items()):
+        if type(value) in (staticmethod, classmethod):
+            name, value = f"{name}.__func__", _get_child(value, "__func__")
+        cls = type(value)
+        if cls is FunctionType or issubclass(cls, type):
+            if depth and value.__module__ == module_name and not issubclass(cls, enum.EnumType):
+                for path, item in _iterate_data(_get_parts(value), module_name, depth - 1):
+                    yield f"{name}.{path}", item
+        elif not (
+            name.endswith("__")
+            or issubclass(cls, ModuleType)
+            or hasattr(cls, "__get__")
+            or (callable(value) and hasattr(value, "__name__"))
+        ):
+            yield name, value
+
+
+def _get_parts(definition: Any) -> dict[str, Any]:
+    parts = dict(vars(definition))
+    if isinstance(definition, FunctionType):
+        for index, default in enumerate(definition.__defaults__ or ()):
+            if isinstance(default, list | dict | set):
+                parts[f"__defaults__.{index}"] = default
+        for index, cell in enumerate(definition.__closure__ or ()):
+            with contextlib.suppress(ValueError):  # The cell is empty.
+                parts[f"__closure__.{index}.cell_contents"] = cell.cell_contents
+    return parts
+
+
+def _get_child(owner: Any, key: str) -> Any:
+    return owner[int(key)] if key.isdecimal() else getattr(owner, key, None)
 
 
 def _copy_in_place(source: Any, target: Any) -> bool:

@@ -4,7 +4,9 @@ import ast
 import functools
 import importlib.machinery
 import importlib.util
+import os
 import sys
+import traceback
 import warnings
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -12,7 +14,7 @@ from typing import Any
 from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
-from recell.tracing.scope import suspend_tracing
+from recell.tracing.scope import record_read, suspend_tracing
 
 # Path -> the bytes that this process executed, which a later edit on disk does not change.
 _executed_sources: dict[str, bytes] = {}
@@ -29,6 +31,11 @@ def install_source_loader(on_load: Callable[[str, bytes, bool], None]) -> None:
     def load_code(loader: Any, name: str) -> Any:
         if is_library_path(loader.path) or name.partition(".")[0] == "recell":
             return original(loader, name)
+        with suspend_tracing():
+            is_importable = _is_called_by_import()
+            relative_path = os.path.relpath(loader.path)
+        if not is_importable:
+            record_read(loader.path if relative_path.startswith("..") else relative_path)
         with suspend_tracing():
             source = loader.get_data(loader.path)
             on_load(name, source, loader.path in _executed_sources)
@@ -95,6 +102,14 @@ def find_import_closure(names: Iterable[str]) -> set[str]:
         elif not parent and name not in sys.modules and _find_spec(name) is None:
             closure.add(name)
     return closure
+
+
+def _is_called_by_import() -> bool:
+    """Return False if user code executes the module itself, as after `spec_from_file_location`."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name in ("_load_unlocked", "_exec", "<module>"):
+            return frame.f_code.co_name != "<module>"
+    return False
 
 
 def _find_spec(name: str) -> importlib.machinery.ModuleSpec | None:

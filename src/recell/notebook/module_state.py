@@ -4,13 +4,17 @@ import functools
 import os
 import sys
 from collections.abc import Iterable
+from types import FunctionType
 from typing import Any
 
+from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation
-from recell.notebook.external_variables import collect_external_values
+from recell.notebook.external_variables import MAX_DEPTH, collect_external_values
 from recell.notebook.local_modules import install_source_loader
 from recell.notebook.value_description import describe_value
+from recell.tracing.hooks.patching import wrap_function
+from recell.tracing.scope import is_recording
 from recell.tracing.scope import state as tracing_state
 
 _ACCESSOR_OWNERS = {"pandas": ("DataFrame", "Series", "Index"), "xarray": ("DataArray", "Dataset")}
@@ -40,6 +44,12 @@ class ModuleState:
         self._cache_usage: dict[Any, tuple[int, int]] = {}
         self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
         install_source_loader(self._handle_load)
+        wrap_function("importlib", "import_module", self._import_by_name)
+
+    def import_reachable_modules(self) -> None:
+        """Hash the new modules. That performs the imports in their functions, which may read files."""
+        for name in set(self.loaded_names):
+            describe_value(sys.modules.get(name), self._namespace)
 
     def record_initial_data(self) -> None:
         """Hash the data of the modules that were imported since the last call."""
@@ -80,6 +90,12 @@ class ModuleState:
                 cached_reasons |= own_reasons
         return all_observations, all_reasons
 
+    def _import_by_name(self, original: Any, *arguments: Any, **keywords: Any) -> Any:
+        module = original(*arguments, **keywords)
+        if is_recording() and is_local_module(name := getattr(module, "__name__", "sys")):
+            self.loaded_names.append(name)
+        return module
+
     def _handle_load(self, name: str, source: bytes, is_reload: bool) -> None:
         if b"__file__" in source:
             # The tracer does not see the imports that are repeated between cells.
@@ -105,4 +121,8 @@ def _find_cached_functions(module_names: Iterable[str], values: Iterable[object]
     for name in module_names:
         candidates += getattr(sys.modules.get(name), "__dict__", {}).values()
     candidates += [item for cls in candidates if issubclass(type(cls), type) for item in vars(cls).values()]
+    for _ in range(MAX_DEPTH):
+        wrappers = [item for item in candidates if type(item) in (staticmethod, classmethod, FunctionType)]
+        candidates = [item for item in candidates if type(item) is _CACHED_FUNCTION_TYPE]
+        candidates += [getattr(item, "__wrapped__", None) for item in wrappers]
     return {item for item in candidates if type(item) is _CACHED_FUNCTION_TYPE}

@@ -6,14 +6,24 @@ Restoring a cell applies them at once: they need no import, and they decide whic
 import contextlib
 import json
 import os
+import re
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+
+from recell.formats.digest import hash_parts
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
 
 _ENVIRONMENT_PREFIX = "environment variable "
 _UNSET = b"-"
+_SECRET_TAG = b"#"
+_SECRET = re.compile(r"(?i)^[^=]*(key|token|secret|passw|credential|auth)|://[^/]*@")
+
+
+def is_secret(name: str, value: bytes) -> bool:
+    """Return whether the setting holds only the digest of an environment variable."""
+    return name.startswith(_ENVIRONMENT_PREFIX) and value.startswith(_SECRET_TAG)
 
 
 class ProcessSettings:
@@ -35,7 +45,7 @@ class ProcessSettings:
                 os.chdir(os.path.join(self._directory, os.fsdecode(value)))
             elif name == MODULE_PATH:
                 self._apply_module_path(value)
-            elif name.startswith(_ENVIRONMENT_PREFIX):
+            elif name.startswith(_ENVIRONMENT_PREFIX) and not is_secret(name, value):
                 self._apply_variable(name.removeprefix(_ENVIRONMENT_PREFIX), value)
         self._applied = dict(settings)
 
@@ -55,10 +65,11 @@ class ProcessSettings:
     def take_snapshot(self) -> None:
         self._snapshot = (os.getcwd(), list(sys.path), dict(os.environ))
 
-    def capture_changes(self, source: str, variable_names: Iterable[str]) -> dict[str, bytes]:
-        """Return what the cell `source` changed since the snapshot. It assigned `variable_names`.
+    def capture_changes(self, source: str, assignments: dict[str, bool]) -> dict[str, bytes]:
+        """Return what the cell `source` changed since the snapshot.
 
-        An assignment of the value that was already there counts if the source spells it out.
+        `assignments` has the environment variables that it set. Setting the value that was already there
+        counts if user code did so. A secret that is not in the source is saved as its digest only.
         """
         previous_directory, previous_path, previous_environ = self._snapshot
         changes = {}
@@ -71,9 +82,15 @@ class ProcessSettings:
             changes[WORKING_DIRECTORY] = os.fsencode(relative_path if is_relative else directory)
         if sys.path != previous_path:
             changes[MODULE_PATH] = self._encode_module_path(previous_path)
-        for name in variable_names:
+        for name, is_explicit in assignments.items():
             value = os.environ.get(name)
-            if value != previous_environ.get(name) or (name in source and "setdefault" not in source):
+            if value and value not in source and _SECRET.search(f"{name}={value}"):
+                changes[_ENVIRONMENT_PREFIX + name] = _SECRET_TAG + hash_parts(os.fsencode(value))
+            elif (
+                value != previous_environ.get(name)
+                or is_explicit
+                or (name in source and "setdefault" not in source)
+            ):
                 changes[_ENVIRONMENT_PREFIX + name] = _encode_variable(value)
         self._applied |= changes
         return changes

@@ -179,6 +179,7 @@ class NotebookRunner:
             self._restart_counts[report.index] += 1
             self._lost_indexes.add(position + 1)
             self._engine.truncate_steps(position)
+            self._engine.install_effects(step.cell for step in self._engine.steps)
             self._handle_notice(f"{error}. The run continues from cell {position + 1}")
             report.status = "skipped"
             return

@@ -24,9 +24,10 @@ from recell.notebook.records import SetupAction, get_owner_module
 from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.value_description import hash_live_values
-from recell.tracing.hooks.callers import is_library_import
+from recell.tracing.hooks.callers import is_library_import, is_user_call
 
 _AUDITED_EVENTS = frozenset({"exec", "sys._getframe", "os.putenv", "os.unsetenv"})
+_ENVIRON_MODULES = frozenset({__name__, "os"})
 # These modules execute code only in namespaces of their own.
 _CODE_GENERATORS = frozenset({"importlib._bootstrap", "_frozen_importlib", "collections", "dataclasses"})
 
@@ -38,8 +39,8 @@ class RebuildError(RecellError):
 class Runtime:
     """There is one per process, created when the first cell has to execute.
 
-    `on_rebuild(origin, cause)` is called after an earlier cell was executed again.
-    `assigned_environment` collects the names of the environment variables that notebook code sets.
+    An earlier cell is executed again inside the context `guard_rebuild(origin, cause)`.
+    `assigned_environment` has the environment variables that a cell set, and whether its own code did.
     """
 
     def __init__(
@@ -48,7 +49,7 @@ class Runtime:
         store: ContentStore,
         directory: str,
         process_settings: ProcessSettings,
-        on_rebuild: Callable[[Origin, str], None],
+        guard_rebuild: Callable[[Origin, str], contextlib.AbstractContextManager[None]],
     ) -> None:
         self.shell = shell
         self.process_settings = process_settings
@@ -58,8 +59,8 @@ class Runtime:
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
         self.random_states = create_random_states()
-        self.assigned_environment: set[str] = set()
-        self._on_rebuild = on_rebuild
+        self.assigned_environment: dict[str, bool] = {}
+        self._guard_rebuild = guard_rebuild
         self._applied_setup: tuple[SetupAction, ...] = ()
         set_variable_resolver(self._resolve_variable)
         self._install_hooks()
@@ -97,6 +98,7 @@ class Runtime:
             stack.enter_context(shell.mute_outputs())
             stack.enter_context(self._isolate_namespace())
             stack.enter_context(self._use_settings(origin.state.settings))
+            stack.enter_context(self._guard_rebuild(origin, cause))
             stack.callback(setattr, self, "variables", outer_variables)
             self.variables = self._create_variables()
             self.variables.activate_state(origin.state)
@@ -109,7 +111,6 @@ class Runtime:
                 message = f"Executing cell {origin.index} again to rebuild {cause} failed: {error!r}"
                 raise RebuildError(message) from error
             values = self.variables.get_loaded_values() | self.variables.collect_namespace_values()
-        self._on_rebuild(origin, cause)
         return values, result
 
     def _create_variables(self) -> LiveVariables:
@@ -198,7 +199,9 @@ class Runtime:
                 tracker.resume_observing()
             elif event != "exec":
                 if not is_library_import():
-                    self.assigned_environment.add(arguments[0].decode(errors="replace"))
+                    self.assigned_environment[arguments[0].decode(errors="replace")] = is_user_call(
+                        _ENVIRON_MODULES
+                    )
             elif isinstance(arguments[0], CodeType):
                 caller = str(dict.get(sys._getframe(1).f_globals, "__name__"))
                 if caller not in _CODE_GENERATORS and not is_library_import():

@@ -23,6 +23,7 @@ class SetupScope(enum.Enum):
 
     PROCESS = "library setup"
     PLOTS = "plot setup"
+    WARNINGS = "ignored warnings"
 
 
 _SETUP_FUNCTION = re.compile(
@@ -67,6 +68,12 @@ class SetupClassifier:
 
     def classify_statement(self, statement: ast.stmt) -> tuple[SetupScope | None, bool]:
         """Return the scope of the setup in `statement`, if any, and whether it does nothing else."""
+        match statement:
+            case ast.Expr(
+                ast.Call(args=[ast.Constant("ignore"), *_])
+                | ast.Call(keywords=[ast.keyword("action", ast.Constant("ignore")), *_])
+            ) if self._find_configured_package(statement) == "warnings":
+                return SetupScope.WARNINGS, True
         scopes, is_repeatable = set(), True
         for simple in _iterate_simple_statements(statement):
             if package := self._find_configured_package(simple):

@@ -1,7 +1,8 @@
 """An xarray anomaly and threshold analysis over monthly netCDF files, on recell and on dask.distributed.
 
 Each run is a new process and each repeat has new data. Times cover opening the files and computing; they
-exclude the start of either cluster and imports, in workers too. Every recell answer is compared with Dask's.
+exclude the start of either cluster and imports, in workers too. `notebook_edit` is instead the whole
+`recell run` command for the same analysis as a notebook. Every recell answer is compared with Dask's.
 """
 
 import argparse
@@ -15,7 +16,15 @@ from pathlib import Path
 import numpy as np
 import xarray as xr
 
-from benchmarks.harness import check_equal, print_record, run_timed, start_cluster, summarize_samples
+from benchmarks.harness import (
+    RECELL_COMMAND,
+    check_equal,
+    print_record,
+    run_timed,
+    start_cluster,
+    summarize_samples,
+    write_notebook,
+)
 
 _ANOMALY = """
 climatology = temperature.groupby("time.month").mean()
@@ -61,7 +70,7 @@ print(json.dumps(dict(
     task_count=len(dask.array.optimize(result.data.dask, result.data.__dask_keys__())),
 )))
 """
-PHASES = {"cold": 3.0, "edit": 4.0, "unchanged": 4.0}
+PHASES = {"cold": 3.0, "edit": 4.0}
 
 
 def generate_files(directory: Path, year_count: int, latitude_count: int) -> int:
@@ -80,6 +89,26 @@ def generate_files(directory: Path, year_count: int, latitude_count: int) -> int
 
 def measure_size(directory: Path) -> int:
     return sum(os.stat(path).st_blocks * 512 for path in directory.rglob("*") if path.is_file())
+
+
+def time_notebook_edit(name: str, environment: dict[str, Path], data_directory: Path) -> float:
+    path = data_directory / "analysis.ipynb"
+    preparation, _, analysis = WORKLOADS[name].strip().rpartition("\n")
+    for threshold in (5.0, 6.0):
+        cells = [
+            "import hashlib, scipy.ndimage, xarray as xr\nfrom distributed import Client\nclient = Client()",
+            'temperature = xr.open_mfdataset("*.nc").tas',
+            preparation,
+            f"threshold = {threshold}",
+            f"{analysis}\nprint(hashlib.sha256(result.values.tobytes()).hexdigest())",
+        ]
+        write_notebook(path, cells)
+        wall_time, _ = run_timed([*RECELL_COMMAND, "run", path, "-o", path], environment)
+    script = _SCRIPT.format(scheduler="", threshold=threshold, workload=WORKLOADS[name])
+    expected = json.loads(run_timed([sys.executable, "-c", script], {}, data_directory)[1])["answer"]
+    answer = "".join(json.loads(path.read_text())["cells"][-1]["outputs"][-1]["text"]).strip()
+    check_equal(f"{name} notebook", answer, expected)
+    return wall_time
 
 
 def run_workload(name: str, scratch_directory: Path, arguments: argparse.Namespace) -> None:
@@ -106,6 +135,9 @@ def run_workload(name: str, scratch_directory: Path, arguments: argparse.Namespa
             samples[phase]["stored_fraction_per_copy"].append(
                 (measure_size(store_directory) - store_size) / 2 / input_size
             )
+        samples["notebook_edit"]["recell_total_s"].append(
+            time_notebook_edit(name, environment, data_directory)
+        )
         shutil.rmtree(data_directory)
     for phase, fields in samples.items():
         print_record(

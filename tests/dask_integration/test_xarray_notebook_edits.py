@@ -12,6 +12,7 @@ from tests.support.dask_workloads import (
     write_netcdf_files,
     write_zarr_store,
 )
+from tests.support.notebooks import Project
 
 
 def test_rewritten_file_executes_only_its_block(project):
@@ -72,3 +73,19 @@ def test_written_file_is_restored_with_its_cell(project, method, name):
     assert project.run().executed == []
     expected = xr.open_mfdataset(str(project.directory / "data" / "*.nc")).load() * 2
     xr.testing.assert_identical(xr.load_dataset(project.directory / name), expected)
+
+
+@pytest.mark.parametrize(
+    ("write_inputs", "open_cell"), [(write_netcdf_files, OPEN_NETCDF), (write_zarr_store, OPEN_ZARR)]
+)
+def test_partner_without_the_inputs_edits_the_threshold(project, create_cluster, write_inputs, open_cell):
+    write_inputs(project.directory)
+    project.run(build_analysis(open_cell))
+    project.run_command("export", project.name, project.root / "bundle")
+    partner = Project(project.root, "partner")
+    partner.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=1).cluster_file)
+    partner.run_command("import", project.root / "bundle", "--name", partner.name)
+    edited = partner.run(build_analysis(open_cell, 0.7))
+    assert (edited.executed, edited.counts) == ([4, 5], {})
+    project.write_notebook(build_analysis(open_cell, 0.7))
+    assert edited.texts == project.run_reference()

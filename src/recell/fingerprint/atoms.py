@@ -26,7 +26,18 @@ def encode_int(value: int) -> bytes:
 
 
 def encode_float(value: float) -> bytes:
+    if value != value:
+        for module_name, constant in _list_nan_constants():
+            if value is constant:
+                return pickle.GLOBAL + module_name.encode() + b"\nnan\n"
     return _pack_float(b"G", value)
+
+
+def _list_nan_constants() -> list[tuple[str, object]]:
+    """Return the NaN objects that code finds by identity, as in `numpy.nan in values`."""
+    return [
+        (name, getattr(sys.modules[name], "nan", ...)) for name in ("numpy", "math") if name in sys.modules
+    ]
 
 
 def encode_string(value: str) -> bytes:
@@ -71,10 +82,12 @@ def find_plain_containers(
     containers: dict[int, object] = {}
     for _ in range(_MAX_PLAIN_DEPTH):
         item_types = set(map(type, items))
-        if item_types <= _UNSIZED_TYPES:
-            return None if id(sys.path) in containers else containers
         if not item_types <= allowed_types:
             return None
+        if float in item_types and any(constant in items for _, constant in _list_nan_constants()):
+            return None
+        if item_types <= _UNSIZED_TYPES:
+            return None if id(sys.path) in containers else containers
         children: list[Any] = []
         for item_type in item_types - _UNSIZED_TYPES:
             group: Any = (

@@ -42,6 +42,9 @@ class CodeReferences(msgspec.Struct):
     reads_all_globals: bool = False
     writes_outer_state: bool = False
 
+    def has_query(self) -> bool:
+        return not _QUERY_FUNCTIONS.isdisjoint(self.attribute_names)
+
 
 def iterate_code(code: types.CodeType) -> Iterator[types.CodeType]:
     """Yield `code` and all code nested in it, in pre-order."""

@@ -54,6 +54,11 @@ def get_environment(module_names: Iterable[str]) -> dict[str, str]:
     return dict(_compute_environment(packages - sys.stdlib_module_names - {"recell", "__main__"}))
 
 
+def get_providers(package: str) -> list[str]:
+    """Return the distributions that provide the top-level module `package`."""
+    return _index_packages().get(package, [])
+
+
 @functools.cache
 def get_version(distribution_name: str) -> str | None:
     """Return the installed version, or None. A build from a URL or directory has a content suffix."""
@@ -102,7 +107,7 @@ def refresh_environment() -> None:
 
 @functools.cache
 def _compute_environment(packages: frozenset[str]) -> dict[str, str]:
-    pending = [name for package in packages for name in _index_packages().get(package, ())]
+    pending = [name for package in packages for name in get_providers(package)]
     names = {PYTHON}
     while pending:
         name = pending.pop()

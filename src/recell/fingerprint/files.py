@@ -1,7 +1,7 @@
 """Paths inside file-backed values, encoded as root-relative paths and content digests."""
 
 import os
-from typing import Protocol
+from typing import Any, Protocol
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import Reduction, make_call
@@ -17,6 +17,14 @@ class FileResolver(Protocol):
 
     def get_file_state(self, path: str, /) -> bytes:
         """Return bytes that identify the content of the file at `path`, or its absence."""
+
+
+class PortablePath(str):
+    """An absolute path that is serialized relative to its root, and loads as a plain string."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        path = str(self)
+        return (restore_path, (_resolver.get_logical_path(path),)) if os.path.isabs(path) else (str, (path,))
 
 
 class _AbsolutePathResolver:
@@ -58,6 +66,10 @@ def reduce_file(path: str, encoder: Encoder) -> Reduction:
     encoder.findings.files.add(path)
     state = None if encoder.context.omits_file_states else _resolver.get_file_state(path)
     return make_call(restore_file, _resolver.get_logical_path(path), state)
+
+
+def get_logical_path(path: str) -> str:
+    return _resolver.get_logical_path(os.path.abspath(path) if path[0] != "/" else path)
 
 
 def restore_path(logical_path: str) -> str:

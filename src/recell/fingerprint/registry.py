@@ -41,9 +41,13 @@ class Reference(NamedTuple):
 
 
 class Unaliased(NamedTuple):
-    """Stands for `value`, internal state that is never mutated: variables that share it are not aliases."""
+    """Stands for `value`, internal state that is never mutated: variables that share it are not aliases.
+
+    If `is_borrowed`, they are aliases of a variable that holds a part of it directly.
+    """
 
     value: Any
+    is_borrowed: bool = False
 
 
 Reducer: TypeAlias = Callable[[Any, "Encoder"], Reduction | Reference]
@@ -55,8 +59,10 @@ NEW_OBJECT = copyreg.__newobj__  # type: ignore[attr-defined]
 _ADAPTERS = {
     "cftime": "cftime",
     "matplotlib": "matplotlib",
+    "numba": "numba",
     "numpy": "numpy",
     "pandas": "pandas",
+    "pint": "pint",
     "pyarrow": "pyarrow",
     "scipy": "scipy",
     "xarray": "xarray",

@@ -73,6 +73,10 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     findings.has_mutable_code_state |= references.writes_outer_state or references.reads_all_globals
     for name in sorted(references.global_names - {"__name__", "__builtins__"}):
         _capture_global(scope, name, references.attribute_paths.get(name, [()]), encoder)
+    if references.has_query():
+        texts = [scope.get(name) for name in references.global_names]
+        for name in sorted(re.findall(r"@(\w+)", " ".join(text for text in texts if type(text) is str))):
+            _capture_global(scope, name, [()], encoder)
     if references.reads_all_globals:
         _capture_all_globals(scope, encoder)
     for statement in references.imports:

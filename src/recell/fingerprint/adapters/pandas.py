@@ -15,6 +15,7 @@ from recell.fingerprint.registry import (
     find_reducer,
     reduce_by_protocol,
     reduce_immutable,
+    reduce_with_state,
     register_reducer,
 )
 
@@ -119,3 +120,15 @@ def _is_user_attribute(value: Any, name: str) -> bool:
 def set_metadata(value: Any, metadata: tuple[Any, ...]) -> None:
     attrs, value.flags.allows_duplicate_labels, attributes = metadata
     vars(value).update(attributes, _attrs=attrs or {})
+
+
+@register_reducer(
+    "pandas.core.groupby.groupby.BaseGroupBy",
+    "pandas.core.groupby.ops.BaseGrouper",
+    "pandas.core.groupby.grouper.Grouping",
+    subclasses=True,
+)
+def _reduce_grouping(grouping: Any, encoder: Encoder) -> Reduction:
+    return reduce_with_state(
+        grouping, {name: item for name, item in vars(grouping).items() if name != "_cache"}
+    )

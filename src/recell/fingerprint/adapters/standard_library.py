@@ -250,3 +250,10 @@ def create_closed_file(name: object, mode: object, is_text: bool) -> io.IOBase:
 @register_reducer("weakref.finalize", "tempfile._TemporaryFileCloser", "subprocess.Popen")
 def _refuse_resource(value: object, encoder: Encoder) -> NoReturn:
     raise TypeError("it owns a resource that ends with this process")
+
+
+@register_reducer(os.stat_result)
+def _reduce_status(status: os.stat_result, encoder: Encoder) -> Reduction | Reference:
+    if encoder.context.namespace is not None:
+        raise TypeError("the file's status may have changed by the time it is restored")
+    return reduce_immutable(status, encoder)

@@ -44,7 +44,7 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
             metadata = dict(fields[name])
             if name == "_encoding" and "source" in metadata:
                 metadata["source"] = reduce_path(metadata["source"])
-            fields[name] = Unaliased(metadata) if metadata else None
+            fields[name] = Unaliased(metadata, is_borrowed=True) if metadata else None
     return reduce_with_state(value, (None, fields), Sharing.PRESERVED if is_index else Sharing.ALIASED)
 
 

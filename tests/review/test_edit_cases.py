@@ -9,6 +9,7 @@ directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a c
     prepare      Python source that runs in the directory before the first run, and again if edited
     verify       Python source that runs in the directory after each run
     colleague    whether the second run is another user's, in a copy of the directory
+    subdirectory where in that directory the notebook is
     executed     the cells that the second run executes, if that matters
     task_count   the number of COUNT calls in the second run, if that matters
     requires     modules without which the case is skipped
@@ -17,6 +18,7 @@ directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a c
 
 import importlib.util
 import re
+import shutil
 import tomllib
 from pathlib import Path
 
@@ -51,16 +53,25 @@ def check_version(project, case, is_edited):
             project.write_file(path, expand_text(text))
     if needs_applying(case.get("prepare")):
         project.run_python("-c", expand_text(case["prepare"]))
-    result = project.check(list(map(expand_text, case["cells"])), case.get("executed") if is_edited else None)
+    cells = list(map(expand_text, case["cells"]))
+    # The fresh run's copy must have the same sibling directories.
+    root, project.root = project.root, project.directory.parent
+    result = project.check(cells, case.get("executed") if is_edited else None)
+    project.root = root
     if "verify" in case:
         project.run_python("-c", expand_text(case["verify"]))
     return result
 
 
+def copy_project(project, case):
+    shutil.copytree(project.root / "project", project.root / "colleague", symlinks=True)
+    return project.copy_for_colleague(f"colleague/{case.get('subdirectory', '')}")
+
+
 @pytest.mark.parametrize("case", list(load_cases()))
 def test_edited_notebook_equals_fresh_run(cluster, tmp_path, case):
-    project = Project(tmp_path)
+    project = Project(tmp_path, f"project/{case.get('subdirectory', '')}")
     check_version(project, case, is_edited=False)
-    result = check_version(project.copy_for_colleague() if case.get("colleague") else project, case, True)
+    result = check_version(copy_project(project, case) if case.get("colleague") else project, case, True)
     if "task_count" in case:
         assert result.counts.total() == case["task_count"]

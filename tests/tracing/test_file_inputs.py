@@ -11,7 +11,7 @@ from tests.support.traced_process import TracedProcess
 
 
 def relocate_view(execution, directory):
-    return msgspec.structs.replace(execution.view, directory=str(directory))
+    return msgspec.structs.replace(execution.view, directory=str(directory), working_directory=str(directory))
 
 
 def test_work_that_touches_nothing_has_no_log(any_process):
@@ -75,7 +75,8 @@ def test_absent_path_is_an_input(any_process, directory):
 
 def test_library_imports_depend_only_on_modules_that_would_shadow_them(any_process, directory):
     execution = any_process.execute("import xarray, matplotlib.pyplot; xarray.backends.list_engines()")
-    assert all(item.subject.startswith("./") and not item.state for item in execution.trace.observations)
+    paths = [item for item in execution.trace.observations if item.kind != ObservationKind.IDENTITY]
+    assert all(item.subject.startswith("./") and not item.state for item in paths)
     (directory / "xarray.py").touch()
     assert execution.describe_changes() == ["xarray.py created"]
 
@@ -172,4 +173,7 @@ def test_literal_absolute_path_is_not_relative_to_the_notebook(process, director
         f"{directory}/mask"
     ]
     process.execute("import helpers")
-    assert process.execute("helpers.load()").get_subjects(ObservationKind.FILE) == ["./mask"]
+    assert process.execute("helpers.load()").get_subjects(ObservationKind.FILE) == [
+        "./mask",
+        f"{directory}/mask",
+    ]

@@ -103,7 +103,7 @@ def run_reference(tmp_path, monkeypatch):
 def replay_writes(execution, directory, tree):
     store = MemoryFileStore()
     write_tree(directory, tree)
-    view = msgspec.structs.replace(execution.view, directory=str(directory))
+    view = msgspec.structs.replace(execution.view, directory=str(directory), working_directory=str(directory))
     install_effects(save_effects(execution.trace.writes, store), view, store, FileDigests())
     return read_tree(directory)
 
@@ -141,7 +141,9 @@ def test_a_trace_that_validates_after_an_edit_is_not_stale(
         execution = process.execute(source, stage_writes)
         edited_tree = edit_tree(rng, tree)
         write_tree(tmp_path / "replay", edited_tree)
-        view = msgspec.structs.replace(execution.view, directory=str(tmp_path / "replay"))
+        view = msgspec.structs.replace(
+            execution.view, directory=str(tmp_path / "replay"), working_directory=str(tmp_path / "replay")
+        )
         if not execution.trace.volatile_reasons and not execution.describe_changes(view):
             hit_count += 1
             replayed = (execution.result, replay_writes(execution, tmp_path / "replay", edited_tree))

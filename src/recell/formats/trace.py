@@ -34,6 +34,8 @@ class ObservationKind(enum.IntEnum):
     PROGRAM = 8
     LOCATION = 9
     URL_LISTING = 10
+    METADATA = 11
+    IDENTITY = 12
 
 
 class Observation(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):

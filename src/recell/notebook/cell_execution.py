@@ -136,6 +136,7 @@ class CellExecution:
         observations, reasons = runtime.modules.inherit_cached_inputs(
             local_modules, values.values(), trace.observations, trace.volatile_reasons
         )
+        observations = runtime.library_caches.inherit_observations(modules, observations, view)
         trace.observations = [*observations, *self._observe_process(environment, outputs, view)]
         record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
         return CellCapture(record, variables, trace, messages)

@@ -34,6 +34,7 @@ from recell.notebook.task_explanations import explain_task_groups
 from recell.notebook.value_description import is_widget
 from recell.notebook.variable_capture import VariableChanges, retry_serialization
 from recell.tracing.effects import save_effects
+from recell.tracing.nested_work import merge_effects, merge_observations
 from recell.tracing.scope import mark_volatile
 from recell.tracing.tracer import start_tracer
 from recell.tracing.view import capture_view
@@ -124,8 +125,8 @@ class Executor:
         observations, effects, task_tree = set(capture.trace.observations), capture.effects, NO_CONTENT
         if cell is not None and cell.tasks.batches:
             summary = cell.tasks.summarize()
-            observations.update(summary.observations)
-            effects, task_tree = [*summary.effects, *effects], summary.tree
+            observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
+            effects, task_tree = merge_effects(effects, summary.effects, cell.view), summary.tree
             record.volatile_reasons += summary.volatile_reasons
             record.task_count = cell.tasks.get_counts().submitted
             describe_change = self._session.create_validator().describe_change

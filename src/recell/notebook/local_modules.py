@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from recell.fingerprint.environment import is_library_path
+from recell.fingerprint.files import get_logical_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.tracing.scope import record_read, suspend_tracing
@@ -76,7 +77,12 @@ def find_source_path(name: str) -> str | None:
 def hash_local_module(name: str) -> bytes:
     """Return a digest of the module's source without comments, or b"" if it is not a local file."""
     path = find_source_path(name)
-    return _analyze_source(read_source(path))[0] if path else b""
+    if not path:
+        return b""
+    source = read_source(path)
+    # A module that locates files through its own path reads other files if it is elsewhere.
+    digest = _analyze_source(source)[0]
+    return hash_parts(digest, os.fsencode(get_logical_path(path))) if b"__file__" in source else digest
 
 
 def parse_local_module(name: str) -> ast.Module | None:

@@ -99,7 +99,7 @@ class ModuleState:
     def _handle_load(self, name: str, source: bytes, is_reload: bool) -> None:
         if b"__file__" in source:
             # The tracer does not see the imports that are repeated between cells.
-            tracing_state.derived_paths.add(os.fsdecode(self._directory))
+            tracing_state.has_module_location = True
         self._unrecorded_names.append(name)
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
 

@@ -25,6 +25,7 @@ from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.value_description import hash_live_values
 from recell.tracing.hooks.callers import is_library_import, is_user_call
+from recell.tracing.library_caches import LibraryCaches
 
 _AUDITED_EVENTS = frozenset({"exec", "sys._getframe", "os.putenv", "os.unsetenv"})
 _ENVIRON_MODULES = frozenset({__name__, "os"})
@@ -58,6 +59,7 @@ class Runtime:
         self.variables = self._create_variables()
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
+        self.library_caches = LibraryCaches()
         self.random_states = create_random_states()
         self.assigned_environment: dict[str, bool] = {}
         self._guard_rebuild = guard_rebuild

@@ -22,12 +22,17 @@ class NoteKind(enum.IntEnum):
     URL_LISTING = 10
     IGNORE_READS = 11  # until the matching RECORD_READS
     RECORD_READS = 12
+    METADATA = 13  # the stat field `detail` of the file "<device>:<inode>" was read
+    LINK = 14  # the path was tested for being a symbolic link
+    IDENTITY = 15  # a subject of identity.py was used
+    WORKING_DIRECTORY = 16  # any code obtained the working directory
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):
     kind: NoteKind
     subject: str = ""
     detail: str = ""
+    working_directory: str = ""
 
 
 class Write(msgspec.Struct, array_like=True, frozen=True):
@@ -44,7 +49,8 @@ class AccessLog(msgspec.Struct):
     `anchors` maps paths outside every root to the name of the root that they were derived from; a key
     that ends in "/" covers a tree. `commands` holds each executed program's path and arguments.
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
-    `literal_paths` are in the notebook's directory, but were not derived from its location.
+    `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
+    If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
     `failure` is the error that prevented completing the log.
     """
 
@@ -53,6 +59,8 @@ class AccessLog(msgspec.Struct):
     notes: set[Note] = set()
     anchors: dict[str, str] = {}
     literal_paths: set[str] = set()
+    knows_location: bool = False
+    derived_paths: dict[str, str] = {}
     commands: list[list[str]] = []
     connections: set[tuple[str, int]] = set()
     opened_for_update: list[str] = []

@@ -27,7 +27,18 @@ from recell.tracing.scope import Mode, ThreadModes, is_recording, make_absolute,
 # Packages whose extension modules open files only through Python or through an adapter below.
 _ACCOUNTED_PACKAGES = frozenset(
     {
-        *("numpy", "scipy", "pandas", "sklearn", "bottleneck", "numexpr", "cftime", "netCDF4", "h5py"),
+        *(
+            "numpy",
+            "scipy",
+            "pandas",
+            "sklearn",
+            "bottleneck",
+            "numba",
+            "numexpr",
+            "cftime",
+            "netCDF4",
+            "h5py",
+        ),
         *("matplotlib", "PIL", "kiwisolver", "contourpy", "fontTools", "pyarrow", "numcodecs", "lz4"),
         *("google_crc32c", "yaml", "markupsafe", "charset_normalizer", "cytoolz", "msgpack", "rpds", "wrapt"),
         *("aiohttp", "multidict", "yarl", "frozenlist", "propcache", "zmq", "tornado", "psutil", "debugpy"),
@@ -88,7 +99,6 @@ class AuditBackend:
 
     def begin_observation(self, number: int) -> None:
         self._recorder = Recorder(self._policy)
-        self._recorder.knows_location = True
 
     def end_observation(self) -> AccessLog | None:
         with self._lock:

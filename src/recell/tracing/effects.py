@@ -13,7 +13,7 @@ from recell.formats.trace import EffectKind, FileEffect, View
 from recell.tracing.access_log import AccessLog, Write
 from recell.tracing.file_digests import FileDigests, map_file_operation
 from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, list_directory, read_link
-from recell.tracing.paths import PathMapper, iterate_ancestors
+from recell.tracing.paths import PathMapper, is_covered, iterate_ancestors
 from recell.tracing.scope import suspend_tracing
 
 
@@ -72,7 +72,7 @@ def _collapse_effects(
     deleted_trees: set[str] = set()
     for effect in reversed(list(effects)):
         path = mapper.require_path(effect.path)
-        if deleted_trees and not deleted_trees.isdisjoint([path, *iterate_ancestors(path)]):
+        if deleted_trees and is_covered(path, deleted_trees):
             continue
         if effect.kind == EffectKind.DELETE:
             deleted_trees.add(path)
@@ -137,6 +137,7 @@ class _Installer:
                 os.symlink(os.fsdecode(effect.content[1:]), temporary_path)
             else:
                 self._write_file(temporary_path, effect, self._sources.get(path))
+                _keep_permissions(path, temporary_path, effect.mode)
                 descriptor = os.open(temporary_path, os.O_RDONLY)
                 cleanup.callback(os.close, descriptor)
             if os.path.isdir(path):
@@ -183,6 +184,16 @@ def _get_mode(path: str) -> int:
     """Return the mode to create a copy of `path` with: executable and private as it is, before the umask."""
     mode = os.stat(path).st_mode
     return (0o777 if mode & stat.S_IXUSR else 0o666) & (0o777 if mode & 0o077 else 0o700)
+
+
+def _keep_permissions(path: str, replacement_path: str, mode: int) -> None:
+    """Give the replacement the group and access of the file at `path`, as writing in place would."""
+    status = get_status(path, follow_symlinks=False)
+    if status and stat.S_ISREG(status.st_mode):
+        with contextlib.suppress(PermissionError):
+            os.chown(replacement_path, -1, status.st_gid)
+        executable_bits = (status.st_mode & 0o444) >> 2
+        os.chmod(replacement_path, (status.st_mode | executable_bits | 0o600) & mode & 0o777 | 0o600)
 
 
 def _move_content(source: str, destination: str) -> None:

@@ -7,7 +7,8 @@ from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_states import ABSENT
-from recell.tracing.paths import PathMapper
+from recell.tracing.path_origins import LITERAL, find_origin
+from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper
 from recell.tracing.scope import locate_output, state, suspend_tracing
 
 
@@ -21,12 +22,16 @@ class ViewFileResolver:
 
     def get_logical_path(self, path: str) -> str:
         path = os.path.normpath(path)
-        state.derived_paths.add(path)
-        return self._mapper.to_subject(path)
+        origin = find_origin(path)
+        subject = self._mapper.to_subject(path, origin or LITERAL)
+        if origin == LITERAL and subject.startswith(NOTEBOOK_ROOT + "/") and not state.has_module_location:
+            subject = path
+        _record_origin(path, subject)
+        return subject
 
     def get_absolute_path(self, logical_path: str) -> str:
         path = self._mapper.require_path(logical_path)
-        state.derived_paths.add(path)
+        _record_origin(path, logical_path)
         return path
 
     def get_file_state(self, path: str) -> bytes:
@@ -55,3 +60,7 @@ class ViewFileResolver:
             for file, digest in self._assumed.items()
             if file.startswith(prefix)
         }
+
+
+def _record_origin(path: str, subject: str) -> None:
+    state.path_origins[path] = state.value_origins[path] = subject.partition("/")[0]

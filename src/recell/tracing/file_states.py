@@ -24,6 +24,10 @@ def get_signature(status: os.stat_result) -> bytes:
     return pack_signature(status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
 
 
+def get_file_id(status: os.stat_result) -> str:
+    return f"{status.st_dev}:{status.st_ino}"
+
+
 def get_status(path: str, follow_symlinks: bool = True) -> os.stat_result | None:
     """Return the status of `path`, or None if it is absent. Other failures raise OSError."""
     try:
@@ -39,6 +43,11 @@ def get_probe_state(status: os.stat_result | None) -> bytes:
     if status is None:
         return ABSENT
     return DIRECTORY if stat.S_ISDIR(status.st_mode) else b"f%d" % status.st_size
+
+
+def get_metadata_state(status: os.stat_result | None, field: str) -> bytes:
+    """Return the name and value of one field of `status`."""
+    return f"{field}={getattr(status, field, None)}".encode() if status else ABSENT
 
 
 def read_link(path: str) -> bytes:

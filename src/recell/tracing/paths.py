@@ -6,7 +6,7 @@ home directory "~", and the file system root the empty name.
 
 import functools
 import os
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Container, Iterator
 
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
@@ -63,6 +63,20 @@ class PathMapper:
         raise InvalidInputError(f"RECELL_DATA_ROOTS does not define the root of {subject!r}")
 
 
+def name_working_directory(view: View) -> str:
+    """Return the subject of the working directory. A parent of the notebook's directory moves with it."""
+    is_parent = view.directory.startswith(view.working_directory + "/")
+    return PathMapper(view).to_subject(view.working_directory, NOTEBOOK_ROOT if is_parent else "")
+
+
+def is_notebook_relative(directory: str, notebook_prefix: str, initial_directory: str) -> bool:
+    """Return whether the working `directory` is another one in a copy of the notebook."""
+    prefix = directory + "/"
+    return prefix.startswith(notebook_prefix) or (
+        directory == initial_directory and notebook_prefix.startswith(prefix)
+    )
+
+
 def is_inside_root(subject: str) -> bool:
     """Return whether `subject` is lexically inside the notebook's directory or a data root."""
     name, _, relative_path = subject.partition("/")
@@ -90,6 +104,11 @@ def iterate_ancestors(path: str) -> Iterator[str]:
     """Yield the parent directories of `path`, nearest first, without the file system root."""
     while path := path.rpartition("/")[0]:
         yield path
+
+
+def is_covered(path: str, trees: Container[str]) -> bool:
+    """Return whether `path` or one of its parents is in `trees`."""
+    return path in trees or any(parent in trees for parent in iterate_ancestors(path))
 
 
 def is_utf8(text: str) -> bool:

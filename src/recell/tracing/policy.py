@@ -1,9 +1,11 @@
 """Which paths are tracked."""
 
+import functools
 import os
+import re
 import sys
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import msgspec
 
@@ -11,14 +13,33 @@ from recell.formats.trace import View
 
 _SYSTEM_PATHS = (
     *("/proc", "/sys", "/dev", "/etc", "/run", "/var/run", "/var/cache", "/var/lib/sss", "/private/etc"),
-    *("/bin", "/sbin", "/lib", "/lib64", "/System", "/Library", "/usr/X11", "/usr/X11R6"),
+    *("/bin", "/sbin", "/lib", "/lib64", "/System", "/Library", "/usr/X11", "/usr/X11R6", "/selinux"),
 )
 _INSTALLATION_NAMES = ("bin", "sbin", "lib", "lib64", "libexec", "share", "etc", "ssl", "var", "pyvenv.cfg")
 _HOME_NAMES = (
-    *(".cache", ".config", ".local", ".conda", ".pyenv", ".ipython", ".jupyter", ".matplotlib", ".dask"),
+    *(
+        ".local/bin",
+        ".local/lib",
+        ".local/state",
+        ".conda",
+        ".pyenv",
+        ".ipython",
+        ".jupyter",
+        ".matplotlib",
+        ".dask",
+    ),
     *(".fonts", ".fonts.conf", ".fonts.conf.d", ".fontconfig", ".terminfo", ".inputrc", ".nv", ".recell"),
-    *(".aws", ".boto", ".netrc", ".ssh", "Library"),
+    *(".aws", ".boto", ".netrc", ".ssh", ".cdsapirc", ".ecmwfapirc", ".urs_cookies", ".esg", "Library"),
 )
+_APPLICATION_DIRECTORIES = {
+    "XDG_CACHE_HOME": ".cache",
+    "XDG_CONFIG_HOME": ".config",
+    "XDG_DATA_HOME": ".local/share",
+}
+_APPLICATION_NAME = re.compile(
+    r"(fontconfig|fonts|jupyter|ipython|conda|pip|uv|git|gcloud|mesa_\w+|proj|pulse|dconf|python-entrypoints)$"
+)
+_DATA_SUFFIX = re.compile(r"\.(nc4?|h5|hdf5?|zarr|gri?b2?|csv|parquet|np[yz]|tiff?|geojson)/")
 _IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection settings
 # What process pools create in /dev/shm and the temporary directory.
 _POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapping_folder_")
@@ -27,21 +48,25 @@ _POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapp
 class PathPolicy(msgspec.Struct, frozen=True):
     """The longest matching prefix decides whether a path is tracked. Unmatched paths are tracked.
 
-    `program_directories` are the entries of PATH that are outside the roots.
+    `program_directories` are the entries of PATH that are outside the roots. Below
+    `application_prefixes`, such as ~/.cache, the files of installed libraries are ignored, except data.
     """
 
     notebook_prefix: str
+    working_directory: str
     temporary_prefix: str
     tracked_prefixes: tuple[str, ...]
     ignored_prefixes: tuple[str, ...]
     program_directories: frozenset[str]
+    application_prefixes: tuple[str, ...]
+    library_prefixes: tuple[str, ...]
 
     def is_tracked(self, path: str) -> bool:
         path += "/"
         if "/__pycache__/" in path or path.endswith(_IGNORED_SUFFIXES):
             return False
         if not path.startswith(self.ignored_prefixes):
-            return True
+            return not (path.startswith(self.application_prefixes) and self._is_application_state(path))
         if not path.startswith(self.tracked_prefixes):
             return False
         return _match_longest(path, self.tracked_prefixes) > _match_longest(path, self.ignored_prefixes)
@@ -51,15 +76,34 @@ class PathPolicy(msgspec.Struct, frozen=True):
         prefix = path.rstrip("/") + "/"
         return any(root.startswith(prefix) for root in self.tracked_prefixes + self.ignored_prefixes)
 
+    def _is_application_state(self, path: str) -> bool:
+        if path.startswith(self.tracked_prefixes) and _match_longest(
+            path, self.tracked_prefixes
+        ) >= _match_longest(path, self.application_prefixes):
+            return False
+        name = path[_match_longest(path, self.application_prefixes) :].partition("/")[0]
+        return not _DATA_SUFFIX.search(path) and _is_application(name, self.library_prefixes)
 
-def create_policy(view: View, internal_directories: Iterable[str]) -> PathPolicy:
+
+@functools.lru_cache(maxsize=1024)
+def _is_application(name: str, library_prefixes: tuple[str, ...]) -> bool:
+    return bool(_APPLICATION_NAME.match(name)) or any(
+        os.path.isdir(prefix + name) for prefix in library_prefixes
+    )
+
+
+def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy:
     """Return the policy for `view`, which also ignores `internal_directories`."""
     installations = {"/usr", "/usr/local", sys.prefix, sys.base_prefix}
     homes = {os.path.expanduser("~"), view.environ.get("HOME", "/")}
-    cache_variables = ("RECELL_HOME", "MPLCONFIGDIR", "IPYTHONDIR", "XDG_CACHE_HOME", "XDG_CONFIG_HOME")
+    cache_variables = ("RECELL_HOME", "MPLCONFIGDIR", "IPYTHONDIR")
     cache_directories = {
         environ.get(name) for name in cache_variables for environ in (view.environ, os.environ)
     }
+    application_directories = [
+        *(os.path.join(home, name) for home in homes for name in _APPLICATION_DIRECTORIES.values()),
+        *(environ.get(name) for name in _APPLICATION_DIRECTORIES for environ in (view.environ, os.environ)),
+    ]
     roots = _make_prefixes([view.directory, *view.roots.values()])
     default_prefixes = _make_prefixes(
         [
@@ -73,6 +117,7 @@ def create_policy(view: View, internal_directories: Iterable[str]) -> PathPolicy
     temporary_prefix = os.path.join(os.path.realpath(tempfile.gettempdir()), "")
     return PathPolicy(
         notebook_prefix=os.path.join(view.directory, ""),
+        working_directory=view.working_directory,
         temporary_prefix=temporary_prefix,
         tracked_prefixes=(*roots, "/dev/shm/", "/run/media/"),
         ignored_prefixes=(
@@ -83,6 +128,8 @@ def create_policy(view: View, internal_directories: Iterable[str]) -> PathPolicy
         program_directories=frozenset(
             path for path in search_path if not f"{path}/".startswith(tuple(roots))
         ),
+        application_prefixes=tuple(_make_prefixes(list(filter(None, application_directories)))),
+        library_prefixes=tuple(_make_prefixes(list(internal_directories))),
     )
 
 

@@ -2,13 +2,18 @@
 
 import os
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from recell.tracing.environment_variables import is_session_variable
 
 MAX_SCRIPT_SIZE = 256 * 1024
 
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m", ".ncl")
+_TIME_COMMAND = re.compile(
+    r"(g?make|snakemake|stat|rsync)( |$)|ls .*(?<= )-\w*[lgot]|cp .*(?<= )-+\w*u|date .*-r"
+    r"|find .*-(\w?newer|[acm](time|min)|printf|ls)|.* -[no]t ",
+    re.DOTALL,
+)
 _VARIABLE_REFERENCE = re.compile(r"""(?:\$\{?|(?i:env)[\w.]*[\s(\[{"']+)([A-Za-z_]\w*)""")
 
 
@@ -18,13 +23,22 @@ def find_program(name: str, environ: Mapping[str, str]) -> str | None:
     return next(filter(os.path.isfile, candidates), None)
 
 
-def find_variable_subjects(commands: Iterable[list[str]]) -> set[str]:
+def uses_file_times(commands: Iterable[list[str]]) -> bool:
+    """Return whether one of `commands` is known to print or compare modification times."""
+    return any(
+        _TIME_COMMAND.match(" ".join([os.path.basename(program), *arguments[1:]]))
+        for program, *arguments in commands
+    )
+
+
+def find_variable_subjects(commands: Sequence[list[str]], read_paths: Iterable[str]) -> set[str]:
     """Return the environment variables that `commands` may read, as `getenv` is not a system call.
 
     They are the ones that the arguments or scripts refer to, and those prefixed by a program's name.
+    The scripts include those among `read_paths`, which another script may have imported or sourced.
     """
     subjects: set[str] = set()
-    scripts: set[str] = set()
+    scripts = {path for path in read_paths if path.endswith(_SCRIPT_SUFFIXES)} if commands else set()
     for program, *arguments in commands:
         name = os.path.basename(program)
         prints_environment = name in ("env", "printenv") and len(arguments) < 2

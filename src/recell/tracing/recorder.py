@@ -10,6 +10,8 @@ from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.file_states import (
     ABSENT,
     DIRECTORY,
+    get_file_id,
+    get_metadata_state,
     get_probe_state,
     get_signature,
     get_status,
@@ -18,11 +20,21 @@ from recell.tracing.file_states import (
 )
 from recell.tracing.output_set import OutputSet
 from recell.tracing.overlay import Overlay
-from recell.tracing.paths import NOTEBOOK_ROOT, is_utf8, iterate_ancestors, make_listing_subject
+from recell.tracing.paths import (
+    NOTEBOOK_ROOT,
+    is_notebook_relative,
+    is_utf8,
+    iterate_ancestors,
+    make_listing_subject,
+)
 from recell.tracing.policy import PathPolicy
+from recell.tracing.programs import uses_file_times
 
+_PATH_NOTE_KINDS = (NoteKind.READ, NoteKind.PROBE, NoteKind.LINK, NoteKind.GLOB, NoteKind.ANCHOR)
 _DNS_PORT = 53
-_SYSTEM_SOCKET = re.compile(r"/(nscd|nslcd|sss|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$")
+_SYSTEM_SOCKET = re.compile(
+    r"/(nscd|nslcd|sss|uuidd|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$"
+)
 
 
 class Recorder:
@@ -37,11 +49,10 @@ class Recorder:
         self.overlay = Overlay(staging_directory)
         self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
         self.log = AccessLog()
-        # Whether the work may have built absolute paths from its working directory.
-        self.knows_location = False
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
         self.signatures_before_update: dict[str, bytes] = {}
+        self._first_statuses: dict[str, os.stat_result] = {}
         self._own_sockets: set[str] = set()
         self._ignore_depth = 0
         self._absolute_paths: set[str] = set()
@@ -65,8 +76,10 @@ class Recorder:
             is_literal = not is_relative or working_directory in self._absolute_paths
             (self._absolute_paths if is_literal else self._relative_paths).add(path)
         elif is_relative:
-            is_in_notebook = f"{working_directory}/".startswith(self.policy.notebook_prefix)
-            if is_in_notebook or working_directory in self.log.anchors:
+            policy = self.policy
+            if working_directory in self.log.anchors or is_notebook_relative(
+                working_directory, policy.notebook_prefix, policy.working_directory
+            ):
                 self.log.anchors[path] = NOTEBOOK_ROOT
         return path
 
@@ -80,15 +93,19 @@ class Recorder:
             self.log.notes.add(note)
         elif self._ignore_depth:
             return
+        elif note.kind == NoteKind.WORKING_DIRECTORY:
+            self.log.knows_location = True
         elif note.kind == NoteKind.VOLATILE:
             self.mark_volatile(note.subject)
-        elif note.kind not in (NoteKind.READ, NoteKind.PROBE, NoteKind.GLOB, NoteKind.ANCHOR):
+        elif note.kind not in _PATH_NOTE_KINDS:
             self.log.notes.add(note)
-        elif path := self.normalize_path(note.subject):
+        elif path := self.normalize_path(note.subject, note.working_directory):
             if note.kind == NoteKind.READ:
                 self.record_read(path)
             elif note.kind == NoteKind.PROBE:
                 self.record_probe(path)
+            elif note.kind == NoteKind.LINK:
+                self.record_link_read(path)
             elif note.kind == NoteKind.GLOB:
                 self.record_listing(path, note.detail)
             else:
@@ -100,7 +117,7 @@ class Recorder:
         if directory in self.policy.program_directories:
             self._add_input(ObservationKind.PROGRAM, name)
         elif key not in self._inputs and not self.outputs.is_determined(path):
-            state = get_probe_state(self.get_status(path))
+            state = get_probe_state(self._get_input_status(path))
             if state != DIRECTORY or not self.policy.contains_root(path):
                 self._add_input(*key, state)
 
@@ -111,7 +128,7 @@ class Recorder:
     def record_read(self, path: str) -> None:
         if self.has_read(path) or self.outputs.is_determined(path):
             return
-        status = self.get_status(path)
+        status = self._get_input_status(path)
         if status is None or stat.S_ISDIR(status.st_mode):
             self.record_probe(path)
         elif stat.S_ISREG(status.st_mode):
@@ -265,15 +282,41 @@ class Recorder:
         log = self.log
         log.writes = self.outputs.list_writes()
         log.staging_directory = self.overlay.directory if self.outputs else ""
-        if not self.knows_location and not log.commands:
-            log.literal_paths = self._absolute_paths - self._relative_paths
+        log.knows_location |= bool(log.commands)
+        # HDF5 resolves the relative path that it opened, so the absolute form is no second input.
+        log.literal_paths = self._absolute_paths - self._relative_paths
         parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
         reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
         log.inputs = [item for item in reduced_inputs if item]
         log.inputs += [
             item for (path, _), item in self._listings.items() if not self.outputs.is_temporary(path)
         ]
+        log.inputs += self._observe_metadata()
         return log
+
+    def _observe_metadata(self) -> list[Observation]:
+        """Find the files whose stat fields were read. The times of the work's own outputs are its clock."""
+        fields_by_file: dict[str, set[str]] = {}
+        for note in self.log.notes:
+            if note.kind == NoteKind.METADATA:
+                fields_by_file.setdefault(note.subject, set()).add(note.detail)
+        common_fields = {"st_mtime_ns"} if uses_file_times(self.log.commands) else set()
+        if not fields_by_file and not common_fields:
+            return []
+        observations = [
+            Observation(ObservationKind.METADATA, path, get_metadata_state(status, field))
+            for path, status in self._first_statuses.items()
+            for field in common_fields.union(fields_by_file.get(get_file_id(status), ()))
+        ]
+        statuses = [*self._first_statuses.values(), *(self.get_status(item.path) for item in self.log.writes)]
+        if fields_by_file.keys() - map(get_file_id, filter(None, statuses)):
+            self.mark_volatile("read the status of a file that it did not examine itself")
+        return observations
+
+    def _get_input_status(self, path: str) -> os.stat_result | None:
+        if status := self.get_status(path):
+            self._first_statuses.setdefault(path, status)
+        return status
 
     def _classify_updates(self) -> None:
         for path, signature in self.signatures_before_update.items():

@@ -11,6 +11,7 @@ from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.identity import observe_identity
 from recell.tracing.paths import (
     NOTEBOOK_ROOT,
     PathMapper,
@@ -31,13 +32,16 @@ class Trace(msgspec.Struct):
     """What one cell or task read and wrote. The paths of `writes` are subjects.
 
     Work with `volatile_reasons` must not be indexed. `can_install_early` is false if installing the
-    writes would invalidate the observations, so that a waiter has to validate first.
+    writes would invalidate the observations, so that a waiter has to validate first. The last two
+    fields are those of AccessLog.
     """
 
     observations: list[Observation] = []
     writes: list[Write] = []
     volatile_reasons: list[str] = []
     can_install_early: bool = True
+    knows_location: bool = False
+    derived_paths: dict[str, str] = {}
 
 
 def resolve_trace(
@@ -55,6 +59,10 @@ def resolve_trace(
         return _Resolver(log, view, digests).resolve_log(outputs)
 
 
+def observe_location(view: View) -> Observation:
+    return Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, hash_parts(os.fsencode(view.directory)))
+
+
 class _Resolver:
     def __init__(self, log: AccessLog, view: View, digests: FileDigests) -> None:
         self._log = log
@@ -69,11 +77,13 @@ class _Resolver:
         names = {note.subject for note in log.notes if note.kind == NoteKind.VARIABLE}
         observations += [
             Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, get_variable_state(name, view.environ))
-            for name in names | find_variable_subjects(log.commands)
+            for name in names | find_variable_subjects(log.commands, (item.subject for item in log.inputs))
+        ]
+        observations += [
+            observe_identity(note.subject, view) for note in log.notes if note.kind == NoteKind.IDENTITY
         ]
         if self._depends_on_location(outputs):
-            state = hash_parts(os.fsencode(view.directory))
-            observations.append(Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, state))
+            observations.append(observe_location(view))
         self._reasons += [
             f"modified {format_subject(self._to_subject(path))} in place" for path in log.modified_in_place
         ]
@@ -83,7 +93,15 @@ class _Resolver:
             if not is_immutable_peer(address, port, view.immutable_url_prefixes)
         ]
         writes = [Write(write.kind, self._to_subject(write.path), write.source) for write in log.writes]
-        return Trace(sorted(observations), writes, self._reasons, not self._has_observed_outputs())
+        can_install_early = not self._has_observed_outputs()
+        return Trace(
+            sorted(observations),
+            writes,
+            self._reasons,
+            can_install_early,
+            log.knows_location,
+            log.derived_paths,
+        )
 
     def _resolve_contents(self) -> list[Observation]:
         observations, files = [], []
@@ -99,7 +117,10 @@ class _Resolver:
         for (item, subject, _), version in zip(files, versions, strict=True):
             if version and item.signature in (b"", version.signature):
                 signature = version.signature if version.is_settled else b""
-                observations.append(Observation(item.kind, subject, version.digest, signature))
+                subjects = (
+                    self._list_subjects(item.subject) if item.kind == ObservationKind.FILE else [subject]
+                )
+                observations += [Observation(item.kind, name, version.digest, signature) for name in subjects]
             else:
                 self._reasons.append(
                     f"read {format_subject(subject)}, which then changed or became unreadable"
@@ -111,10 +132,15 @@ class _Resolver:
         for item in self._log.inputs:
             if item.kind == ObservationKind.LISTING:
                 path, pattern, excluded_names = split_listing_subject(item.subject)
-                subject = make_listing_subject(self._to_subject(path), pattern, excluded_names)
-                observations.append(Observation(item.kind, subject, item.state))
-            elif item.kind in (ObservationKind.PROBE, ObservationKind.LINK):
-                observations.append(Observation(item.kind, self._to_subject(item.subject), item.state))
+                observations += [
+                    Observation(item.kind, make_listing_subject(subject, pattern, excluded_names), item.state)
+                    for subject in self._list_subjects(path)
+                ]
+            elif item.kind in (ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA):
+                observations += [
+                    Observation(item.kind, subject, item.state)
+                    for subject in self._list_subjects(item.subject)
+                ]
         return observations
 
     def _resolve_urls(self) -> list[Observation]:
@@ -130,6 +156,8 @@ class _Resolver:
     def _depends_on_location(self, outputs: Sequence[Buffer] | None) -> bool:
         if Note(NoteKind.LOCATION) in self._log.notes:
             return True
+        if any(len(self._list_subjects(write.path)) > 1 for write in self._log.writes):
+            return True
         if Note(NoteKind.ABSOLUTE_PATH) not in self._log.notes:
             return False
         location = re.compile(re.escape(os.fsencode(os.path.basename(self._view.directory))))
@@ -144,6 +172,13 @@ class _Resolver:
             else item.subject in paths or not paths.isdisjoint(iterate_ancestors(item.subject))
             for item in self._log.inputs
         )
+
+    def _list_subjects(self, path: str) -> list[str]:
+        """Return two subjects for a path that is either a literal or derived from the notebook's location."""
+        subject = self._to_subject(path)
+        if self._log.knows_location and subject == path and path in self._log.literal_paths:
+            return [subject, self._mapper.to_subject(path)]
+        return [subject]
 
     def _to_subject(self, path: str) -> str:
         anchors = self._log.anchors

@@ -12,6 +12,8 @@ from typing import Protocol
 from recell.formats.trace import View
 from recell.tracing.access_log import Note, NoteKind
 
+AnyPath = str | bytes | os.PathLike[str] | os.PathLike[bytes]
+
 # The entry of `ThreadModes` that applies to the programs that are being started.
 PROGRAM_MODE_INDEX = 0
 
@@ -45,8 +47,11 @@ class TracingState:
         self.sent_notes: set[Note] = set()
         self.url_versions: dict[tuple[NoteKind, str], str | None] = {}
         self.staging_directory = ""
-        # Absolute paths, each covering its tree, that this process derived from the notebook's location.
-        self.derived_paths: set[str] = set()
+        # See path_origins.py. The first are those of the latest observation, the others those of values.
+        self.path_origins: dict[str, str] = {}
+        self.value_origins: dict[str, str] = {}
+        # Whether a module in the notebook's directory may build paths from its `__file__`.
+        self.has_module_location = False
 
 
 state = TracingState()
@@ -78,6 +83,15 @@ def suspend_tracing() -> ThreadMode:
     return ThreadMode(Mode.SUSPENDED)
 
 
+@contextlib.contextmanager
+def resume_tracing() -> Iterator[None]:
+    """Record the calling thread, also inside `suspend_tracing`, because it is about to run user code."""
+    with suspend_tracing():
+        if state.thread_modes is not None:
+            state.thread_modes[threading.get_native_id()] = Mode.RECORD
+        yield
+
+
 def suspend_thread() -> None:
     """Stop recording the calling thread until it exits."""
     if hasattr(_thread_data, "exit_marker"):
@@ -95,12 +109,18 @@ def is_recording() -> bool:
     return state.view is not None and modes is not None and modes[threading.get_native_id()] != Mode.SUSPENDED
 
 
-def add_note(kind: NoteKind, subject: str = "", detail: str = "") -> None:
+def add_note(kind: NoteKind, subject: str = "", detail: str = "", working_directory: str = "") -> None:
     """Add a note to the observation in progress, also from a suspended thread."""
-    note = Note(kind, subject, detail)
+    note = Note(kind, subject, detail, working_directory)
     if state.view is not None and note not in state.sent_notes:
         state.sent_notes.add(note)
         state.send_note(note)
+
+
+def add_path_note(kind: NoteKind, path: AnyPath, detail: str = "") -> None:
+    """Add a note about `path`, which stays relative if it is."""
+    subject = os.fsdecode(path) or "."
+    add_note(kind, subject, detail, "" if subject.startswith("/") else _get_working_directory())
 
 
 def mark_volatile(reason: str) -> None:
@@ -110,7 +130,7 @@ def mark_volatile(reason: str) -> None:
 
 def record_read(path: str | os.PathLike[str]) -> None:
     """Make the content of the file at `path` an input of the work in progress."""
-    add_note(NoteKind.READ, make_absolute(path))
+    add_path_note(NoteKind.READ, path)
 
 
 @contextlib.contextmanager
@@ -135,7 +155,12 @@ def locate_output(path: str | os.PathLike[str]) -> str:
         return staged_path if state.staging_directory and os.path.exists(staged_path) else os.fspath(path)
 
 
-def make_absolute(path: str | bytes | os.PathLike[str] | os.PathLike[bytes]) -> str:
+def make_absolute(path: AnyPath) -> str:
     """Join `path` to the working directory without normalizing it or recording an access."""
     path = os.fsdecode(path)
-    return path if path.startswith("/") else os.path.join(posix.getcwd(), path)
+    return path if path.startswith("/") else os.path.join(_get_working_directory(), path)
+
+
+def _get_working_directory() -> str:
+    with suspend_tracing():
+        return posix.getcwd()

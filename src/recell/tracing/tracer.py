@@ -7,16 +7,19 @@ from typing import Protocol
 
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
-from recell.tracing.access_log import AccessLog, Note
+from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.environ import install_environ_hooks
+from recell.tracing.hooks.identity import install_identity_hooks
 from recell.tracing.hooks.imports import install_import_hooks
 from recell.tracing.hooks.libraries import install_library_hooks
+from recell.tracing.hooks.metadata import install_metadata_hooks
 from recell.tracing.hooks.network import install_network_hooks
 from recell.tracing.hooks.path_functions import install_path_hooks
 from recell.tracing.hooks.signals import install_signal_hooks
+from recell.tracing.identity import WORKING_DIRECTORY
 from recell.tracing.open_handles import OpenHandles
-from recell.tracing.paths import iterate_ancestors
+from recell.tracing.path_origins import apply_origins
 from recell.tracing.policy import PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
 from recell.tracing.seccomp.backend import SeccompBackend
@@ -74,6 +77,8 @@ class Tracer:
         state.staging_directory = self._staging_prefix and f"{self._staging_prefix}{self._observation_count}"
         if state.sent_notes:
             state.sent_notes, state.url_versions = set(), {}
+        if state.path_origins:
+            state.path_origins = {}
         self._backend.begin_observation(self._observation_count)
         state.view = self._view
         return self
@@ -81,14 +86,12 @@ class Tracer:
     def __exit__(self, *exception_info: object) -> None:
         state.view = self.log = None
         log = self._backend.end_observation()
-        if log is not None or self._open_handles.handles:
+        if log is not None or self._open_handles.handles or state.path_origins or state.has_module_location:
             log = log or AccessLog()
             self._open_handles.update_log(log)
-            log.literal_paths = {
-                path
-                for path in log.literal_paths
-                if state.derived_paths.isdisjoint([path, *iterate_ancestors(path)])
-            }
+            apply_origins(log)
+            if (log.inputs or log.writes) and not self._staging_prefix:  # A task's fingerprint has it.
+                log.notes.add(Note(NoteKind.IDENTITY, WORKING_DIRECTORY))
             self.log = None if log == _EMPTY_LOG else log
 
 
@@ -119,6 +122,8 @@ def install_hooks() -> None:
     install_library_hooks()
     install_network_hooks()
     install_signal_hooks()
+    install_metadata_hooks()
+    install_identity_hooks()
 
 
 def _create_tracer(supervisor: Supervisor | None) -> Tracer:

@@ -11,6 +11,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests, map_file_operation
 from recell.tracing.file_states import (
     ABSENT,
+    get_metadata_state,
     get_probe_state,
     get_status,
     hash_listing,
@@ -18,6 +19,7 @@ from recell.tracing.file_states import (
     pack_signature,
     read_link,
 )
+from recell.tracing.identity import observe_identity
 from recell.tracing.paths import PathMapper, format_subject, split_listing_subject
 from recell.tracing.programs import find_program
 from recell.tracing.scope import suspend_tracing
@@ -75,6 +77,10 @@ class Validator:
                 return f"{format_subject(os.path.join(directory, pattern))} listing"
             case ObservationKind.LINK:
                 return f"{format_subject(subject)} link target"
+            case ObservationKind.METADATA:
+                return f"{format_subject(subject)} {_get_field(observation).split('_')[1]}"
+            case ObservationKind.IDENTITY:
+                return subject
             case ObservationKind.PROGRAM:
                 return f"program {subject}"
             case ObservationKind.ENVIRONMENT_VARIABLE:
@@ -145,6 +151,11 @@ class Validator:
                     return read_link(self._mapper.require_path(subject))
                 case ObservationKind.ENVIRONMENT_VARIABLE:
                     return get_variable_state(subject, self._view.environ)
+                case ObservationKind.METADATA:
+                    status = get_status(self._mapper.require_path(subject))
+                    return get_metadata_state(status, _get_field(observation))
+                case ObservationKind.IDENTITY:
+                    return observe_identity(subject, self._view).state
                 case ObservationKind.LOCATION:
                     return hash_parts(os.fsencode(self._view.directory))
                 case ObservationKind.DISTRIBUTION:
@@ -162,3 +173,7 @@ class Validator:
             self.used_assumptions.add(observation)
             return True
         return False
+
+
+def _get_field(observation: Observation) -> str:
+    return observation.state.partition(b"=")[0].decode()

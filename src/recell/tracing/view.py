@@ -8,7 +8,7 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.environment_variables import is_host_variable
-from recell.tracing.paths import PathMapper, is_utf8
+from recell.tracing.paths import is_utf8, name_working_directory
 from recell.tracing.scope import suspend_tracing
 
 _ROOT_NAME = re.compile(r"\w[\w.-]*")
@@ -50,8 +50,7 @@ def apply_view(view: View) -> None:
 
 def hash_settings(view: View) -> Digest:
     """Return the digest of the settings that work uses with no observable access."""
-    working_directory = PathMapper(view).to_subject(view.working_directory)
-    return hash_parts(view.environ.get("TZ", "").encode(), os.fsencode(working_directory))
+    return hash_parts(view.environ.get("TZ", "").encode(), os.fsencode(name_working_directory(view)))
 
 
 def _parse_roots(text: str, directory: str) -> dict[str, str]:

@@ -23,21 +23,21 @@ def is_user_call(transparent_modules: Container[str]) -> bool:
     for frame in _iterate_frames():
         module_name = str(frame.f_globals.get("__name__"))
         if module_name not in transparent_modules and not module_name.startswith(_HOOKS_PACKAGE):
-            return not _is_library_code(frame.f_code)
+            return not is_library_code(frame.f_code)
     return False
 
 
 def is_library_import() -> bool:
     """Return whether a library's module body is nearer on the stack than any user code."""
     for frame in _iterate_frames():
-        if not _is_library_code(frame.f_code):
+        if not is_library_code(frame.f_code):
             return False
         if frame.f_code.co_name == "<module>":
             return frame.f_globals.get("__name__") != "__main__"
     return False
 
 
-def _is_library_code(code: CodeType) -> bool:
+def is_library_code(code: CodeType) -> bool:
     return code.co_filename.startswith(get_library_prefixes()) or code.co_filename.startswith("<frozen ")
 
 

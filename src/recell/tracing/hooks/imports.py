@@ -3,6 +3,7 @@
 Unfiltered, every import would depend on the listing of the notebook's directory.
 """
 
+import contextlib
 import functools
 import os
 import sys
@@ -11,7 +12,8 @@ from typing import Any
 from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
-from recell.tracing.scope import add_note, is_recording, state
+from recell.tracing.paths import NOTEBOOK_ROOT
+from recell.tracing.scope import add_note, is_recording, resume_tracing, state
 
 _IMPORT_MODULES = frozenset(
     {
@@ -25,6 +27,7 @@ _IMPORT_MODULES = frozenset(
 def install_import_hooks() -> None:
     wrap_function("importlib.machinery", "FileFinder.find_spec", _find_module)
     wrap_function("importlib.machinery", "SourceFileLoader.get_code", _load_code)
+    wrap_function("importlib.machinery", "SourceFileLoader.exec_module", _execute_module)
     wrap_function("zipimport", "zipimporter.__init__", call_untraced)
     for module_name in ("importlib.metadata", "importlib_metadata"):
         wrap_function(module_name, "FastPath.search", call_untraced)
@@ -41,7 +44,7 @@ def _find_module(original: Function, finder: Any, name: str, target: Any = None)
     if spec is None and _is_local(finder.path) and is_recording() and is_user_call(_IMPORT_MODULES):
         stem = os.path.join(finder.path, name.rpartition(".")[2])
         for path in (stem + ".py", stem + "/__init__.py"):
-            state.derived_paths.add(path)
+            _mark_as_derived(path)
             add_note(NoteKind.PROBE, path)
     return spec
 
@@ -54,12 +57,23 @@ def _load_code(original: Function, loader: Any, name: str) -> Any:
         and loader.path.startswith(directory)
         and b"__file__" in call_untraced(loader.get_data, loader.path)
     ):
-        state.derived_paths.add(directory)
+        state.has_module_location = True
     if not (state.staging_directory and is_local and is_recording()):
         return call_untraced(original, loader, name)
-    state.derived_paths.add(loader.path)
+    _mark_as_derived(loader.path)
     # The bytecode cache is keyed by size and whole seconds, so it can be stale. The read is observed.
     return loader.source_to_code(loader.get_data(loader.path), loader.path)
+
+
+def _execute_module(original: Function, loader: Any, module: Any) -> None:
+    """The engine imports local modules too, to ship them with a task. What they read is an input."""
+    with resume_tracing() if _is_local(loader.path) else contextlib.nullcontext():
+        original(loader, module)
+
+
+def _mark_as_derived(path: str) -> None:
+    if state.view and path.startswith(state.view.directory + "/"):
+        state.path_origins[path] = NOTEBOOK_ROOT
 
 
 def _is_local(path: str) -> bool:

@@ -4,19 +4,21 @@ import os
 import threading
 from typing import Any
 
+from recell.fingerprint.files import PortablePath
 from recell.tracing.access_log import NoteKind
 from recell.tracing.file_states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.path_origins import find_origin
 from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
     Mode,
     ThreadMode,
-    add_note,
+    add_path_note,
     is_recording,
-    make_absolute,
     mark_volatile,
     record_read,
+    state,
     suspend_tracing,
 )
 
@@ -40,6 +42,7 @@ def install_library_hooks() -> None:
     for name in ("copy", "copy2", "move"):
         wrap_function("shutil", name, _copy_file)
     wrap_function("shutil", "rmtree", _remove_tree)
+    wrap_function("xarray.backends.api", "_find_absolute_paths", _find_dataset_paths)
     wrap_function("subprocess", "Popen.__init__", _start_program)
     wrap_function(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
@@ -60,7 +63,7 @@ def _copy_file(original: Function, src: Any, dst: Any, *args: Any, **kwargs: Any
 
 def _remove_tree(original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
     if is_recording() and kwargs.get("dir_fd") is None:
-        add_note(NoteKind.PROBE, make_absolute(path))
+        add_path_note(NoteKind.PROBE, path)
     with ThreadMode(Mode.REMOVE_TREE):
         return original(path, *args, **kwargs)
 
@@ -73,6 +76,11 @@ def _start_program(original: Function, /, *args: Any, **kwargs: Any) -> Any:
         return original(*args, **kwargs)
 
 
+def _find_dataset_paths(original: Function, /, *args: Any, **kwargs: Any) -> list[Any]:
+    """`open_mfdataset(parallel=True)` passes these paths to tasks, which would take them as literals."""
+    return [PortablePath(path) if type(path) is str else path for path in original(*args, **kwargs)]
+
+
 def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -> Any:
     """Report a read through xarray's cache of open files, which makes no system call on the path."""
     file, is_cached = original(manager, *args, **kwargs)
@@ -83,6 +91,8 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
             status = get_status(os.fspath(path))
         signature = get_signature(status) if status else b""
         if not is_cached:
+            if origin := find_origin(os.fspath(path)):
+                state.value_origins[os.fspath(path)] = origin
             if len(_opened_signatures) > 2 * len(manager._cache):
                 for key in _opened_signatures.keys() - set(manager._cache):
                     _opened_signatures.pop(key, None)

@@ -4,6 +4,7 @@ Every other connection is seen by the tracer and makes the work volatile.
 """
 
 import functools
+import re
 from contextlib import AbstractContextManager
 from types import ModuleType
 from typing import Any
@@ -27,6 +28,7 @@ _FILE_CLASSES = (
     ("fsspec.implementations.http", "HTTPStreamFile"),
     ("s3fs.core", "S3File"),
 )
+_CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 _READ_METHODS = ("_cat_file", "_get_file", "_info", "_exists", "_isfile", "_isdir")
 _LISTING_METHODS = ("_ls", "_find")
 
@@ -132,9 +134,7 @@ def _record_version(file_system: Any, path: str, is_listing: bool) -> str | None
     url = "s3://" + file_system._strip_protocol(path) if is_s3 else str(path)
     if _is_immutable(url):
         return None
-    if not is_s3 and (
-        "@" in urlsplit(url).netloc or file_system.kwargs.keys() & {"params", "headers", "auth"}
-    ):
+    if not is_s3 and (_CREDENTIAL.search(url) or file_system.kwargs.keys() & {"params", "headers", "auth"}):
         mark_volatile(f"read from {urlsplit(url).hostname} with credentials, headers or parameters")
         return None
     kind = NoteKind.URL_LISTING if is_listing else NoteKind.URL

@@ -9,8 +9,9 @@ from typing import Any
 from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
-from recell.tracing.paths import HOME_ROOT, NOTEBOOK_ROOT
-from recell.tracing.scope import add_note, is_recording, make_absolute, mark_volatile, state
+from recell.tracing.path_origins import DIRECTORY_ONLY, LITERAL, find_origin
+from recell.tracing.paths import HOME_ROOT, NOTEBOOK_ROOT, is_notebook_relative, iterate_ancestors
+from recell.tracing.scope import add_note, add_path_note, is_recording, make_absolute, state, suspend_tracing
 
 _PATHLIB_MODULES = frozenset({"pathlib", "pathlib._local", "pathlib._abc"})
 _PATH_MODULES = _PATHLIB_MODULES | {"posixpath"}
@@ -19,15 +20,16 @@ _PATH_MODULES = _PATHLIB_MODULES | {"posixpath"}
 def install_path_hooks() -> None:
     wrap_function("glob", "_glob1", _match_names)
     wrap_function("pathlib", "Path.glob", _match_paths)
+    wrap_function("sqlite3", "connect", _connect_database)
+    wrap_function("pathlib", "Path.mkdir", _create_directory)
     wrap_function("os", "getcwd", _get_working_directory)
-    wrap_function("posixpath", "abspath", _make_path_absolute)
+    wrap_function("posixpath", "abspath", _join_working_directory)
     wrap_function("posixpath", "realpath", _make_path_absolute)
     wrap_function("posixpath", "relpath", call_untraced)
-    wrap_function("pathlib", "Path.absolute", _make_pathlib_path_absolute)
+    wrap_function("pathlib", "Path.absolute", _join_working_directory)
     wrap_function("posixpath", "expanduser", _expand_home)
     wrap_function("pathlib", "Path.expanduser", _expand_home)
-    for name in ("getmtime", "getctime", "getatime"):
-        wrap_function("posixpath", name, _get_timestamp)
+    wrap_function("fsspec.implementations.local", "make_path_posix", _make_fsspec_path_absolute)
 
 
 def _match_names(
@@ -51,35 +53,96 @@ def _match_paths(original: Function, directory: Any, pattern: Any, **kwargs: Any
 def _record_glob(directory: Any, pattern: Any) -> None:
     """Depend on the matching names only, not on the whole listing."""
     _anchor_relative_path(directory)
-    add_note(NoteKind.GLOB, make_absolute(directory), os.fsdecode(pattern))
+    add_path_note(NoteKind.GLOB, directory, os.fsdecode(pattern))
 
 
 def _get_working_directory(original: Function) -> Any:
-    if is_recording() and is_user_call(_PATHLIB_MODULES):
-        add_note(NoteKind.LOCATION)
+    if is_recording():
+        add_note(NoteKind.WORKING_DIRECTORY)
+        if is_user_call(_PATHLIB_MODULES):
+            add_note(NoteKind.LOCATION)
     return original()
 
 
 def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
     result = original(*args, **kwargs)
-    if args and not os.path.isabs(args[0]) and is_recording():
-        _anchor_relative_path(args[0])
-        is_ancestor = os.path.basename(os.path.normpath(os.fsdecode(args[0]))) in (".", "..")
-        if not is_ancestor:
-            state.derived_paths.add(os.fsdecode(result))
-        if is_user_call(_PATH_MODULES):
-            add_note(NoteKind.LOCATION if is_ancestor else NoteKind.ABSOLUTE_PATH)
+    if not args or not is_recording():
+        return result
+    given_path, path = os.path.normpath(os.fsdecode(args[0])), os.path.normpath(os.fsdecode(result))
+    if os.path.isabs(given_path):
+        _record_origin(path, state.path_origins.get(given_path) or _find_parent_origin(given_path))
+        return result
+    _anchor_relative_path(given_path)
+    is_ancestor = os.path.basename(given_path) in (".", "..")
+    if is_ancestor:
+        add_note(NoteKind.WORKING_DIRECTORY)
+    elif _is_relative_to_notebook():
+        _record_origin(path, NOTEBOOK_ROOT)
+    if is_user_call(_PATH_MODULES):
+        add_note(NoteKind.LOCATION if is_ancestor else NoteKind.ABSOLUTE_PATH)
     return result
 
 
-def _make_pathlib_path_absolute(original: Function, path: Any) -> Any:
+def _join_working_directory(original: Function, path: Any) -> Any:
     return _make_path_absolute(functools.partial(call_untraced, original), path)
+
+
+def _make_fsspec_path_absolute(original: Function, path: Any) -> Any:
+    is_plain = isinstance(path, str | os.PathLike) and not os.fspath(path).startswith("~")
+    return _join_working_directory(original, path) if is_plain else original(path)
+
+
+def _connect_database(original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
+    """SQLite makes the path absolute in C."""
+    for suffix in ("", "-journal", "-shm", "-wal"):
+        if not os.path.isabs(database) and _is_relative_to_notebook():
+            _record_origin(os.path.normpath(make_absolute(database)) + suffix, NOTEBOOK_ROOT)
+    return original(database, *args, **kwargs)
+
+
+def _create_directory(
+    original: Function, path: Any, mode: int = 0o777, parents: bool = False, exist_ok: bool = False
+) -> None:
+    """Create the parents first. pathlib finds them missing by a failed call, which would be an input."""
+    if parents:
+        os.makedirs(path.parent, exist_ok=True)
+    original(path, mode, parents, exist_ok)
+
+
+def _find_parent_origin(path: str) -> str:
+    return find_origin(os.path.dirname(path) + "/*") or LITERAL
+
+
+def _record_origin(path: str, origin: str) -> None:
+    """Record the origin of `path` and, if it is a pattern, of its matches and the directories searched."""
+    if state.path_origins.get(path) == origin:
+        return
+    state.path_origins[path] = origin
+    directory = _strip_pattern(path)
+    if origin and directory != path:
+        import glob
+
+        with suspend_tracing():
+            state.path_origins.update(dict.fromkeys(glob.glob(path, recursive=True), origin))
+            for parent in iterate_ancestors(path):
+                for match in glob.glob(parent, recursive=True) if parent.startswith(directory) else ():
+                    state.path_origins[match.rstrip("/") + DIRECTORY_ONLY] = origin
+    if {origin, state.value_origins.get(path)} == {LITERAL, NOTEBOOK_ROOT} and not state.has_module_location:
+        # A value names this file in the other way, which is the same file only in this directory.
+        add_note(NoteKind.LOCATION)
+
+
+def _is_relative_to_notebook() -> bool:
+    view = state.view
+    return view is not None and is_notebook_relative(
+        make_absolute("").rstrip("/"), view.directory + "/", view.working_directory
+    )
 
 
 def _anchor_relative_path(path: Any) -> None:
     """Keep a path such as "../data" relative to the notebook, although it is opened as an absolute one."""
     path = os.fsdecode(path)
-    if ".." in path and state.view and make_absolute(path).startswith(state.view.directory + "/"):
+    if ".." in path and _is_relative_to_notebook():
         add_note(NoteKind.ANCHOR, make_absolute(_strip_pattern(path)), NOTEBOOK_ROOT)
 
 
@@ -88,15 +151,10 @@ def _expand_home(original: Function, path: Any) -> Any:
         return original(path)
     result = original(path)
     add_note(NoteKind.ANCHOR, _strip_pattern(os.fsdecode(result)), HOME_ROOT)
+    _record_origin(os.path.normpath(os.fsdecode(result)), HOME_ROOT)
     return result
 
 
 def _strip_pattern(path: str) -> str:
     """Return the part of `path` before its first component with a wildcard."""
     return re.sub(r"/[^/]*[*?\[].*", "", path)
-
-
-def _get_timestamp(original: Function, filename: Any) -> Any:
-    if is_recording() and is_user_call(()):
-        mark_volatile(f"read a timestamp of {filename}")
-    return original(filename)

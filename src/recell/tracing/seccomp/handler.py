@@ -119,7 +119,7 @@ class SyscallHandler:
         return self._list_staged(call, path)
 
     def _handle_getcwd(self, call: Call) -> None:
-        self.recorder.knows_location = True
+        self.recorder.log.knows_location = True
 
     def _handle_chdir(self, call: Call) -> None:
         if path := self._read_path(call):

@@ -1,0 +1,73 @@
+"""Observes the use of file times, modes and owners, which libraries fetch with every `stat` and ignore."""
+
+import functools
+import os
+from typing import Any
+
+from recell.tracing.access_log import NoteKind
+from recell.tracing.file_states import get_file_id
+from recell.tracing.hooks.callers import is_user_call
+from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.scope import add_note, add_path_note, is_recording, state
+
+_PATH_MODULES = frozenset({"genericpath", "posixpath", "pathlib", "pathlib._local", "pathlib._abc"})
+# The field of `os.stat_result` that is compared, for each attribute and index that code may read.
+_FIELDS_BY_ATTRIBUTE = {
+    **{name: name for name in ("st_mode", "st_uid", "st_gid")},
+    **{f"st_{kind}time{suffix}": f"st_{kind}time_ns" for kind in "amc" for suffix in ("", "_ns")},
+}
+_FIELDS_BY_INDEX = {
+    0: "st_mode",
+    4: "st_uid",
+    5: "st_gid",
+    7: "st_atime_ns",
+    8: "st_mtime_ns",
+    9: "st_ctime_ns",
+}
+
+
+def install_metadata_hooks() -> None:
+    status_type: Any = os.stat_result
+    for name, field in _FIELDS_BY_ATTRIBUTE.items():
+        setattr(status_type, name, _create_property(getattr(status_type, name).__get__, field))
+    status_type.__getitem__ = _get_item
+    wrap_function("posixpath", "islink", _test_link)
+    wrap_function("posixpath", "lexists", _test_link)
+    wrap_function("pathlib", "Path.is_symlink", _test_link)
+    status_type.__repr__ = functools.partialmethod(_expose_status, status_type.__repr__)
+
+
+def _create_property(get_value: Function, field: str) -> property:
+    def get_attribute(status: os.stat_result) -> Any:
+        if (
+            state.view is not None
+            and is_recording()
+            and is_user_call(_PATH_MODULES if "time" in field else ())
+        ):
+            _record_field(status, field)
+        return get_value(status)
+
+    return property(get_attribute)
+
+
+def _get_item(status: Any, index: Any) -> Any:
+    if type(index) is int and index % 10 in _FIELDS_BY_INDEX and is_recording() and is_user_call(()):
+        _record_field(status, _FIELDS_BY_INDEX[index % 10])
+    return tuple.__getitem__(status, index)
+
+
+def _expose_status(status: os.stat_result, original: Function) -> Any:
+    if is_recording():
+        _record_field(status, "st_ctime_ns")
+    return original(status)
+
+
+def _record_field(status: os.stat_result, field: str) -> None:
+    add_note(NoteKind.METADATA, get_file_id(status), field)
+
+
+def _test_link(original: Function, path: Any) -> Any:
+    result = original(path)
+    if is_recording() and is_user_call(()):
+        add_path_note(NoteKind.LINK, path)
+    return result

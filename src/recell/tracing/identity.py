@@ -1,0 +1,20 @@
+"""The host, the account and the working directory, as inputs."""
+
+import os
+import posix
+
+from recell.formats.digest import hash_parts
+from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.paths import name_working_directory
+
+HOST_NAME = "host name"
+USER_ID = "user id"
+WORKING_DIRECTORY = "working directory"
+
+
+def observe_identity(subject: str, view: View) -> Observation:
+    if subject == WORKING_DIRECTORY:
+        value = name_working_directory(view)
+    else:
+        value = posix.uname().nodename if subject == HOST_NAME else str(posix.getuid())
+    return Observation(ObservationKind.IDENTITY, subject, hash_parts(os.fsencode(value)))

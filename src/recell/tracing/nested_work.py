@@ -1,0 +1,72 @@
+"""Combines what a cell or task read and wrote with what the tasks that it submitted did."""
+
+import os
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
+from recell.tracing.environment_variables import get_variable_state
+from recell.tracing.identity import WORKING_DIRECTORY, observe_identity
+from recell.tracing.paths import PathMapper, is_covered, iterate_ancestors
+from recell.tracing.resolution import Trace, observe_location
+from recell.tracing.scope import suspend_tracing
+
+
+def merge_observations(
+    trace: Trace, nested: Iterable[Observation], nested_effects: Iterable[FileEffect], view: View
+) -> set[Observation]:
+    """Return the observations of work that started under `view`, with the `nested` ones of its tasks.
+
+    A task takes an absolute path in its arguments as a literal. If the work may have derived that path
+    from the notebook's location, a copy of the notebook would pass another one.
+    """
+    observations = {*trace.observations, observe_identity(WORKING_DIRECTORY, view)}
+    mapper = PathMapper(view)
+
+    def find_derived_subject(path: str) -> str | None:
+        if not path.startswith("/") or not (trace.knows_location or trace.derived_paths):
+            return None
+        roots = map(trace.derived_paths.get, [path, *iterate_ancestors(path)])
+        root = next(filter(None, roots), "")
+        subject = mapper.to_subject(path, root)
+        return subject if subject != path and (root or trace.knows_location) else None
+
+    for item in nested:
+        if item.kind is ObservationKind.ENVIRONMENT_VARIABLE:
+            # The task saw another value only if the work assigned it.
+            item = replace(item, state=get_variable_state(item.subject, view.environ))
+        path, separator, selector = item.subject.partition("//")
+        if subject := find_derived_subject(path):
+            observations.add(replace(item, subject=subject + separator + selector))
+        observations.add(item)
+    if any(find_derived_subject(effect.path) for effect in nested_effects):
+        observations.add(observe_location(view))
+    return observations
+
+
+def merge_effects(
+    effects: Sequence[FileEffect], nested: Sequence[FileEffect], view: View
+) -> list[FileEffect]:
+    """Return a cell's `effects` and the `nested` ones of its finished tasks, in an order to replay.
+
+    The two ran interleaved: a cell may empty a directory that its tasks then fill, or delete what they
+    wrote. The files that exist now show which came last.
+    """
+    own_paths = {effect.path for effect in effects if effect.kind != EffectKind.DELETE}
+    deleted_trees = {effect.path for effect in effects if effect.kind == EffectKind.DELETE}
+    if not deleted_trees:
+        return [*nested, *effects]
+    mapper = PathMapper(view)
+
+    def follows_deletion(path: str) -> bool:
+        is_deleted = path not in own_paths and is_covered(path, deleted_trees)
+        return is_deleted and os.path.lexists(mapper.require_path(path))
+
+    earlier: list[FileEffect] = []
+    later: list[FileEffect] = []
+    with suspend_tracing():
+        for effect in nested:
+            is_later = effect.kind != EffectKind.DELETE and follows_deletion(effect.path)
+            (later if is_later else earlier).append(effect)
+    return [*earlier, *effects, *later]

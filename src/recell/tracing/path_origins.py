@@ -1,0 +1,42 @@
+"""Where absolute paths came from, which decides what file they name in a copy of the notebook.
+
+The origin of a path is the root that it was derived from, or LITERAL.
+"""
+
+from recell.formats.trace import ObservationKind
+from recell.tracing.access_log import AccessLog
+from recell.tracing.paths import iterate_ancestors
+from recell.tracing.scope import state
+
+LITERAL = ""
+# Ends the key of a directory whose origin does not extend to its entries.
+DIRECTORY_ONLY = "/."
+
+
+def find_origin(path: str) -> str | None:
+    """Return the origin that the present observation or a file-backed value gives `path`, if any."""
+    keys = [path + DIRECTORY_ONLY, path, *iterate_ancestors(path)]
+    for origins in (state.path_origins, state.value_origins):
+        for key in keys if origins else ():
+            if key in origins:
+                return origins[key]
+    return None
+
+
+def apply_origins(log: AccessLog) -> None:
+    """Anchor the paths in `log` that the hooks saw being derived, which the system calls show as literals."""
+    log.knows_location |= state.has_module_location
+    log.derived_paths = {path: root for path, root in state.path_origins.items() if root}
+    if log.derived_paths or state.value_origins:
+        paths = {item.subject.partition("//")[0] for item in log.inputs} | {item.path for item in log.writes}
+        # A library examines and creates the parents of the path that it made absolute.
+        parents = {
+            parent: root for path, root in log.derived_paths.items() for parent in iterate_ancestors(path)
+        }
+        for item in log.inputs:
+            if item.kind == ObservationKind.LISTING and item.state:
+                parents.pop(item.subject.partition("//")[0], None)
+        for path in paths:
+            if root := find_origin(path) or parents.get(path):
+                log.literal_paths.discard(path)
+                log.anchors.setdefault(path, root)

@@ -1,0 +1,40 @@
+"""A secret that a notebook uses, but neither prints nor keeps in a variable, does not leave the site."""
+
+import contextlib
+import os
+
+import pytest
+
+from recell.formats.blob import decode_blob
+from recell.formats.errors import CorruptDataError
+from recell.formats.pack import read_pack
+from tests.support.http_server import run_http_server
+from tests.support.notebooks import Project
+
+SOURCES = {
+    "task_variable": "recell.task(lambda: COUNT('') and len(os.environ['API_TOKEN'])).submit().result()",
+    "variable_passed_to_program": "os.system('test -n ' + os.environ['API_TOKEN'])",
+    "variable_loaded_from_file": "os.environ['CDSAPI_KEY'] = open('.env').read()",
+    "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
+}
+
+
+def read_bundle(directory):
+    parts = [path.read_bytes() for path in directory.rglob("*") if path.is_file()]
+    for path in directory.rglob("*.pack"):
+        with path.open("rb") as stream, contextlib.suppress(CorruptDataError):  # The footer is no record.
+            parts.extend(bytes(decode_blob(blob).body) for blob in read_pack(stream))
+    return b"".join(parts)
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_secret_is_not_exported(cluster, tmp_path, name):
+    secret = os.urandom(16).hex()
+    project = Project(tmp_path)
+    project.environment["API_TOKEN"] = secret
+    project.write_file(".env", secret)
+    with run_http_server({f"/t?token={secret}": b"data"}) as url:
+        project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = 'ab' * 5000", SOURCES[name]])
+    project.run_command("export", project.name, tmp_path / "bundle")
+    exported = read_bundle(tmp_path / "bundle")
+    assert (b"ab" * 5000 in exported, secret.encode() in exported) == (True, False)

@@ -125,8 +125,6 @@ if __name__ == "__main__":
         experiment, cycle_seconds = Experiment(root, options.tasks), 5.0
         while min(map(len, experiment.edit_seconds.values())) < options.edits:
             cycle_seconds = experiment.run_round(options.editors, cycle_seconds)
-    print_record(
-        "gc_under_load",
-        tasks=options.tasks,
-        **{arm: summarize_samples(seconds) for arm, seconds in experiment.edit_seconds.items()},
-    )
+    for arm, seconds in experiment.edit_seconds.items():
+        slowest = [round(sample, 3) for sample in sorted(seconds)[-15:]]
+        print_record("gc_under_load", arm=arm, **summarize_samples(seconds), slowest=slowest)

@@ -22,6 +22,8 @@ OPTIONAL_BLOB = b"B"
 OPTIONAL_CHECKPOINT = b"C"
 # A key or digest for which fsck saw two replicas differ.
 SUSPECT = b"s"
+# The subjects of these marks are contents that must be decoded.
+RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE)
 
 CACHE_KIB = 32 * 1024
 

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.content_client import ContentClient
@@ -15,13 +15,13 @@ from recell.cluster.replication.records import decode_records
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import Content, get_digest
-from recell.formats.digest import Digest, split_digests
+from recell.formats.content import get_roots, get_size
+from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
 from recell.formats.entry import EntryKind, Key, make_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.records import decode_record
 from recell.formats.task_tree import TaskTable
-from recell.storage.scans import BATCH_PAUSE, BATCH_SIZE
+from recell.storage.scans import BATCH_BYTES, BATCH_PAUSE, BATCH_SIZE, split_by_weight
 
 MAX_LISTED_PROBLEMS = 100
 UNREADABLE_CHECKPOINT = "unreadable checkpoint"
@@ -87,11 +87,13 @@ class Traversal:
             await self._trace_entries([mark[1:] for mark in new_marks if mark[:1] == marks.ENTRY])
             for tag in (marks.BLOB, marks.OPTIONAL_BLOB):
                 await self._trace_blobs([mark[1:] for mark in new_marks if mark[:1] == tag], tag)
-            for mark in new_marks:
-                if mark[:1] == marks.TASK_TREE:
-                    await self._trace_task_tree(marks.get_marked_content(mark))
-                elif mark[:1] in (marks.CHECKPOINT, marks.OPTIONAL_CHECKPOINT):
-                    await self._trace_checkpoint(marks.get_marked_content(mark), mark[:1] == marks.CHECKPOINT)
+            record_sizes = {
+                mark: get_size(marks.get_marked_content(mark))
+                for mark in new_marks
+                if mark[:1] in marks.RECORD_TAGS
+            }
+            for batch in split_by_weight(record_sizes, BATCH_BYTES):
+                await self._trace_records(batch)
             await asyncio.sleep(BATCH_PAUSE)
 
     async def _trace_entries(self, keys: list[Key]) -> None:
@@ -118,29 +120,36 @@ class Traversal:
                 self.report_problem("missing blob", digest)
         await self.send_marks(tag + child for packed in children.values() for child in split_digests(packed))
 
-    async def _trace_checkpoint(self, content: Content, is_required: bool) -> None:
-        tag = marks.BLOB if is_required else marks.OPTIONAL_BLOB
-        await self.send_marks(make_blob_marks(tag, [content]))
+    async def _trace_records(self, record_marks: list[Mark]) -> None:
         try:
-            checkpoint = decode_record((await self._contents.get([content]))[0], Checkpoint)
-        except ContentMissingError:
-            if is_required:
-                self.report_problem(UNREADABLE_CHECKPOINT, get_digest(content))
+            frame_lists = await self._contents.get(list(map(marks.get_marked_content, record_marks)))
+        except ContentMissingError as error:
+            for mark in record_marks:
+                # A missing task tree is reported through its own blob mark.
+                if mark[:1] == marks.CHECKPOINT and mark.endswith(tuple(error.digests)):
+                    self.report_problem(UNREADABLE_CHECKPOINT, mark[-DIGEST_SIZE:])
+            await self._trace_records(
+                [mark for mark in record_marks if not mark.endswith(tuple(error.digests))]
+            )
             return
-        new_marks = [mark for entry in checkpoint.cells for mark in make_reference_marks(entry, tag)]
-        for indexed in checkpoint.index_entries:
-            new_marks += make_reference_marks(indexed.entry, tag)
-            for namespace in self.plan.namespaces:
-                new_marks.append(marks.ENTRY + make_key(indexed.kind, indexed.fingerprint, namespace))
-        await self.send_marks(new_marks)
+        await self.send_marks(
+            itertools.chain.from_iterable(map(self._expand_record, record_marks, frame_lists))
+        )
 
-    async def _trace_task_tree(self, content: Content) -> None:
-        try:
-            tables = decode_record((await self._contents.get([content]))[0], list[TaskTable])
-        except ContentMissingError:
-            return  # The tree's own blob mark reports this.
-        for table in tables:
-            # An entry may since have been discarded or replaced, so the results are marked directly too.
-            await self.send_marks(make_blob_marks(marks.OPTIONAL_BLOB, table.results))
-            for namespace in self.plan.namespaces:
-                await self.send_marks(marks.ENTRY + key for key in table.iterate_keys(namespace))
+    def _expand_record(self, mark: Mark, frames: list[Buffer]) -> Iterator[Mark]:
+        if mark[:1] == marks.TASK_TREE:
+            for table in decode_record(frames, list[TaskTable]):
+                # An entry may since have been discarded or replaced, so the results are marked directly too.
+                yield from (marks.OPTIONAL_BLOB + digest for digest in get_roots(table.results))
+                for namespace in self.plan.namespaces:
+                    yield from (marks.ENTRY + key for key in table.iterate_keys(namespace))
+            return
+        checkpoint = decode_record(frames, Checkpoint)
+        tag = marks.BLOB if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
+        yield from make_blob_marks(tag, [marks.get_marked_content(mark)])
+        for entry in dict.fromkeys(
+            [*checkpoint.cells, *(indexed.entry for indexed in checkpoint.index_entries)]
+        ):
+            yield from make_reference_marks(entry, tag)
+        for indexed, namespace in itertools.product(checkpoint.index_entries, self.plan.namespaces):
+            yield marks.ENTRY + make_key(indexed.kind, indexed.fingerprint, namespace)

@@ -9,6 +9,8 @@ import importlib
 import time
 from collections.abc import Iterable
 
+from recell.notebook.collector import pause_collector
+
 _SELF_CONTAINED_PACKAGES = frozenset(
     {
         "cftime",
@@ -47,6 +49,6 @@ class DeferredImports:
             self._used_packages.add(package)
             for module_name in self._pending.pop(package, ()):
                 # The import may have needed a `sys.path` entry that is gone. Loading a value reports that.
-                with contextlib.suppress(ImportError):
+                with contextlib.suppress(ImportError), pause_collector():
                     importlib.import_module(module_name)
         self.duration += time.monotonic() - start_time

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from recell.formats.trace import Effects, FileEffect, ObservationKind, View, com
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
+from recell.notebook.collector import pause_collector
 from recell.notebook.engine import Engine, Step
 from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
@@ -89,13 +90,20 @@ class Executor:
                 mark_volatile(f"read the history variable {', '.join(history_names)}")
             return RunningCell(index, source, execution, view, tasks, scopes.pop_all())
 
-    def stop_cell(self, cell: RunningCell, timeout: float | None = None) -> bool:
-        """Stop observing, and return whether the cell's tasks finished within `timeout`."""
+    def stop_cell(
+        self, cell: RunningCell, timeout: float | None = None, later_sources: Iterable[CellSource] = ()
+    ) -> bool:
+        """Stop observing, and return whether the cell's tasks finished within `timeout`.
+
+        The wait is used for the deferred imports that the cells `later_sources` may need.
+        """
         with cell.scopes:
             self.runtime.modules.import_reachable_modules()
         if isinstance(self._shell.cell_error, KeyboardInterrupt):
             cell.tasks.cancel()
         try:
+            if not cell.tasks.wait(0):
+                self._import_while_waiting(cell.tasks, later_sources)
             is_finished = cell.tasks.wait(timeout)
         except KeyboardInterrupt:
             cell.tasks.cancel()
@@ -104,6 +112,7 @@ class Executor:
         self._shell.flush_outputs()
         return is_finished
 
+    @pause_collector()
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:
         """Describe the stopped `cell`, which raised `error` if one is given, and save its written files."""
         messages = self._shell.output_recorder.get_messages()
@@ -217,6 +226,14 @@ class Executor:
             return miss
         self._keep_live_values(step, changes, [])
         return step
+
+    def _import_while_waiting(self, tasks: TaskLog, sources: Iterable[CellSource]) -> None:
+        names = (name for source in sources for name in sorted(source.predict_names()[0]))
+        with self._shell.mute_outputs():
+            for variable in filter(None, map(self._engine.state.get_variable, names)):
+                if tasks.wait(0):
+                    return
+                self.runtime.imports.complete_imports(variable.modules)
 
     def _keep_live_values(self, step: Step, changes: VariableChanges, setup: list[SetupAction]) -> None:
         own_groups = {(group.content, *group.variables) for group in changes.groups}

@@ -166,7 +166,7 @@ class NotebookRunner:
                 result = shell.run_cell(source.text, store_history=True)  # type: ignore[no-untyped-call]
             finally:
                 if cell is not None:
-                    executor.stop_cell(cell)
+                    executor.stop_cell(cell, later_sources=self._sources[index:])
         return cell, result.error_before_exec or result.error_in_exec or shell.cell_error
 
     def _handle_failure(self, error: BaseException | None, report: CellReport) -> None:

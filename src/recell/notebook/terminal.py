@@ -26,7 +26,9 @@ class TerminalObserver:
     def __init__(self, cell_count: int, shows_outputs: bool) -> None:
         self._cell_count = cell_count
         self._shows_outputs = shows_outputs
-        self._stdout, self._stderr = (os.fdopen(os.dup(item), "w", errors="replace") for item in (1, 2))
+        self._stdout, self._stderr = (
+            os.fdopen(os.dup(item), "w", encoding="utf-8", errors="replace") for item in (1, 2)
+        )
         self._lock = threading.RLock()
         self._is_finished = threading.Event()
         self._has_progress_line = self._has_partial_line = False

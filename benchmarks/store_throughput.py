@@ -90,6 +90,12 @@ def run_client(cluster_file, options, barrier):
         barrier.abort()
 
 
+async def fetch_placement_version(cluster_file):
+    """The version rises if the load causes a false failure detection."""
+    with contextlib.closing(await StoreClient.connect(load_config(cluster_file))) as client:
+        return client.routes.version
+
+
 def measure_throughput(cluster_file, options):
     stores = (
         [] if options.cluster else [psutil.Process(node["pid"]) for node in list_store_nodes(cluster_file)]
@@ -109,6 +115,7 @@ def measure_throughput(cluster_file, options):
             duration = time.perf_counter() - start_time
             print_record(
                 f"store_{phase}",
+                placement_version=uvloop.run(fetch_placement_version(cluster_file)),
                 wall_s=round(duration, 3),
                 items_per_s=round(options.count / duration),
                 mb_per_s=round(options.count * options.blob_size / duration / 1e6),

@@ -20,7 +20,6 @@ from recell.cluster.store_client import StoreClient
 from recell.formats.blob import create_node, encode_blob
 from recell.formats.entry import Entry, EntryKind, make_key
 
-REQUESTS_IN_FLIGHT = 4
 LATENCY_SAMPLE_COUNT = 2000
 
 
@@ -30,8 +29,8 @@ def create_items(rng, count):
     ]
 
 
-async def run_batches(operation, items, batch_size):
-    slots = asyncio.Semaphore(REQUESTS_IN_FLIGHT)
+async def run_batches(operation, items, batch_size, depth):
+    slots = asyncio.Semaphore(depth)
 
     async def run_batch(start):
         async with slots:
@@ -78,7 +77,7 @@ async def generate_load(cluster_file, options, barrier):
         await operations.publish(create_items(rng, 2000))  # Opens the connections.
         for phase in list_phases(options):
             await asyncio.to_thread(barrier.wait)
-            await run_batches(getattr(operations, phase), items, options.batch)
+            await run_batches(getattr(operations, phase), items, options.batch, options.depth)
             await asyncio.to_thread(barrier.wait)
 
 
@@ -142,6 +141,7 @@ def main():
     parser.add_argument("--clients", type=int, default=4, help="client processes")
     parser.add_argument("--count", type=int, default=2_400_000, help="keys or blobs in all")
     parser.add_argument("--batch", type=int, default=40_000, help="items per client call")
+    parser.add_argument("--depth", type=int, default=4, help="calls in flight per client")
     parser.add_argument("--blob-size", type=int, default=0, help="bytes per blob; default: use the index")
     parser.add_argument("--latency", action="store_true", help="time single-key requests instead")
     options = parser.parse_args()

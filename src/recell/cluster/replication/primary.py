@@ -8,7 +8,7 @@ import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from recell.cluster.concurrency import run_concurrently
+from recell.cluster.concurrency import IterationBudget, run_concurrently
 from recell.cluster.placement import ObjectName
 from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.reconciler import Reconciler
@@ -22,6 +22,11 @@ from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry, EntryKind, Key
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, SessionExpiredError
 from recell.storage.node_storage import AsyncStorage
+
+# A burst of large requests must not occupy one event loop iteration for so long that heartbeats time out.
+NAMES_PER_ITERATION = 4096
+# Requests of up to this many names overtake such a burst.
+SMALL_REQUEST_SIZE = 64
 
 _NAME_SIZES = {StreamKind.RECORDS: KEY_SIZE, StreamKind.BLOBS: DIGEST_SIZE}
 _ENTRY_KINDS = frozenset(EntryKind)
@@ -41,6 +46,7 @@ class Primary:
         self, tracker: PlacementTracker, storage: AsyncStorage, replicator: Replicator, reconciler: Reconciler
     ) -> None:
         self.request_count = 0
+        self._budget = IterationBudget(NAMES_PER_ITERATION)
         self._tracker = tracker
         self._storage = storage
         self._engine = storage.engine
@@ -177,6 +183,8 @@ class Primary:
         """Make the local state of `names` current, unless the operation `is_blind` to it, and stamp them."""
         tracker, guard = self._tracker, self._tracker.guard
         self.request_count += 1
+        if len(names) > SMALL_REQUEST_SIZE:
+            await self._budget.acquire(len(names))
         _validate_names(kind, names)
         if gc_epoch > guard.state.epoch:
             await tracker.refresh(lambda: gc_epoch <= guard.state.epoch)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 
 import click
+from rich.filesize import decimal as format_size
 
 from recell.bundle.summary import BundleSummary, VariableSummary, VersionDifference
 from recell.bundle.writer import ProgressCallback
@@ -14,11 +15,6 @@ from recell.notebook.report import format_duration
 _MAX_LISTED_FILES = 20
 _TERMINAL_INTERVAL = 0.1
 _LOG_INTERVAL = 5.0
-
-
-def format_size(size: float) -> str:
-    power = min((len(str(int(size))) - 1) // 3, 4)
-    return f"{size / 1000**power:.{min(power, 1)}f} {('B', 'kB', 'MB', 'GB', 'TB')[power]}"
 
 
 def print_line(text: str, is_notice: bool = False) -> None:
@@ -38,7 +34,9 @@ def show_progress(label: str) -> Iterator[ProgressCallback]:
         if done_size and now - last_time >= (_TERMINAL_INTERVAL if is_terminal else _LOG_INTERVAL):
             last_time, rate = now, done_size / (now - start_time)
             time_left = format_duration(max(total_size - done_size, 0) / rate)
-            text = f"{label} {format_size(done_size)} of {format_size(total_size)}, {format_size(rate)}/s"
+            text = (
+                f"{label} {format_size(done_size)} of {format_size(total_size)}, {format_size(int(rate))}/s"
+            )
             text += f", {time_left} left"
             click.echo(f"\r{text}\x1b[K" if is_terminal else text, err=True, nl=not is_terminal)
 

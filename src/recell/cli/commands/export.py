@@ -4,10 +4,11 @@ import time
 from typing import Any
 
 import click
+from rich.filesize import decimal as format_size
 
 from recell.bundle.exporter import Exporter, abort_export, list_exports, preview_export
 from recell.bundle.selection import ExportOptions
-from recell.cli.bundle_output import format_size, print_line, print_section, print_summary, show_progress
+from recell.cli.bundle_output import print_line, print_section, print_summary, show_progress
 from recell.cli.cluster_options import print_table
 from recell.cli.options import cluster_option, json_option, print_json
 from recell.client.session import Session, start_session

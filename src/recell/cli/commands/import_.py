@@ -4,10 +4,11 @@ import contextlib
 import os
 
 import click
+from rich.filesize import decimal as format_size
 
 from recell.bundle.importer import Importer
 from recell.bundle.reader import BundleReader
-from recell.cli.bundle_output import format_size, print_differences, print_line, print_section, show_progress
+from recell.cli.bundle_output import print_differences, print_line, print_section, show_progress
 from recell.cli.options import cluster_option, json_option, print_json
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.embedded import resolve_cluster

@@ -18,6 +18,7 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import AuditEvent, ImportRecord
 from recell.cluster.catalog_tables import IMPORTS, SESSIONS, make_audit_write
 from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.cluster.content_client import BlobSource
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.imports import FIND_ATTACHED_BLOBS, GET_ATTACHED_BLOBS
 from recell.cluster.pipeline import split_by_size
@@ -39,10 +40,13 @@ _logger = logging.getLogger(__name__)
 class BundleService:
     """The primary of an attached import's namespace drives its ingestion. Two drivers only repeat work."""
 
-    def __init__(self, config: ClusterConfig, node: NodeConfig, coordinator: Coordinator) -> None:
+    def __init__(
+        self, config: ClusterConfig, node: NodeConfig, coordinator: Coordinator, read_local_blobs: BlobSource
+    ) -> None:
         self._config = config
         self._address = node.address
         self._coordinator = coordinator
+        self._read_local_blobs = read_local_blobs
         self._clients = StoreClients(config)
         self._has_new_import = asyncio.Event()
         self._open_reader = functools.lru_cache(_MAX_CACHED_READERS)(BundleReader)
@@ -75,7 +79,8 @@ class BundleService:
 
     async def _export_pack(self, request: transfer.ExportRequest, peer: Connection) -> WrittenPack:
         async with self._clients.borrow_client() as store:
-            return await transfer.export_pack(store, request)
+            sources = [self._read_local_blobs, store.get_blobs]
+            return await transfer.export_pack(functools.partial(_search_sources, sources), request)
 
     async def _ingest_pack(self, request: transfer.IngestRequest, peer: Connection) -> int:
         async with self._clients.borrow_client(request.gc_epoch) as store:
@@ -92,13 +97,9 @@ class BundleService:
         digests = next(
             split_by_size(digests, lambda digest: sizes.get(digest, CHUNK_SIZE), _MAX_RESPONSE_SIZE), []
         )
-        found: dict[Digest, Blob] = {}
         async with self._clients.borrow_client() as store:
             # An import may have become durable since the caller's own read missed.
-            for get_blobs in [store.get_blobs, *(reader.get_blobs for reader in readers)]:
-                blobs = await get_blobs([digest for digest in digests if digest not in found])
-                found |= {blob.digest: blob for blob in blobs if blob}
-        return list(map(found.get, digests))
+            return await _search_sources([store.get_blobs, *(item.get_blobs for item in readers)], digests)
 
     async def _find_attached_blobs(self, digests: list[Digest], peer: Connection) -> list[bool]:
         if not (imports := await self._list_imports()):
@@ -154,6 +155,14 @@ class BundleService:
             revisions = {item: snapshot.get_revision(item) for item in (key, session_key)}
             if await self._coordinator.transact(revisions, writes) is not None:
                 return
+
+
+async def _search_sources(sources: list[BlobSource], digests: list[Digest]) -> list[Blob | None]:
+    found: dict[Digest, Blob] = {}
+    for get_blobs in sources:
+        blobs = await get_blobs([digest for digest in digests if digest not in found])
+        found |= {blob.digest: blob for blob in blobs if blob}
+    return list(map(found.get, digests))
 
 
 async def _find_sizes(readers: list[BundleReader], digests: list[Digest]) -> dict[Digest, int]:

@@ -8,7 +8,7 @@ from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.location import BundleLocation
 from recell.bundle.manifest import MARKER_NAME, Extent
 from recell.bundle.packs import WrittenPack, list_records, read_records, verify_blobs, write_pack
-from recell.cluster.content_client import BlobStore
+from recell.cluster.content_client import BlobSource, BlobStore
 from recell.formats.digest import Digest
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.rpc.method import Method
@@ -41,14 +41,14 @@ CHECK_ACCESS = Method("bundle.check_access", tuple[str, str], None)
 START_INGEST = Method("bundle.start_ingest", None, None)
 
 
-async def export_pack(store: BlobStore, request: ExportRequest) -> WrittenPack:
+async def export_pack(get_blobs: BlobSource, request: ExportRequest) -> WrittenPack:
     location = await asyncio.to_thread(BundleLocation, request.url)
     if (
         await asyncio.to_thread(location.read_file, MARKER_NAME, MAX_MARKER_SIZE)
         != request.export_id.encode()
     ):
         raise BundleAccessError(f"{request.url}/{MARKER_NAME} does not belong to export {request.export_id}")
-    blobs = [blob for blob in await store.get_blobs(request.digests) if blob]
+    blobs = [blob for blob in await get_blobs(request.digests) if blob]
     if len(blobs) < len(request.digests):
         raise ContentMissingError(f"The store lost {len(request.digests) - len(blobs)} blob(s); export again")
     await asyncio.to_thread(verify_blobs, blobs)

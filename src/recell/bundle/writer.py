@@ -66,7 +66,7 @@ class BundleWriter:
     async def write_metadata(self, source: BlobStore, sizes: Mapping[Digest, int]) -> None:
         async def write_batch(digests: list[Digest]) -> None:
             self._add_pack(
-                PackKind.METADATA, digests, await export_pack(source, self._create_request(digests))
+                PackKind.METADATA, digests, await export_pack(source.get_blobs, self._create_request(digests))
             )
 
         async for _ in map_concurrently(write_batch, split_by_size(sizes, sizes.__getitem__, PACK_SIZE), 4):
@@ -101,7 +101,7 @@ class BundleWriter:
             store,
             EXPORT_PACK,
             [(_get_median(digests), self._create_request(digests)) for digests in remaining],
-            functools.partial(export_pack, store),
+            functools.partial(export_pack, store.get_blobs),
             lambda index, pack: finish_pack(remaining[index], pack),
         )
 

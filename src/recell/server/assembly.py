@@ -44,7 +44,7 @@ async def add_store_services(
     services.add(CatalogService(coordinator))
     for service in create_maintenance_services(store, coordinator):
         services.add(service)
-    services.add(BundleService(config, node, coordinator))
+    services.add(BundleService(config, node, coordinator, storage.read_blobs))
     services.add(StatusService(get_status))
 
 

@@ -1,0 +1,57 @@
+# Garbage collection beside running work
+
+## Problem
+
+GC must be safe with a retention of zero while users reuse the very entries that it is about to delete, exports read
+deleted notebooks and store nodes fail. The protocol (docs/storage.md) had been model-checked for one blob and one
+entry, without trees, replication or compaction.
+
+## Decisions
+
+These were reasoned, not measured against a built alternative.
+
+- **The horizon is in the coordinator**, not on each replica's disk. A node reads it in the snapshot that makes it a
+  primary, so a restarted or promoted node needs no extra fsync or message.
+- **Primaries mark their own objects.** A central marker would hold all 100 million names. A Bloom filter cannot be the
+  visited set, because a false positive would skip a live subtree. Marks go into a temporary SQLite table that is also
+  the work queue. fsck and usage accounting use the same traversal.
+- **Stamps overflow into 16 million shared slots.** My first version raised the node's floor when it had too many
+  stamps. That is safe, but a node that always has an open session and a busy index would never collect anything.
+- **A task tree names fingerprints, not keys**, so its entries are marked in every import's namespace. Marking time
+  therefore grows with the number of imports.
+
+## What testing found
+
+tests/gc/test_guards.py runs 15 races twice: as implemented, and with one guard removed, when the race must lose data.
+The crash-point test does the same for compaction's fsync. tests/gc/test_random_faults.py runs users, exporters and a GC
+loop on the simulated cluster under crashes, partitions and replaced disks; 400 seeds pass.
+
+| Finding | Found by | Fix |
+| --- | --- | --- |
+| A session hits an entry, another user invalidates it, and GC deletes its blobs before the session commits. The stamp protected only the key. The model had no discard. | Reasoning, then a scripted race | A discarded entry moves to a stamped RETIRED key in the same partition. |
+| `recell gc` waited forever when its node lost power and restarted before being declared down. | 2 of the first 12 seeds | The client pings the connection. |
+| A collector whose clock was 60 s ahead expired every live session. Checkpoints stayed safe, so I had called this harmless, but a running script's results were deleted and recomputed with second values. | The promise checker | Expiry counts polls in which the session's revision did not change. |
+| Removing compaction's fsync failed no test, because the simulated disk always finished in order. | The guard-removal test | Random disk delays. |
+
+## Cost
+
+Three store nodes on a shared 32-core VM with a load average of about 40, before checkpoints were read in batches.
+
+| Tasks with 600-byte results | GC, all live | fsck | GC, all dead | Growth of a node's memory | Disk afterwards |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 | 7.7 s | 6.6 s | 5.9 s | 35 MiB | 74 kB |
+| 1,000,000 | 108 s | 79 s | 39 s | 189 MiB | 74 kB |
+
+Marks are bounded, but a cell's task tree is decoded whole, so memory grows with the largest cell. With results this
+small the index matters: at a million, live data took 1.38 times two copies on disk.
+
+`python -m benchmarks.gc_under_load` deletes half of a 1.3 GB store while four users edit and an export loops. It times
+the whole `recell run`, whose tasks take no measurable time. Scans pause for 1 ms after every 256 objects.
+
+| Same machine, 13 alternating rounds | Edits | Median | p99 |
+| --- | --- | --- | --- |
+| Without GC | 1,072 | 1.10 s | 2.91 s |
+| During GC | 1,075 | 1.23 s | 2.87 s |
+
+Other work on the machine dominates that p99. Disk use after a cycle was 1.05 to 1.16 times two copies of the live bytes.
+A cycle slowed from 16–19 s to 49 s as the history grew to 2,000 runs, whose checkpoints were read one at a time.

@@ -12,7 +12,7 @@ directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a c
     subdirectory where in that directory the notebook is
     executed     the cells that the second run executes, if that matters
     task_count   the number of COUNT calls in the second run, if that matters
-    requires     modules without which the case is skipped
+    requires     modules and programs without which the case is skipped
     known_defect why the case is expected to fail
 """
 
@@ -29,10 +29,14 @@ from tests.support.notebooks import Project
 EDIT = re.compile(r"<<(.*?)\|(.*?)>>", re.DOTALL)
 
 
+def is_installed(name):
+    return importlib.util.find_spec(name) or shutil.which(name)
+
+
 def load_cases():
     for path in sorted(Path(__file__).with_name("cases").glob("*.toml")):
         for name, case in tomllib.loads(path.read_text()).items():
-            missing = [module for module in case.get("requires", ()) if not importlib.util.find_spec(module)]
+            missing = [module for module in case.get("requires", ()) if not is_installed(module)]
             marks = [pytest.mark.skipif(bool(missing), reason=f"{missing} not installed")]
             if "known_defect" in case:
                 marks.append(pytest.mark.xfail(reason=case["known_defect"]))

@@ -10,7 +10,8 @@ from recell.formats.content import Content, ContentStore, get_digest
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import decode_record
-from recell.formats.trace import Effects, Observation, View
+from recell.formats.trace import Effects, Observation, ObservationKind, View
+from recell.tracing.paths import iterate_ancestors, split_listing_subject
 
 if TYPE_CHECKING:
     from recell.client.session import Session
@@ -64,6 +65,24 @@ def _select_entries(candidates: list[Candidate], view: View, session: "Session")
                 break
             candidate.changes = sorted(changed.intersection(observations))
             candidate.rejected_variants.append(entry.variant)
+        else:
+            if candidate.is_executed and _lists_own_output_directory(candidate, session.store):
+                candidate.match = candidate.entries[-1]
+                candidate.observations = observation_sets[candidate.match.observations]
+
+
+def _lists_own_output_directory(candidate: Candidate, store: ContentStore) -> bool:
+    """Return whether the only changes are listings of directories that the task wrote into.
+
+    Its siblings write there too, so no repetition would see a listing that holds.
+    """
+    if any(item.kind is not ObservationKind.LISTING for item in candidate.changes):
+        return False
+    records = _load_records(filter(None, [candidate.entries[-1].effects]), Effects, store).values()
+    parents = {
+        parent for record in records for file in record.files for parent in iterate_ancestors(file.path)
+    }
+    return all(split_listing_subject(item.subject)[0].rstrip("/") in parents for item in candidate.changes)
 
 
 def _install_effects(candidates: list[Candidate], view: View, session: "Session") -> None:

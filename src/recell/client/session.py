@@ -29,7 +29,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.file_digests import FileDigests, FileVersion, hash_files
 from recell.tracing.file_resolver import ViewFileResolver
-from recell.tracing.scope import suspend_tracing
+from recell.tracing.scope import share_staged_writes, suspend_tracing
 from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 
@@ -140,6 +140,7 @@ class Session:
         if is_recorded and self._log is None and (context := get_task_context()):
             self._record_nested_tasks(context)
         if is_recorded and self._log:
+            share_staged_writes()
             self._log.batches.append(batch)
         self.evaluator.add_batch(batch)
 

@@ -36,6 +36,7 @@ class CodeReferences(msgspec.Struct):
 
     global_names: set[str] = set()
     written_globals: set[str] = set()
+    rebound_cells: set[str] = set()
     attribute_paths: dict[str, set[AttributePath]] = {}
     attribute_names: set[str] = set()
     imports: list[Import] = []
@@ -90,6 +91,7 @@ def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> N
             owner = instructions[index - 1].argval
             references.writes_outer_state |= "self" not in (owner[-1:] if type(owner) is tuple else [owner])
         elif operation in ("STORE_DEREF", "DELETE_DEREF"):
+            references.rebound_cells.add(name)
             references.writes_outer_state |= name in code.co_freevars
         elif operation == "IMPORT_NAME":
             level, imported_names = instructions[index - 2].argval, instructions[index - 1].argval

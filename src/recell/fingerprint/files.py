@@ -69,7 +69,7 @@ def reduce_file(path: str, encoder: Encoder) -> Reduction:
 
 
 def get_logical_path(path: str) -> str:
-    return _resolver.get_logical_path(os.path.abspath(path) if path[0] != "/" else path)
+    return _resolver.get_logical_path(path)
 
 
 def restore_path(logical_path: str) -> str:

@@ -5,6 +5,7 @@ import types
 from collections.abc import Callable
 from typing import Any
 
+from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, resolve_token
 from recell.fingerprint.encoder import Encoder
@@ -50,6 +51,10 @@ def _reduce_function(function: Any, encoder: Encoder) -> Reduction | Reference:
             functools.singledispatch, arguments, implementations, state_setter=register_overloads
         )
     capture_references(function, encoder)
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        is_rebound = name in analyze_code(code).rebound_cells
+        if is_rebound or encoder.context.namespace is not None:
+            (encoder.findings.objects if is_rebound else encoder.findings.borrowed)[id(cell)] = cell
     token = None
     if function.__globals__ is encoder.context.namespace and code.co_qualname.isidentifier():
         token = assign_token(function, encoder)

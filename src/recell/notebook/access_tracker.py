@@ -129,6 +129,13 @@ class AccessTracker:
         if names:
             self.read_variables(names)
 
+    def load_functions(self) -> None:
+        """Load the notebook's functions for a process pool, unless the cell names the one that it runs."""
+        state = self._variables.state
+        names = {name for name, variable in state.get_variables().items() if variable.has_notebook_code}
+        if names.isdisjoint(self.reads):
+            self._variables.load_variables(state.find_global_closure(names, self._accessed), self.writes)
+
     def _stop_observing(self) -> None:
         self.read_named_globals()
         if self._needs_observation:

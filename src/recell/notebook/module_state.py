@@ -90,10 +90,14 @@ class ModuleState:
                 cached_reasons |= own_reasons
         return all_observations, all_reasons
 
+    def record_dynamic_import(self, name: str) -> None:
+        """Count the use of an imported module that no code names."""
+        if is_recording() and name in sys.modules and is_local_module(name):
+            self.loaded_names.append(name)
+
     def _import_by_name(self, original: Any, *arguments: Any, **keywords: Any) -> Any:
         module = original(*arguments, **keywords)
-        if is_recording() and is_local_module(name := getattr(module, "__name__", "sys")):
-            self.loaded_names.append(name)
+        self.record_dynamic_import(getattr(module, "__name__", "sys"))
         return module
 
     def _handle_load(self, name: str, source: bytes, is_reload: bool) -> None:

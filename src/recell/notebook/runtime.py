@@ -27,7 +27,7 @@ from recell.notebook.value_description import hash_live_values
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.library_caches import LibraryCaches
 
-_AUDITED_EVENTS = frozenset({"exec", "sys._getframe", "os.putenv", "os.unsetenv"})
+_AUDITED_EVENTS = frozenset({"exec", "pickle.find_class", "sys._getframe", "os.putenv", "os.unsetenv"})
 _ENVIRON_MODULES = frozenset({__name__, "os"})
 # These modules execute code only in namespaces of their own.
 _CODE_GENERATORS = frozenset({"importlib._bootstrap", "_frozen_importlib", "collections", "dataclasses"})
@@ -199,6 +199,8 @@ class Runtime:
                 return
             if event == "sys._getframe":
                 tracker.resume_observing()
+            elif event == "pickle.find_class":
+                self.modules.record_dynamic_import(arguments[0])
             elif event != "exec":
                 if not is_library_import():
                     self.assigned_environment[arguments[0].decode(errors="replace")] = is_user_call(
@@ -211,9 +213,11 @@ class Runtime:
 
         def prepare_fork() -> None:
             # A shell escape forks too, but its child runs no notebook code.
-            is_shell_escape = sys._getframe(1).f_globals.get("__name__") == "pty"
-            if isinstance(namespace.listener, AccessTracker) and not is_shell_escape:
+            caller = sys._getframe(1).f_globals.get("__name__")
+            if isinstance(namespace.listener, AccessTracker) and caller != "pty":
                 namespace.listener.read_named_globals()
+                if caller == "multiprocessing.popen_fork":
+                    namespace.listener.load_functions()
 
         sys.addaudithook(handle_event)
         os.register_at_fork(

@@ -26,6 +26,7 @@ class NoteKind(enum.IntEnum):
     LINK = 14  # the path was tested for being a symbolic link
     IDENTITY = 15  # a subject of identity.py was used
     WORKING_DIRECTORY = 16  # any code obtained the working directory
+    SUBMISSION = 17  # the work submitted tasks, which must see the files that it wrote
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):

@@ -8,6 +8,7 @@ from typing import Any
 
 from recell.fingerprint.environment import get_environment, get_providers
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.paths import PathMapper
 from recell.tracing.scope import is_recording, make_absolute
@@ -17,6 +18,8 @@ _NON_CACHING_PACKAGES = (sys.stdlib_module_names - {"gettext", "mimetypes", "zon
     *("numpy", "scipy", "pandas", "xarray", "dask", "zarr", "fsspec", "pyarrow", "h5py", "h5netcdf"),
     *("netCDF4", "PIL", "matplotlib", "openpyxl", "joblib", "toolz", "tqdm", "IPython", "recell"),
 }
+# Dask reads these at import. They decide the chunks, and so the order of floating-point sums.
+_DASK_VARIABLES = ("DASK_ARRAY_*", "DASK_DATAFRAME_*")
 
 
 class LibraryCaches:
@@ -41,13 +44,22 @@ class LibraryCaches:
         result = set(observations)
         opened, self._packages_by_path = self._packages_by_path, {}
         mapper = PathMapper(view)
-        for item in result if opened else ():
-            if item.kind is ObservationKind.FILE:
+        for item in result:
+            if item.subject.endswith("/matplotlibrc"):  # Read, or found absent, once at import.
+                self._observations_by_package.setdefault("matplotlib", set()).add(item)
+            elif opened and item.kind is ObservationKind.FILE:
                 for package in opened.get(mapper.to_path(item.subject) or "", ()):
                     self._observations_by_package.setdefault(package, set()).add(item)
         for package, cached in self._observations_by_package.items():
             if package in packages or get_environment(packages).keys() & get_providers(package):
                 result |= cached
+        if "dask" in packages or ("xarray" in packages and "dask" in sys.modules):
+            result.update(
+                Observation(
+                    ObservationKind.ENVIRONMENT_VARIABLE, name, get_variable_state(name, view.environ)
+                )
+                for name in _DASK_VARIABLES
+            )
         return result
 
     def _record_open(self, path: Any, frame: FrameType | None) -> None:

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.identity import WORKING_DIRECTORY, observe_identity
-from recell.tracing.paths import PathMapper, is_covered, iterate_ancestors
+from recell.tracing.path_origins import match_origin
+from recell.tracing.paths import PathMapper, is_covered
 from recell.tracing.resolution import Trace, observe_location
 from recell.tracing.scope import suspend_tracing
 
@@ -27,8 +28,7 @@ def merge_observations(
     def find_derived_subject(path: str) -> str | None:
         if not path.startswith("/") or not (trace.knows_location or trace.derived_paths):
             return None
-        roots = map(trace.derived_paths.get, [path, *iterate_ancestors(path)])
-        root = next(filter(None, roots), "")
+        root = match_origin(path, trace.derived_paths) or ""
         subject = mapper.to_subject(path, root)
         return subject if subject != path and (root or trace.knows_location) else None
 

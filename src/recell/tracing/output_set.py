@@ -67,6 +67,13 @@ class OutputSet:
         self.add_removal(path)
         self._cleared_trees.add(self.resolve_parents(path))
 
+    def discard_tree_removals(self) -> None:
+        """Do not repeat the removals so far, which took effect: other work may fill those trees again."""
+        self._cleared_trees.clear()
+
+    def has_shared_entries(self) -> bool:
+        return not all(map(self._find_temporary_tree, self._outputs))
+
     def is_determined(self, path: str) -> bool:
         return bool(self._outputs) and (self.resolve_parents(path) in self._outputs or self.is_cleared(path))
 
@@ -78,12 +85,14 @@ class OutputSet:
 
     def is_temporary(self, path: str) -> bool:
         """Return whether `path` is in a tree that the work created in TMPDIR and removed again."""
-        path = self.resolve_parents(path) if self._outputs else ""
+        tree = self._find_temporary_tree(self.resolve_parents(path)) if self._outputs else None
+        return tree is not None and not os.path.lexists(self._overlay.locate(tree))
+
+    def _find_temporary_tree(self, path: str) -> str | None:
         if not path.startswith(self._temporary_prefix):
-            return False
-        entry = self._temporary_prefix + path.removeprefix(self._temporary_prefix).partition("/")[0]
-        output = self._outputs.get(entry)
-        return output is not None and output.is_new and not os.path.lexists(self._overlay.locate(entry))
+            return None
+        tree = self._temporary_prefix + path.removeprefix(self._temporary_prefix).partition("/")[0]
+        return tree if tree in self._outputs and self._outputs[tree].is_new else None
 
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""

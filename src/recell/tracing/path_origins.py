@@ -3,6 +3,10 @@
 The origin of a path is the root that it was derived from, or LITERAL.
 """
 
+import fnmatch
+import os
+from collections.abc import Mapping
+
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import AccessLog
 from recell.tracing.paths import iterate_ancestors
@@ -15,12 +19,20 @@ DIRECTORY_ONLY = "/."
 
 def find_origin(path: str) -> str | None:
     """Return the origin that the present observation or a file-backed value gives `path`, if any."""
-    keys = [path + DIRECTORY_ONLY, path, *iterate_ancestors(path)]
-    for origins in (state.path_origins, state.value_origins):
-        for key in keys if origins else ():
-            if key in origins:
-                return origins[key]
-    return None
+    origin = match_origin(path, state.path_origins)
+    return match_origin(path, state.value_origins) if origin is None else origin
+
+
+def match_origin(path: str, origins: Mapping[str, str]) -> str | None:
+    """Return the origin of the nearest tree in `origins` that has `path`, or of a pattern that matches it."""
+    if not origins:
+        return None
+    for key in (path + DIRECTORY_ONLY, path, *iterate_ancestors(path)):
+        if key in origins:
+            return origins[key]
+    if os.path.dirname(path) + DIRECTORY_ONLY not in origins:
+        return None
+    return next((origins[key] for key in origins if "*" in key and fnmatch.fnmatchcase(path, key)), None)
 
 
 def apply_origins(log: AccessLog) -> None:

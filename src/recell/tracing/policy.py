@@ -13,7 +13,18 @@ from recell.formats.trace import View
 
 _SYSTEM_PATHS = (
     *("/proc", "/sys", "/dev", "/etc", "/run", "/var/run", "/var/cache", "/var/lib/sss", "/private/etc"),
-    *("/bin", "/sbin", "/lib", "/lib64", "/System", "/Library", "/usr/X11", "/usr/X11R6", "/selinux"),
+    *(
+        "/bin",
+        "/sbin",
+        "/lib",
+        "/lib64",
+        "/System",
+        "/Library",
+        "/usr/X11",
+        "/usr/X11R6",
+        "/selinux",
+        "/var/lib/libuuid",
+    ),
 )
 _INSTALLATION_NAMES = ("bin", "sbin", "lib", "lib64", "libexec", "share", "etc", "ssl", "var", "pyvenv.cfg")
 _HOME_NAMES = (

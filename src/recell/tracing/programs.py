@@ -9,6 +9,9 @@ from recell.tracing.environment_variables import is_session_variable
 MAX_SCRIPT_SIZE = 256 * 1024
 
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m", ".ncl")
+_OVERWRITING_COMMAND = re.compile(
+    r"(cp|mv|rm)(?!.* -(-|\w*[bniu])) |tar(?! \w*k|.* -(-|\w*k)) |cdo |nc\w+ (.* )?-O ", re.DOTALL
+)
 _TIME_COMMAND = re.compile(
     r"(g?make|snakemake|stat|rsync)( |$)|ls .*(?<= )-\w*[lgot]|cp .*(?<= )-+\w*u|date .*-r"
     r"|find .*-(\w?newer|[acm](time|min)|printf|ls)|.* -[no]t ",
@@ -21,6 +24,11 @@ def find_program(name: str, environ: Mapping[str, str]) -> str | None:
     """Return the first file called `name` in the PATH of `environ`."""
     candidates = (os.path.join(directory, name) for directory in os.get_exec_path(environ))
     return next(filter(os.path.isfile, candidates), None)
+
+
+def overwrites_outputs(program: str, arguments: list[str]) -> bool:
+    """Return whether the command's outputs are known not to depend on whether they existed."""
+    return _OVERWRITING_COMMAND.match(" ".join([os.path.basename(program), *arguments[1:]])) is not None
 
 
 def uses_file_times(commands: Iterable[list[str]]) -> bool:

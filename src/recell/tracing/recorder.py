@@ -53,6 +53,7 @@ class Recorder:
         self._listings: dict[tuple[str, str], Observation] = {}
         self.signatures_before_update: dict[str, bytes] = {}
         self._first_statuses: dict[str, os.stat_result] = {}
+        self._is_overwriting: dict[str, bool] = {}
         self._own_sockets: set[str] = set()
         self._ignore_depth = 0
         self._absolute_paths: set[str] = set()
@@ -111,7 +112,10 @@ class Recorder:
             else:
                 self.log.anchors[path + "/"] = note.detail
 
-    def record_probe(self, path: str) -> None:
+    def record_probe(self, path: str, is_overwriting: bool = False) -> None:
+        """If `is_overwriting` for every probe of `path`, it is an input unless it becomes an output."""
+        if not self.outputs.is_determined(path):
+            self._is_overwriting[path] = is_overwriting and self._is_overwriting.get(path, True)
         key = (ObservationKind.PROBE, path)
         directory, name = os.path.split(path)
         if directory in self.policy.program_directories:
@@ -165,7 +169,7 @@ class Recorder:
         if os.path.isfile(path):
             self.log.commands.append([path, *filter(is_utf8, arguments)])
 
-    def record_open(self, path: str, flags: int) -> str | None:
+    def record_open(self, path: str, flags: int, is_overwriting: bool = False) -> str | None:
         """Record an open with `flags`. If it replaces a file's content, return that file's path."""
         if not flags & (os.O_ACCMODE | os.O_CREAT):
             self.record_read(path)
@@ -179,11 +183,11 @@ class Recorder:
         if status and not stat.S_ISREG(status.st_mode):
             self.record_read(path)
         elif is_exclusive if status else not flags & os.O_CREAT:
-            self.record_probe(path)
+            self.record_probe(path, is_overwriting)
         elif self._check_writable(path if status else os.path.dirname(path)):
             if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
                 if is_exclusive or not flags & os.O_CREAT:
-                    self.record_probe(path)
+                    self.record_probe(path, is_overwriting)
                 self.signatures_before_update.pop(path, None)
                 self.outputs.add_entry(path)
                 return path
@@ -339,6 +343,12 @@ class Recorder:
         if item.kind != ObservationKind.PROBE:
             return item
         if (item.state != ABSENT and self.has_read(path)) or self.outputs.is_temporary(path):
+            return None
+        if (
+            self._is_overwriting.get(path)
+            and self.outputs.is_determined(path)
+            and os.path.isfile(self.outputs.locate(path))
+        ):
             return None
         if item.state == DIRECTORY:
             return None if path in output_parents or self.outputs.is_determined(path) else item

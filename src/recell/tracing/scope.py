@@ -123,6 +123,12 @@ def add_path_note(kind: NoteKind, path: AnyPath, detail: str = "") -> None:
     add_note(kind, subject, detail, "" if subject.startswith("/") else _get_working_directory())
 
 
+def share_staged_writes() -> None:
+    """Make what the running task has written visible to the tasks that it is about to submit."""
+    if state.view is not None and state.staging_directory:
+        state.send_note(Note(NoteKind.SUBMISSION))
+
+
 def mark_volatile(reason: str) -> None:
     """Prevent reuse of the work in progress. `reason` completes the sentence "The work ..."."""
     add_note(NoteKind.VOLATILE, reason)

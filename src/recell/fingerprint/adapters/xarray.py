@@ -3,6 +3,7 @@
 import os
 from typing import Any
 
+import numpy
 import xarray
 from xarray.backends import locks
 from xarray.backends.common import AbstractDataStore
@@ -39,6 +40,8 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
     """Every derived array shares its index coordinates and attribute values, so they are not aliases."""
     fields, is_index = _get_fields(value), isinstance(value, xarray.IndexVariable)
     fields.pop("_cache", None)
+    if fields.get("_close") and _is_in_memory(value):
+        fields["_close"] = None  # It leads to the file, which a loaded dataset no longer needs.
     for name in fields.keys() & {"_attrs", "_encoding"}:
         if fields[name] is not None and (is_index or not encoder.is_attribute_dict_shared(fields[name])):
             metadata = dict(fields[name])
@@ -46,6 +49,15 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
                 metadata["source"] = reduce_path(metadata["source"])
             fields[name] = Unaliased(metadata, is_borrowed=True) if metadata else None
     return reduce_with_state(value, (None, fields), Sharing.PRESERVED if is_index else Sharing.ALIASED)
+
+
+def _is_in_memory(value: Any) -> bool:
+    is_dataset = isinstance(value, xarray.Dataset)
+    variables = value.variables.values() if is_dataset else [value.variable, *value._coords.values()]
+    return all(
+        isinstance(variable, xarray.IndexVariable) or isinstance(variable._data, numpy.ndarray)
+        for variable in variables
+    )
 
 
 @register_reducer(AbstractDataStore, subclasses=True)

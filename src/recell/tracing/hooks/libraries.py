@@ -26,6 +26,7 @@ from recell.tracing.scope import (
 _UNCONDITIONAL_WRITERS = (
     ("os", "makedirs"),
     ("shutil", "copyfile"),
+    ("shutil", "_copytree"),
     ("PIL.Image", "Image.save"),
     ("pandas.io.parquet", "to_parquet"),
     ("pyarrow.parquet.core", "ParquetWriter.__init__"),

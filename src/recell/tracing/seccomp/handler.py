@@ -7,7 +7,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from recell.tracing.access_log import Note
+from recell.tracing.access_log import Note, NoteKind
+from recell.tracing.programs import overwrites_outputs
 from recell.tracing.recorder import Recorder
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
@@ -34,6 +35,7 @@ class SyscallHandler:
         self._streams = DirectoryStreams(recorder.overlay)
         self._tentative_opens = TentativeOpens(recorder)
         self._programs: dict[int, str] = {}
+        self._overwriting_programs: set[int] = set()
         # The kernel reports a descriptor's physical path; this is the path by which it was opened.
         self._logical_directories: dict[str, str] = {}
 
@@ -76,14 +78,20 @@ class SyscallHandler:
         raw_path, directory = call.read_path(0)
         if raw_path.startswith(NOTE_PREFIX):
             encoded_note = bytes.fromhex(raw_path.removeprefix(NOTE_PREFIX))
-            self.recorder.record_note(msgspec.msgpack.decode(encoded_note, type=Note))
+            self._handle_note(msgspec.msgpack.decode(encoded_note, type=Note))
             return 0
         path = self._normalize_path(raw_path, directory)
         if path and call.mode == Mode.RECORD:
-            self.recorder.record_probe(path)
+            self.recorder.record_probe(path, call.thread_id in self._overwriting_programs)
         return self._redirect_call(call, path)
 
     _handle_metadata = _handle_probe
+
+    def _handle_note(self, note: Note) -> None:
+        if note.kind != NoteKind.SUBMISSION:
+            self.recorder.record_note(note)
+        elif self._is_staging and self.recorder.outputs.has_shared_entries():
+            self._stop_staging("wrote files before it submitted tasks")
 
     def _handle_readlink(self, call: Call) -> int | None:
         path = self._read_path(call)
@@ -133,6 +141,8 @@ class SyscallHandler:
                 self._stop_staging(f"executed {path}, which it had written")
             arguments = call.read_program_arguments()
             self.recorder.record_execution(path, arguments)
+            if overwrites_outputs(path, arguments):
+                self._overwriting_programs.add(call.thread_id)
             if not _POOL_PROCESS.search(" ".join(arguments)):
                 self._programs[call.thread_id] = os.path.basename(path)
 
@@ -140,6 +150,8 @@ class SyscallHandler:
         if not (path := self._read_path(call)):
             self._handle_mknod(call)
             return None
+        if self._lacks_parent(path):
+            return -errno.ENOENT
         self.recorder.record_directory_creation(path)
         mode = call.options[0] & 0o7777
         return self._stage_change(lambda: self._overlay.make_directory(self._resolve_parents(path), mode))
@@ -166,7 +178,7 @@ class SyscallHandler:
         if flags & ~RENAME_NOREPLACE:
             self._stop_staging(f"exchanged {paths[0]} and {paths[1]}")
         if flags:
-            self.recorder.record_probe(paths[1])
+            self.recorder.record_probe(paths[1], call.thread_id in self._overwriting_programs)
         if not flags or not self.recorder.get_status(paths[1]):
             self.recorder.record_rename(*paths)
         source, destination = map(self._resolve_parents, paths)
@@ -202,12 +214,14 @@ class SyscallHandler:
             if flags & os.O_CREAT:
                 self._handle_mknod(call)
             return None
-        replaced_path = None
+        if flags & os.O_CREAT and self._lacks_parent(path):
+            return -errno.ENOENT
+        replaced_path, is_overwriting = None, call.thread_id in self._overwriting_programs
         if flags & (os.O_PATH | os.O_DIRECTORY):
-            self.recorder.record_probe(path)
+            self.recorder.record_probe(path, is_overwriting)
         else:
             self._tentative_opens.add_open(call.thread_id, path, flags)
-            replaced_path = self.recorder.record_open(path, flags)
+            replaced_path = self.recorder.record_open(path, flags, is_overwriting)
         if not replaced_path and not self.recorder.has_read(path):
             self._add_logical_directory(path)
         if self._is_staging and (replaced_path or self._is_staged(path)):
@@ -215,6 +229,16 @@ class SyscallHandler:
         if flags & os.O_CREAT:
             self._materialize_parent(path)
         return None
+
+    def _lacks_parent(self, path: str) -> bool:
+        """The caller must fail the call: another task may create the parent before the kernel runs it."""
+        parent = os.path.dirname(path)
+        try:
+            os.stat(self.recorder.outputs.locate(parent))
+        except OSError as error:
+            self.recorder.record_probe(parent)
+            return error.errno == errno.ENOENT
+        return False
 
     def _open_staged(self, call: Call, path: str, flags: int, mode: int) -> int | None:
         def open_file() -> int:
@@ -253,6 +277,7 @@ class SyscallHandler:
         self.recorder.mark_volatile(reason)
         self._overlay.materialize_all()
         self._is_staging = False
+        self.recorder.outputs.discard_tree_removals()
 
     def _is_staged(self, path: str) -> bool:
         return self.has_staged_entries() and self._resolve_parents(path) in self._overlay

@@ -1,0 +1,40 @@
+"""A script's tasks follow its code, modules, arguments and working directory."""
+
+from tests.support.notebooks import Project
+
+SCRIPT = """
+import argparse, sys, recell
+sys.path.insert(0, sys.argv[0].rpartition('/')[0])
+import helpers
+
+@recell.task
+def scale(path):
+    COUNT('scale')
+    return helpers.parse(open(path).read()) * options.factor
+
+if __name__ == '__main__':
+    parser = argparse.ArgumentParser()
+    parser.add_argument('factor', type=int)
+    options = parser.parse_args()
+    print(scale.submit('a.txt').result())
+"""
+
+
+def run_script(project, factor):
+    output = project.run_python("scripts/scale.py", factor).stdout
+    return int(output), project.take_counts()[1]["scale"]
+
+
+def test_script_reruns_only_after_changes(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.write_file("scripts/scale.py", SCRIPT)
+    project.write_file("scripts/helpers.py", "parse = int")
+    project.write_file("a.txt", "1")
+    assert [run_script(project, factor) for factor in (2, 2, 3)] == [(2, 1), (2, 0), (3, 1)]
+    colleague = project.copy_for_colleague()
+    assert run_script(colleague, 3) == (3, 0)
+    colleague.write_file("a.txt", "2")
+    assert run_script(colleague, 3) == (6, 1)
+    colleague.write_file("scripts/helpers.py", "def parse(text): return -int(text)")
+    assert run_script(colleague, 3) == (-6, 1)
+    assert run_script(project, 3) == (3, 0)

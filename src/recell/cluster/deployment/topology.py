@@ -15,9 +15,8 @@ from recell.rpc.address import join_address, split_address
 DEFAULT_BASE_PORT = 7401
 ETCD_MEMBER_COUNT = 3
 _LOOPBACK_HOST = "127.0.0.1"
-_LOOPBACK_PORTS = range(
-    10_000, 32_000, 2
-)  # Below the ephemeral range, so outgoing connections never take one.
+# Below the ephemeral range, so outgoing connections never take one.
+_LOOPBACK_PORTS = range(10_000, 32_000, 2)
 
 
 class HostSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -99,11 +98,26 @@ def choose_loopback_address(nodes: Sequence[NodeConfig] = ()) -> str:
     """Return a random loopback address that `nodes` do not use, whose port and next port are free."""
     while True:
         port = random.SystemRandom().choice(_LOOPBACK_PORTS)
-        address, next_address = (join_address(_LOOPBACK_HOST, port + offset) for offset in (0, 1))
-        if all(node.address != address for node in nodes) and all(
-            map(is_address_free, (address, next_address))
-        ):
+        address = join_address(_LOOPBACK_HOST, port)
+        if all(node.address != address for node in nodes) and _reserve_port(port) and _reserve_port(port + 1):
             return address
+
+
+def _reserve_port(port: int) -> bool:
+    """Leave a free `port` in TIME_WAIT, so that no concurrent launcher chooses it before its node listens.
+
+    For a minute, a bind without SO_REUSEADDR, such as this one, fails. Nodes bind with that option.
+    """
+    with socket.socket() as listener:
+        try:
+            listener.bind((_LOOPBACK_HOST, port))
+        except OSError:
+            return False
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.listen()
+        with socket.create_connection((_LOOPBACK_HOST, port)):
+            listener.accept()[0].close()
+    return True
 
 
 def is_address_free(address: str) -> bool:

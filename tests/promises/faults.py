@@ -35,11 +35,15 @@ class FaultInjector:
     def inject_fault(self, action: str, target: str, duration: float) -> None:
         """Apply `action` for `duration` seconds to one local node that matches `target`, if there is one.
 
-        A disk is replaced only if every partition has all of its replicas.
+        A store node's disk is replaced only if every partition has all of its replicas.
         """
         if not (nodes := [node for node in self._nodes if self._is_target(node, target)]):
             return
-        if action == "replace-disk" and not self.wait_for_replicas(RECOVERY_TIMEOUT):
+        if (
+            action == "replace-disk"
+            and "store" in nodes[0].roles
+            and not self.wait_for_replicas(RECOVERY_TIMEOUT)
+        ):
             return
         cluster, node_id = self._cluster, self._random.choice(nodes).id
         if cluster.get_pid(node_id) is None:

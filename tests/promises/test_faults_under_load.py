@@ -23,6 +23,13 @@ REQUIRED_OPERATIONS = {
 }
 
 
+def is_workload_covered(successes):
+    has_reclaimed = any(operation.success.fields.get("reclaimed_entries") for operation in successes)
+    return has_reclaimed and REQUIRED_OPERATIONS.issubset(
+        (item["site"], item["action"]) for item in successes
+    )
+
+
 def test_promises_hold_under_faults(start_run, create_cluster):
     run, partner = start_run(workers=2), create_cluster(stores=2, workers=1)
     workload = run.workload
@@ -36,7 +43,7 @@ def test_promises_hold_under_faults(start_run, create_cluster):
         assert not users.done(), users.exception()
         workload.stop_event.wait(0.3)
         operations = group_operations(read_events(workload.history.path)).values()
-        return [(operation["site"], operation["action"]) for operation in operations if operation.success]
+        return [operation for operation in operations if operation.success]
 
     def wait_for_successes(count):
         expected_count = len(list_successes()) + count
@@ -48,7 +55,7 @@ def test_promises_hold_under_faults(start_run, create_cluster):
             for fault in FAULTS:
                 wait_for_successes(3)
                 run.injector.inject_fault(*fault)
-            wait_until(lambda: REQUIRED_OPERATIONS.issubset(list_successes()), timeout=300)
+            wait_until(lambda: is_workload_covered(list_successes()), timeout=300)
             workload.reclaim_duration = 0
             wait_for_successes(6)
             run.cut_power()

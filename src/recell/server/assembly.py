@@ -1,6 +1,7 @@
 """Creates and connects the services of each node role."""
 
 import asyncio
+import gc
 import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -21,6 +22,9 @@ from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeStatus, StatusReporter, StatusService
 from recell.storage.node_storage import NodeStorage
 
+# At Python's defaults, each batch triggers cycle collections that traverse millions of keys and find nothing.
+_STORE_COLLECTOR_THRESHOLDS = (100_000, 20, 20)
+
 _logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
@@ -29,6 +33,7 @@ Result = TypeVar("Result")
 async def add_store_services(
     services: ServiceGroup, config: ClusterConfig, node: NodeConfig, get_status: Callable[[], NodeStatus]
 ) -> None:
+    gc.set_threshold(*_STORE_COLLECTOR_THRESHOLDS)
     coordinator = services.add(
         await _retry_until_available(
             lambda: asyncio.to_thread(open_coordinator, config.coordinator, config.cluster_id)

@@ -2,7 +2,8 @@
 
 The overhead is the wall time of `recell run` minus the unavoidable task time: the larger of the affected
 tasks' CPU time divided by the worker count, and the longest of them. It includes the user's library
-imports and plotting, so `library_imports` is reported beside it.
+imports and plotting, so two plain Python times are reported beside it: `library_imports`, and
+`local_cells`, which is those imports and cells 11 to 15.
 """
 
 import argparse
@@ -77,6 +78,7 @@ def run_scenarios(
     print_record(
         "library_imports", wall_s=summarize_samples([run_timed(import_command, {})[0] for _ in range(3)])
     )
+    print_record("local_cells", wall_s=summarize_samples([project.time_local_cells() for _ in range(3)]))
     print_record("edit", files=file_count, overhead_s=summarize_samples(overheads), executed=edit_counts)
 
 

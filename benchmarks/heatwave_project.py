@@ -5,7 +5,9 @@ import contextlib
 import io
 import json
 import os
+import pickle
 import re
+import sys
 import tempfile
 import time
 import types
@@ -101,6 +103,22 @@ class HeatwaveProject:
         start = time.perf_counter()
         self._execute_reference([f"threshold = {threshold}", *self._sources[EDITED_CELL:-1]])
         return Run(time.perf_counter() - start, [], _read_answer(self.root))
+
+    def time_local_cells(self) -> float:
+        """Return the wall time of the cells after the last fan-out, with their imports, in plain Python."""
+        names = ("years", "coordinates", "threshold")
+        variables = {name: self._reference_namespace[name] for name in names}
+        variables["day_counts"] = types.SimpleNamespace(
+            result=list(self._reference_namespace["day_counts"]).copy
+        )
+        (self.root / "variables.pickle").write_bytes(pickle.dumps(variables))
+        sources = [
+            "import io, pickle, matplotlib.pyplot as plt, numpy as np, pandas as pd, xarray as xr",
+            "globals().update(pickle.load(open('variables.pickle', 'rb')))",
+            *self._sources[EDITED_CELL + 1 :],
+            "figure.savefig(io.BytesIO(), bbox_inches='tight')",
+        ]
+        return run_timed([sys.executable, "-c", "\n".join(sources)], {"MPLBACKEND": "agg"}, self.root)[0]
 
     def _execute_reference(self, sources: list[str]) -> None:
         with contextlib.chdir(self.root), contextlib.redirect_stdout(io.StringIO()):

@@ -61,3 +61,21 @@ differently and fail the verification.
   depends only on the Zarr chunks that it uses.
 - **The cyclic garbage collector slows planning.** Disabling it changed nothing: 9.3 s against 9.4 s for a
   rolling mean over four years of daily blocks.
+
+## Against dask.distributed
+
+`python -m benchmarks.xarray_anomaly`, 3 store nodes and 12 workers each, on an otherwise idle 32-core AMD EPYC.
+Median and range of 3 alternating runs on new data, in seconds, including `open_mfdataset` and graph construction.
+
+| Workload (Dask tasks) | Phase | recell | Dask | Ratio | Stored per copy |
+| --- | --- | --- | --- | --- | --- |
+| anomaly (20,366) | cold | 3.2 (3.1 to 4.0) | 13.9 (12.8 to 14.7) | 4.3 | 0.8% |
+| | edit | 2.6 (2.5 to 2.8) | 13.8 (13.4 to 14.3) | 5.2 | 0.3% |
+| filtered_anomaly (20,366) | cold | 20.4 (19.7 to 21.1) | 25.7 (25.5 to 28.3) | 1.3 | 52% |
+| | edit | 2.7 (2.5 to 2.7) | 26.6 (26.1 to 28.3) | 10.0 | 0.1% |
+| mean (282) | cold | 1.4 (1.3 to 1.6) | 2.0 (2.0 to 2.1) | 1.4 | 0.5% |
+
+The aims were 2 times Dask cold and 10 times on an edit, and each large workload meets one. The anomaly has no
+costly step to reuse: its edit rereads the files, and about half of the wait is xarray opening files and building
+the graph. The filtered cold run is mostly the median filter, which both tools have to run. The same edit as a
+whole `recell run` command, with imports and checkpointing, takes 5.6 s (5.2 to 5.9) and 5.3 s (5.0 to 5.4).

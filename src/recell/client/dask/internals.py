@@ -117,6 +117,13 @@ GRAPH_NODE_REDUCERS: dict[type, Callable[[Any], Any]] = {
 }
 
 
+def get_global_generator(random_module: Any) -> Any:
+    """Return the numpy RandomState behind the functions of `random_module`, which is `dask.array.random`."""
+    if "numpy" not in random_module._cached_states:
+        random_module._cached_states["numpy"] = random_module.RandomState()
+    return random_module._cached_states["numpy"]._numpy_state
+
+
 def is_finalize_key(key: DaskKey) -> bool:
     """Return whether `key` names the step of `compute` that assembles a collection's blocks."""
     return isinstance(key, str) and key.startswith("finalize-hlgfinalizecompute")

@@ -14,12 +14,19 @@ from xml.etree import ElementTree
 from benchmarks.harness import print_record, start_cluster
 
 TEST_PACKAGES = ["dask.array.tests", "dask.bag.tests", "dask.tests.test_delayed"]
-_PLUGIN_SOURCE = "import dask, recell\ndask.config.set(scheduler=recell.dask_get)\n"
+# The `assert_eq` helpers ignore the configured scheduler and default to "sync".
+_PLUGIN_SOURCE = """
+import dask.array.utils, dask.bag.utils, recell
+dask.config.set(scheduler=recell.dask_get)
+for helper in (dask.array.utils.assert_eq, dask.bag.utils.assert_eq):
+    assert helper.__defaults__[-1] == "sync"
+    helper.__defaults__ = (*helper.__defaults__[:-1], recell.dask_get)
+"""
 
 
 def run_tests(directory: Path, *options: str) -> dict[str, str]:
     """Return the outcome of each test by name."""
-    command = [sys.executable, "-m", "pytest", "-q", "-n", "4", "--timeout=300", "--tb=short"]
+    command = [sys.executable, "-m", "pytest", "-q", "-n", "8", "--timeout=120", "--tb=short"]
     command += ["--disable-warnings", "-m", "not slow and not network and not gpu", "--junitxml=report.xml"]
     environment = {
         **os.environ,
@@ -37,7 +44,7 @@ def run_tests(directory: Path, *options: str) -> dict[str, str]:
 
 
 def main() -> None:
-    with start_cluster(3, 4) as directory:
+    with start_cluster(3, 8) as directory:
         (directory / "recell_scheduler.py").write_text(_PLUGIN_SOURCE)
         outcomes = run_tests(directory, "-p", "recell_scheduler")
         failures = [name for name, outcome in outcomes.items() if outcome in ("error", "failure")]

@@ -18,10 +18,10 @@ gaps seen in the source, so this is no estimate of the rate in real notebooks.
 | Exposure | A restored output lost the mode 0600 of the file that it replaced. | Keep that file's mode and group. |
 | Secret | A token loaded into `os.environ`, or in a URL's query, was stored and exported. | Store neither; the cell is volatile. |
 | Wrong | `zip(models, means)` over a restored set paired the wrong items. | A fixed hash seed, and the saved iteration order. |
-| Wrong | `np.nan in values`; numba functions with a private copy of their globals; pint registries; `nonlocal` callbacks; lists in `attrs`. | Serializer rules. |
+| Wrong | `np.nan in values`; numba functions with a private copy of their globals; pint registries; `nonlocal` callbacks; lists in `attrs`; Dask's global seed. | Serializer rules; a saved generator. |
 | Wrong | A handle was rebuilt against files that later cells had replaced. | Rebuild against the files of its own cell. |
 | Stale | `st_mtime`, modes, `islink`, `ls -t`, user and host names, data in `~/.cache`, `matplotlibrc`, libraries' memory caches. | New observations. |
-| Stale | A colleague's copy: literal paths, `abspath` passed to a task, `../data` or `~/data` in a lazy dataset, `os.chdir("..")`, `__file__` in `../src`. | Track each path's origin (`tracing/path_origins.py`). |
+| Stale | A colleague's copy: literal paths, `abspath` passed to a task, `../data` or `~/data` in a lazy dataset, `os.chdir("..")`, `abspath("../data")`, `%pwd`, `__file__` in `../src`. | Track each path's origin (`tracing/path_origins.py`). |
 | Stale | State in a local module's classes and defaults; modules imported by path, by name, by pickle or inside a task; `x = dask.config.set(...)`. | Track them as module data and setup. |
 | Failure | Tasks that list their common output directory never validated. | Accept the task's own execution if only such listings changed. |
 | Failure | Another task created a directory between the recorder's check and the staged call, which then went unrecorded. | One check decides both. |

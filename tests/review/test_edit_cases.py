@@ -68,7 +68,8 @@ def check_version(project, case, is_edited):
 
 
 def copy_project(project, case):
-    shutil.copytree(project.root / "project", project.root / "colleague", symlinks=True)
+    if "subdirectory" in case:
+        shutil.copytree(project.root / "project", project.root / "colleague", symlinks=True)
     return project.copy_for_colleague(f"colleague/{case.get('subdirectory', '')}")
 
 

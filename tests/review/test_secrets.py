@@ -15,6 +15,7 @@ SOURCES = {
     "task_variable": "recell.task(lambda: COUNT('') and len(os.environ['API_TOKEN'])).submit().result()",
     "variable_passed_to_program": "os.system('test -n ' + os.environ['API_TOKEN'])",
     "variable_loaded_from_file": "os.environ['CDSAPI_KEY'] = open('.env').read()",
+    "credential_file": "open(os.environ['XDG_CONFIG_HOME'] + '/credentials', 'w').write(open('.env').read())",
     "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
 }
 
@@ -32,6 +33,7 @@ def test_secret_is_not_exported(cluster, tmp_path, name):
     secret = os.urandom(16).hex()
     project = Project(tmp_path)
     project.environment["API_TOKEN"] = secret
+    project.environment["XDG_CONFIG_HOME"] = str(project.write_file("../config/empty", "").parent.resolve())
     project.write_file(".env", secret)
     with run_http_server({f"/t?token={secret}": b"data"}) as url:
         project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = 'ab' * 5000", SOURCES[name]])

@@ -97,4 +97,5 @@ def create_random_states() -> list[RandomState]:
     return [
         RandomState("random", "getstate", "setstate"),
         RandomState("numpy.random", "get_state", "set_state"),
+        RandomState("dask.array.random", "get_state", "set_state"),  # Added by client.dask.integration.
     ]

@@ -16,7 +16,8 @@ from recell.formats.errors import RecellError
 from recell.notebook.access_tracker import PassiveListener
 from recell.notebook.namespace import Namespace, NamespaceListener
 from recell.notebook.outputs import OutputRecorder
-from recell.tracing.scope import mark_volatile, suspend_tracing
+from recell.tracing.access_log import NoteKind
+from recell.tracing.scope import add_note, mark_volatile, suspend_tracing
 
 _SINGLE_LINE = re.compile(r"\s*(\w+).*\s*")
 # Magics that act on the front end, the installation or the shell's history.
@@ -168,6 +169,8 @@ class TrackedShell(InteractiveShell):
     def run_line_magic(self, magic_name: str, line: str, _stack_depth: int = 1) -> Any:
         if magic_name in _SESSION_MAGICS:
             mark_volatile(f"used %{magic_name}")
+        elif magic_name == "pwd":
+            add_note(NoteKind.LOCATION)
         return super().run_line_magic(magic_name, line, _stack_depth + 1)
 
     async def run_code(self, *arguments: Any, **options: Any) -> Any:

@@ -16,7 +16,7 @@ class NoteKind(enum.IntEnum):
     ANCHOR = 4  # the path was derived from the root named in `detail`
     VARIABLE = 5  # the environment variable was read
     LOCATION = 6  # user code obtained the working directory
-    ABSOLUTE_PATH = 7  # user code made a relative path absolute
+    ABSOLUTE_PATH = 7  # user code made a path absolute that is relative to the named directory
     VOLATILE = 8  # the subject is the reason
     URL = 9  # `detail` is the version
     URL_LISTING = 10

@@ -50,6 +50,7 @@ _APPLICATION_DIRECTORIES = {
 _APPLICATION_NAME = re.compile(
     r"(fontconfig|fonts|jupyter|ipython|conda|pip|uv|git|gcloud|mesa_\w+|proj|pulse|dconf|python-entrypoints)$"
 )
+_CREDENTIAL_NAME = re.compile(r"credential|token|secret|cookie|rclone", re.IGNORECASE)
 _DATA_SUFFIX = re.compile(r"\.(nc4?|h5|hdf5?|zarr|gri?b2?|csv|parquet|np[yz]|tiff?|geojson)/")
 _IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection settings
 # What process pools create in /dev/shm and the temporary directory.
@@ -93,6 +94,8 @@ class PathPolicy(msgspec.Struct, frozen=True):
         ) >= _match_longest(path, self.application_prefixes):
             return False
         name = path[_match_longest(path, self.application_prefixes) :].partition("/")[0]
+        if _CREDENTIAL_NAME.search(path, _match_longest(path, self.application_prefixes)):
+            return True
         return not _DATA_SUFFIX.search(path) and _is_application(name, self.library_prefixes)
 
 

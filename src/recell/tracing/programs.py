@@ -12,6 +12,7 @@ _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m
 _OVERWRITING_COMMAND = re.compile(
     r"(cp|mv|rm)(?!.* -(-|\w*[bniu])) |tar(?! \w*k|.* -(-|\w*k)) |cdo |nc\w+ (.* )?-O ", re.DOTALL
 )
+_LOCATION_REFERENCE = re.compile(r"\b(pwd|PWD|realpath|readlink|(get)?c?wd|abspath|resolve|__file__)\b")
 _TIME_COMMAND = re.compile(
     r"(g?make|snakemake|stat|rsync)( |$)|ls .*(?<= )-\w*[lgot]|cp .*(?<= )-+\w*u|date .*-r"
     r"|find .*-(\w?newer|[acm](time|min)|printf|ls)|.* -[no]t ",
@@ -29,6 +30,13 @@ def find_program(name: str, environ: Mapping[str, str]) -> str | None:
 def overwrites_outputs(program: str, arguments: list[str]) -> bool:
     """Return whether the command's outputs are known not to depend on whether they existed."""
     return _OVERWRITING_COMMAND.match(" ".join([os.path.basename(program), *arguments[1:]])) is not None
+
+
+def uses_location(commands: Iterable[list[str]]) -> bool:
+    """Return whether the arguments or scripts of `commands` appear to build absolute paths."""
+    arguments = {argument for command in commands for argument in command}
+    scripts = (_read_script(argument) for argument in arguments if argument.endswith(_SCRIPT_SUFFIXES))
+    return any(map(_LOCATION_REFERENCE.search, [*arguments, *scripts]))
 
 
 def uses_file_times(commands: Iterable[list[str]]) -> bool:

@@ -20,7 +20,7 @@ from recell.tracing.paths import (
     make_listing_subject,
     split_listing_subject,
 )
-from recell.tracing.programs import find_program, find_variable_subjects
+from recell.tracing.programs import find_program, find_variable_subjects, uses_location
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.urls import get_url, is_immutable_peer
 from recell.tracing.validation import Validator
@@ -158,9 +158,14 @@ class _Resolver:
             return True
         if any(len(self._list_subjects(write.path)) > 1 for write in self._log.writes):
             return True
-        if Note(NoteKind.ABSOLUTE_PATH) not in self._log.notes:
+        if uses_location(self._log.commands):
+            paths = [item.subject for item in self._log.inputs] + [item.path for item in self._log.writes]
+            if any(self._to_subject(path.partition("//")[0]).startswith("/") for path in paths):
+                return True
+        names = [note.subject for note in self._log.notes if note.kind == NoteKind.ABSOLUTE_PATH]
+        if not names:
             return False
-        location = re.compile(re.escape(os.fsencode(os.path.basename(self._view.directory))))
+        location = re.compile(b"|".join(re.escape(os.fsencode(name)) for name in names))
         return outputs is None or any(location.search(frame) for frame in outputs)
 
     def _has_observed_outputs(self) -> bool:

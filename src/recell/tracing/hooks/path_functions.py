@@ -79,7 +79,12 @@ def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
     elif _is_relative_to_notebook():
         _record_origin(path, NOTEBOOK_ROOT)
     if is_user_call(_PATH_MODULES):
-        add_note(NoteKind.LOCATION if is_ancestor else NoteKind.ABSOLUTE_PATH)
+        # Any path derived from the result has the name of the directory that the leading ".." reach.
+        base = os.path.normpath(make_absolute("../" * given_path.split("/").count("..")))
+        if is_ancestor:
+            add_note(NoteKind.LOCATION)
+        else:
+            add_note(NoteKind.ABSOLUTE_PATH, os.path.basename(base))
     return result
 
 

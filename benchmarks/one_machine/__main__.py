@@ -3,6 +3,7 @@
 import argparse
 import collections
 import os
+import subprocess
 import sys
 
 from benchmarks.harness import print_record, start_cluster, summarize_samples
@@ -10,9 +11,18 @@ from benchmarks.one_machine.fanout import measure_fanout
 from benchmarks.one_machine.notebook_state import measure_notebook_state
 
 TOOLS = ["recell", "joblib", "dask", "nbclient", "dill", "marimo"]
+# These suites are commands of their own, which take sizes as options.
+COMMANDS = {
+    "edit": ["benchmarks.edit_overhead"],
+    "bundles": ["benchmarks.bundles", "local"],
+    "kernel": ["benchmarks.kernel_overhead"],
+    "xarray": ["benchmarks.xarray_anomaly"],
+    "inputs": ["benchmarks.input_validation"],
+}
+SUITE_NAMES = ["fanout", "state", *COMMANDS]
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("--suites", nargs="+", default=["fanout", "state"])
+parser.add_argument("--suites", nargs="+", choices=SUITE_NAMES, default=SUITE_NAMES)
 parser.add_argument("--tools", nargs="+", choices=TOOLS, default=TOOLS)
 parser.add_argument("--repeats", type=int, default=3)
 parser.add_argument("--tasks", type=int, default=40_000)
@@ -36,3 +46,5 @@ for suite in [name for name in options.suites if name in suites] * options.repea
             samples[name].append(seconds)
 for name in sorted(samples):
     print_record(name, seconds=summarize_samples(samples[name]))
+for suite in filter(COMMANDS.__contains__, options.suites):
+    subprocess.run([sys.executable, "-m", *COMMANDS[suite]], check=True)

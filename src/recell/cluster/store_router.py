@@ -1,6 +1,7 @@
 """Follows the routing table, and retries requests through failovers."""
 
 import asyncio
+import itertools
 import logging
 import random
 from collections.abc import Awaitable, Callable, Sequence
@@ -22,6 +23,7 @@ DISCOVERY_TIMEOUT = 20.0
 # Discovery ends this early if no address accepts a connection.
 REFUSAL_TIMEOUT = 3.0
 
+_DISCOVERY_CONCURRENCY = 4
 _DISCOVERY_STAGGER = 0.25
 # Nodes listed as down are tried occasionally, because the routing table may be outdated.
 _SEED_PROBABILITY = 0.25
@@ -61,18 +63,23 @@ class StoreRouter:
         seeds = self._random.sample(self.config.store_addresses, len(self.config.store_addresses))
         errors: dict[str, ClusterUnavailableError] = {}
 
-        async def poll_seed(index: int, address: str) -> None:
-            await asyncio.sleep(min(index * _DISCOVERY_STAGGER, REFUSAL_TIMEOUT / 2))
-            while not self.routes.version:
+        async def poll_seeds(index: int) -> None:
+            await asyncio.sleep(index * _DISCOVERY_STAGGER)
+            addresses = seeds[index::_DISCOVERY_CONCURRENCY]
+            for address in itertools.cycle(addresses):
                 try:
                     await self._fetch_routes(address)
+                    if self.routes.version:
+                        self._preferred_address = address
+                        return
                     errors[address] = ClusterUnavailableError(f"{address}: the store nodes are starting")
                 except ClusterUnavailableError as error:
                     errors[address] = error
-                    await asyncio.sleep(_DISCOVERY_STAGGER)
-            self._preferred_address = address
+                    await asyncio.sleep(_DISCOVERY_STAGGER / len(addresses))
 
-        tasks = [asyncio.create_task(poll_seed(*seed)) for seed in enumerate(seeds)]
+        tasks = [
+            asyncio.create_task(poll_seeds(index)) for index in range(min(len(seeds), _DISCOVERY_CONCURRENCY))
+        ]
         try:
             while not self.routes.version:
                 await asyncio.wait(tasks, timeout=_DISCOVERY_STAGGER, return_when=asyncio.FIRST_COMPLETED)

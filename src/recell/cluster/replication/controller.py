@@ -54,7 +54,9 @@ class Controller:
         self._tracker = tracker
         self._coordinator = coordinator
         self._seed_ids = seed_ids
-        self._detector = FailureDetector(tracker.node_id, previous.generations)
+        self._detector = FailureDetector(
+            tracker.node_id, previous.generations, len(tracker.placement.members)
+        )
         self._detector.suspect_node(previous.node_id)
         self._lease_revision = 0
         self._connections: dict[NodeId, Connection] = {}

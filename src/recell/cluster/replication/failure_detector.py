@@ -11,17 +11,20 @@ from recell.cluster.replication.messages import Heartbeat
 FAILURE_TIMEOUT = 2.0
 # The timeout for a node whose connection closed, or that stopped renewing the controller lease.
 SUSPECT_TIMEOUT = 0.6
+# A new controller needs this much longer for each member, all of which connect at once.
+HANDSHAKE_TIME_PER_MEMBER = 0.02
 
 
 class FailureDetector:
     """`time` is the number of seconds for which this controller has been running. The caller advances it."""
 
-    def __init__(self, controller_id: NodeId, generations: Mapping[NodeId, int]) -> None:
+    def __init__(self, controller_id: NodeId, generations: Mapping[NodeId, int], member_count: int) -> None:
         self.time = 0.0
         self.generations = dict(generations)
         """The highest disk generation that each node has reported."""
         self.heartbeats: dict[NodeId, Heartbeat] = {}
         self._controller_id = controller_id
+        self._initial_deadline = FAILURE_TIMEOUT + HANDSHAKE_TIME_PER_MEMBER * member_count
         self._deadlines: dict[NodeId, float] = {}
 
     def record_heartbeat(self, heartbeat: Heartbeat, members: Mapping[NodeId, Member]) -> None:
@@ -59,7 +62,7 @@ class FailureDetector:
         return {node: replace(member, is_up=node in usable) for node, member in assessed.items()}, lost_disks
 
     def _get_deadline(self, node_id: NodeId) -> float:
-        return self._deadlines.get(node_id, FAILURE_TIMEOUT)
+        return self._deadlines.get(node_id, self._initial_deadline)
 
     def _select_disconnected(
         self, live: Mapping[str, NodeId], members: Mapping[NodeId, Member]

@@ -14,6 +14,8 @@ PROBE_INTERVAL = 0.25
 PROBE_TIMEOUT = 1.5
 # A link is broken after two or more consecutive probes have failed over this long.
 LINK_TIMEOUT = 2.4
+# Polling every member would cost a TLS handshake for each pair of nodes.
+MAX_VOTER_COUNT = 4
 
 
 class Peers:
@@ -44,11 +46,12 @@ class Peers:
         return sorted(self._unreachable_boot_ids)
 
     async def poll_lost_contact(self, controller_id: NodeId) -> bool:
-        """Return whether most nodes other than `controller_id`, this one included, have no controller."""
-        members = self._tracker.placement.members
-        voters = [
-            member for node, member in members.items() if node not in (controller_id, self._tracker.node_id)
-        ]
+        """Return whether most of this node and its next few live members have no controller."""
+        members, node_id = self._tracker.placement.members, self._tracker.node_id
+        others = sorted(
+            members.keys() - {controller_id, node_id}, key=lambda n: (not members[n].is_up, n < node_id, n)
+        )
+        voters = [members[other] for other in others[:MAX_VOTER_COUNT]]
         missing_votes = (len(voters) + 1) // 2
         probes = [asyncio.create_task(self._probe_member(member)) for member in voters]
         try:

@@ -52,3 +52,8 @@ alone. So rows are staged on the event loop, 1,024 at a time, and only the commi
 - After the open pack was deleted, the node kept acknowledging writes to the unlinked file, including fsck's repairs.
   That was a cost of keeping the file open. Each write now checks the link count, which adds one `fstat` to the
   figures above.
+- At saturation the flush (1,024 rows per loop iteration) fell behind the writes, and the next backfill scan sorted the
+  whole backlog at once, which stalled the node long enough for a false failover. Steps now grow with the backlog and
+  keys are sorted in bounded runs. With 4,096 writes per iteration on a loaded machine, three alternating runs gave a
+  longest stall of 2.8–4.5 s before and 0.59–0.72 s after, and a peak of 2.4 million rows in memory before and 1.1–1.4
+  million after. The two changes were not measured apart. Writers still get no backpressure from the flush.

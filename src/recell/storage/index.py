@@ -156,8 +156,9 @@ class LmdbIndex:
 
 
 def _grow_map(environment: "lmdb.Environment") -> None:
-    if 2 * _get_used_size(environment) > environment.info()["map_size"]:
-        environment.set_mapsize(4 * _get_used_size(environment))
+    # One transaction may copy every page and add as many again.
+    if 3 * _get_used_size(environment) > environment.info()["map_size"]:
+        environment.set_mapsize(6 * _get_used_size(environment))
 
 
 def _get_used_size(environment: "lmdb.Environment") -> int:

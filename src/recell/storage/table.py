@@ -1,16 +1,16 @@
 """The index rows as callers see them: recent changes in memory over the on-disk index."""
 
-import bisect
-import heapq
 import itertools
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
 from recell.formats.errors import CorruptDataError
 from recell.storage.index import Index, Steps
 from recell.storage.log import Changes, LogPosition
 from recell.storage.rows import LOG_POSITION, LOG_POSITION_KEY
+from recell.storage.sorted_keys import SortedKeys
 
 ROWS_PER_STEP = 1024
+MAX_ROWS_PER_STEP = 32 * 1024
 STEPS_PER_COMMIT = 16
 
 
@@ -23,7 +23,8 @@ class Table:
         self.corruption: CorruptDataError | None = None
         self._index = index
         self._overlay: Changes = {}
-        self._sorted_runs: list[list[bytes]] = []
+        # The overlay's keys. During a flush, the first set has those that the flush covers.
+        self._key_sets = [SortedKeys()]
         self._unflushed: Changes = {}
 
     @property
@@ -47,7 +48,6 @@ class Table:
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         """Return the first `limit` rows with start <= key < stop."""
-        self._sort_new_keys()
         rows: list[tuple[bytes, bytes]] = []
         while start < stop and len(rows) < limit:
             try:
@@ -56,9 +56,9 @@ class Table:
                 self.corruption = error
                 raise
             end = stored[-1][0] + b"\0" if len(stored) == limit else stop
-            changed_keys = sorted(
-                key for run in self._sorted_runs for key in _slice_run(run, start, end, limit)
-            )[:limit]
+            changed_keys = sorted({key for keys in self._key_sets for key in keys.select(start, end, limit)})[
+                :limit
+            ]
             if len(changed_keys) == limit:
                 end = changed_keys[-1] + b"\0"
             merged = {**dict(stored), **{key: self._overlay[key] for key in changed_keys}}
@@ -68,6 +68,7 @@ class Table:
 
     def apply(self, changes: Changes) -> None:
         self._overlay.update(changes)
+        self._key_sets[-1].add(changes)
 
     def mark_durable(self, changes: Changes, position: LogPosition) -> None:
         """Record that the log holds `changes`, and is durable up to `position`."""
@@ -82,39 +83,31 @@ class Table:
         """
         changes, position = self._unflushed, self.durable_position
         self._unflushed = {}
+        flushed_keys, new_keys = self._key_sets = [*self._key_sets, SortedKeys()]
+        new_keys.add(get_pending_changes())
         try:
-            # One sort of all keys would stall the event loop.
-            runs = []
-            for keys in _split_steps(changes):
-                runs.append(sorted(keys))
+            while flushed_keys.sort_new(self._compute_step_size()):
                 yield None
-            for step, keys in enumerate(_split_steps(heapq.merge(*runs)), 1):
-                self._index.stage([(key, changes[key]) for key in keys])
+            keys = filter(changes.__contains__, flushed_keys)
+            for step in itertools.count(1):
+                if not (
+                    rows := [(key, changes[key]) for key in itertools.islice(keys, self._compute_step_size())]
+                ):
+                    break
+                self._index.stage(rows)
+                new_keys.sort_new()
                 yield None if step % STEPS_PER_COMMIT else self._index.commit
             self._index.stage([(LOG_POSITION_KEY, LOG_POSITION.pack(*position))])
             yield self._index.commit
         except BaseException:
             self._unflushed = changes | self._unflushed
+            new_keys.add(changes)
             raise
+        finally:
+            self._key_sets = [new_keys]
         self.flushed_position = position
         self._overlay = self._unflushed | get_pending_changes()
-        self._sorted_runs = []
 
-    def _sort_new_keys(self) -> None:
-        """Cover the overlay's keys with sorted runs of decreasing size, so that a scan rarely sorts many."""
-        runs = self._sorted_runs
-        if keys := list(itertools.islice(reversed(self._overlay), len(self._overlay) - sum(map(len, runs)))):
-            while runs and len(runs[-1]) <= 2 * len(keys):
-                keys += runs.pop()
-            runs.append(sorted(keys))
-
-
-def _slice_run(run: list[bytes], start: bytes, stop: bytes, limit: int) -> list[bytes]:
-    first = bisect.bisect_left(run, start)
-    return run[first : min(bisect.bisect_left(run, stop), first + limit)]
-
-
-def _split_steps(keys: Iterable[bytes]) -> Iterator[list[bytes]]:
-    remaining = iter(keys)
-    while step := list(itertools.islice(remaining, ROWS_PER_STEP)):
-        yield step
+    def _compute_step_size(self) -> int:
+        """Steps grow with the backlog, so that a flush keeps up with a saturated event loop."""
+        return min(max(ROWS_PER_STEP, len(self._unflushed) // 16), MAX_ROWS_PER_STEP)

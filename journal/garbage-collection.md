@@ -17,8 +17,11 @@ These were reasoned, not measured against a built alternative.
   the work queue. fsck and usage accounting use the same traversal.
 - **Stamps overflow into 16 million shared slots.** My first version raised the node's floor when it had too many
   stamps. That is safe, but a node that always has an open session and a busy index would never collect anything.
-- **A task tree names fingerprints, not keys**, so its entries are marked in every import's namespace. Marking time
-  therefore grows with the number of imports.
+- **A task tree names fingerprints, not keys**, and a cell entry does not name its namespace. I first marked every task
+  in every import's namespace. That was quadratic: with 730 small imports, the promise checker's fsck had not finished
+  after 240 s. Now a checkpoint's marks carry its namespace, and an import keeps its own task entries alive. The cost is
+  that pruning frees nothing of an import while a run under it remains. One simulated fsck with 300 imports took 7.9 s
+  before and 0.7 s after.
 
 ## What testing found
 

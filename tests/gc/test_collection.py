@@ -139,6 +139,8 @@ async def test_imports_keep_namespaced_entries_and_may_be_attached():
         await user.store.publish([(key, entry)])
         record = ImportRecord("partner", "imported", "/bundle", await user.put_result(51))
         await user.commit("imported", checkpoint, namespace="partner", import_record=record)
+        await user.commit("imported", await user.put_checkpoint(), namespace="partner")
+        await user.catalog.prune("imported", 1)
         attached = ImportRecord("remote", "attached", "/bundle", is_attached=True)
         await user.commit("attached", ABSENT_CONTENT, namespace="remote", import_record=attached)
         await user.catalog.close_session()
@@ -147,7 +149,7 @@ async def test_imports_keep_namespaced_entries_and_may_be_attached():
         assert await user.find_problems() == []
         await user.catalog.prune("imported", 0)
         assert (await user.collect_garbage()).live_bytes == 0
-        assert await user.catalog.list_imports() == [attached]
+        assert [record.namespace for record in await user.catalog.list_imports()] == ["remote"]
 
 
 @simulated

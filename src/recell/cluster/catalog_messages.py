@@ -81,6 +81,8 @@ class ImportRecord(msgspec.Struct, frozen=True):
     location: str
     details: Content = NO_CONTENT
     is_attached: bool = False
+    checkpoint: Content = NO_CONTENT
+    """The imported checkpoint, which is also a GC root. The catalog sets it at the first commit."""
 
 
 class AuditEvent(msgspec.Struct, frozen=True):

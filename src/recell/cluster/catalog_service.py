@@ -92,6 +92,7 @@ class CatalogService:
         session_key = SESSIONS.make_key(request.session.session_id)
         writes: dict[str, bytes | None] = {run_key: encode(run)}
         if record := request.import_record:
+            record = msgspec.structs.replace(record, checkpoint=record.checkpoint or run.checkpoint)
             writes[IMPORTS.make_key(record.namespace)] = encode(record)
             action = "import attached" if record.is_attached else "import finished"
             writes |= self._make_audit_write(peer, action, run.name, record.location)

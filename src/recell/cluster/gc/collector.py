@@ -99,7 +99,8 @@ class Collector:
             # Every mark is optional, so that no blob is traced under two tags and counted twice.
             async with self._create_driver(placement, roots, tolerates_missing_blobs=True) as driver:
                 await driver.trace_marks(
-                    marks.make_content_mark(marks.OPTIONAL_CHECKPOINT, run.checkpoint) for run in runs
+                    marks.make_content_mark(marks.OPTIONAL_CHECKPOINT, run.checkpoint, run.namespace)
+                    for run in runs
                 )
             return Usage(name, len(runs), driver.counts["traced_bytes"])
 
@@ -118,9 +119,7 @@ class Collector:
         return placement
 
     def _create_driver(self, placement: Placement, roots: Roots, **plan_fields: object) -> TraversalDriver:
-        plan = TraversalPlan(
-            uuid.uuid4().hex, placement.version, roots.namespaces, bool(roots.attached_namespaces)
-        )
+        plan = TraversalPlan(uuid.uuid4().hex, placement.version, bool(roots.attached_namespaces))
         return TraversalDriver(self._store.client, placement, msgspec.structs.replace(plan, **plan_fields))
 
     async def _record_cycle(self, peer: Connection, request: GcRequest, reclaimed_bytes: int) -> None:

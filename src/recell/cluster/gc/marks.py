@@ -7,9 +7,11 @@ import sqlite3
 from collections.abc import Iterable, Sequence
 from typing import TypeAlias
 
+import msgspec
+
 from recell.formats.content import Content, get_digest, get_roots
 from recell.formats.digest import DIGEST_SIZE
-from recell.formats.entry import DIGEST_ONLY, Entry
+from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry
 
 Mark: TypeAlias = bytes
 
@@ -28,25 +30,26 @@ RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE)
 CACHE_KIB = 32 * 1024
 
 
-def make_content_mark(tag: bytes, content: Content) -> Mark:
-    return tag + content + get_digest(content)
+def make_content_mark(tag: bytes, content: Content, namespace: str = SHARED_NAMESPACE) -> Mark:
+    """Return the mark of a checkpoint or task tree, whose entries are to be found in `namespace`."""
+    return tag + msgspec.msgpack.encode((content, namespace)) + get_digest(content)
 
 
-def get_marked_content(mark: Mark) -> Content:
-    return mark[1:-DIGEST_SIZE]
+def parse_content_mark(mark: Mark) -> tuple[Content, str]:
+    return msgspec.msgpack.decode(mark[1:-DIGEST_SIZE], type=tuple[Content, str])
 
 
 def make_blob_marks(tag: bytes, contents: Iterable[Content]) -> list[Mark]:
     return [tag + digest for digest in get_roots(contents)]
 
 
-def make_reference_marks(entry: Entry, blob_tag: bytes) -> list[Mark]:
+def make_reference_marks(entry: Entry, blob_tag: bytes, namespace: str = SHARED_NAMESPACE) -> list[Mark]:
     """Return the marks of what `entry` references."""
     marks = make_blob_marks(OPTIONAL_BLOB if entry.flags & DIGEST_ONLY else blob_tag, [entry.result])
     marks += make_blob_marks(
         blob_tag, (content for content in entry.get_contents() if content != entry.result)
     )
-    return [*marks, make_content_mark(TASK_TREE, entry.tasks)] if entry.tasks else marks
+    return [*marks, make_content_mark(TASK_TREE, entry.tasks, namespace)] if entry.tasks else marks
 
 
 class MarkSet:

@@ -73,13 +73,12 @@ class Phase(enum.Enum):
 class TraversalPlan(msgspec.Struct, frozen=True):
     """One traversal, valid while the placement has `placement_version`.
 
-    `namespaces` are those in which a task tree's entries may be. `tolerates_missing_blobs` makes the blobs
-    of entries optional. The sweeps follow `request`, and spare what is stamped at `horizon` or above.
+    `tolerates_missing_blobs` makes the blobs of entries optional. The sweeps follow `request`, and spare
+    what is stamped at `horizon` or above.
     """
 
     traversal_id: str
     placement_version: int
-    namespaces: list[str]
     tolerates_missing_blobs: bool
     request: GcRequest = GcRequest(is_dry_run=True)
     horizon: int = 0

@@ -2,12 +2,11 @@
 
 from msgspec.msgpack import encode
 
-from recell.cluster.catalog_messages import PinKind
+from recell.cluster.catalog_messages import ImportRecord, PinKind, Run
 from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, PINS, RUNS, SESSIONS
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Snapshot
 from recell.cluster.gc import marks
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
-from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import ClusterUnavailableError
 
 KERNEL_PIN_LIFETIME = 14 * 86400.0
@@ -28,22 +27,18 @@ class Roots:
         self.imports = list(IMPORTS.get_records(snapshot).values())
         self.session_epochs = [session.epoch for session in SESSIONS.get_records(snapshot).values()]
         self.attached_namespaces = {record.namespace for record in self.imports if record.is_attached}
-        self.namespaces = sorted(
-            {
-                SHARED_NAMESPACE,
-                *(run.namespace for run in self.runs),
-                *(record.namespace for record in self.imports),
-            }
-        )
 
     def compute_horizon(self, epoch: int) -> int:
         return min([epoch, *self.session_epochs])
 
     def list_marks(self) -> list[marks.Mark]:
         root_marks = marks.make_blob_marks(marks.BLOB, (record.details for record in self.imports))
-        for run in self.runs:
-            tag = marks.OPTIONAL_CHECKPOINT if run.namespace in self.attached_namespaces else marks.CHECKPOINT
-            root_marks.append(marks.make_content_mark(tag, run.checkpoint))
+        # A cell entry does not name its namespace, so an import itself keeps all of its task entries alive.
+        holders: list[Run | ImportRecord] = [*self.runs, *(item for item in self.imports if item.checkpoint)]
+        for holder in holders:
+            is_attached = holder.namespace in self.attached_namespaces
+            tag = marks.OPTIONAL_CHECKPOINT if is_attached else marks.CHECKPOINT
+            root_marks.append(marks.make_content_mark(tag, holder.checkpoint, holder.namespace))
         return root_marks
 
 

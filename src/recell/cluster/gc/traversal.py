@@ -88,7 +88,7 @@ class Traversal:
             for tag in (marks.BLOB, marks.OPTIONAL_BLOB):
                 await self._trace_blobs([mark[1:] for mark in new_marks if mark[:1] == tag], tag)
             record_sizes = {
-                mark: get_size(marks.get_marked_content(mark))
+                mark: get_size(marks.parse_content_mark(mark)[0])
                 for mark in new_marks
                 if mark[:1] in marks.RECORD_TAGS
             }
@@ -122,7 +122,9 @@ class Traversal:
 
     async def _trace_records(self, record_marks: list[Mark]) -> None:
         try:
-            frame_lists = await self._contents.get(list(map(marks.get_marked_content, record_marks)))
+            frame_lists = await self._contents.get(
+                [marks.parse_content_mark(mark)[0] for mark in record_marks]
+            )
         except ContentMissingError as error:
             for mark in record_marks:
                 # A missing task tree is reported through its own blob mark.
@@ -137,19 +139,19 @@ class Traversal:
         )
 
     def _expand_record(self, mark: Mark, frames: list[Buffer]) -> Iterator[Mark]:
+        content, namespace = marks.parse_content_mark(mark)
         if mark[:1] == marks.TASK_TREE:
             for table in decode_record(frames, list[TaskTable]):
                 # An entry may since have been discarded or replaced, so the results are marked directly too.
                 yield from (marks.OPTIONAL_BLOB + digest for digest in get_roots(table.results))
-                for namespace in self.plan.namespaces:
-                    yield from (marks.ENTRY + key for key in table.iterate_keys(namespace))
+                yield from (marks.ENTRY + key for key in table.iterate_keys(namespace))
             return
         checkpoint = decode_record(frames, Checkpoint)
         tag = marks.BLOB if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
-        yield from make_blob_marks(tag, [marks.get_marked_content(mark)])
-        for entry in dict.fromkeys(
-            [*checkpoint.cells, *(indexed.entry for indexed in checkpoint.index_entries)]
-        ):
-            yield from make_reference_marks(entry, tag)
-        for indexed, namespace in itertools.product(checkpoint.index_entries, self.plan.namespaces):
+        yield from make_blob_marks(tag, [content])
+        # A run under an import uses shared entries too.
+        yield marks.make_content_mark(mark[:1], content)
+        for entry in dict.fromkeys([*checkpoint.cells, *(item.entry for item in checkpoint.index_entries)]):
+            yield from make_reference_marks(entry, tag, namespace)
+        for indexed in checkpoint.index_entries:
             yield marks.ENTRY + make_key(indexed.kind, indexed.fingerprint, namespace)

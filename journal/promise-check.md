@@ -1,0 +1,75 @@
+# Checking the promises from outside
+
+The simulation tests the replication state machines against their author's model of the faults. This check was written
+separately, from the promises alone, and asks only what users of the public interface see. docs/promises.md has the rules.
+
+## Deciding that a saved task ran again
+
+Users and workers are on different machines, and the test steps their clocks by hours.
+
+| Option | Outcome |
+| --- | --- |
+| Compare timestamps | Not built: wrong under the faults being tested. |
+| Send every event to one sequencer | Not built: a task that opens a socket is volatile, and a partition would stop the recorder. |
+| Count executions per fingerprint | Not built: a worker killed before it publishes makes a second execution correct. |
+| Any execution that starts after a user read the result | Too strict: a paused worker correctly resumes its lease. It occurred 8 times in 47,457 executions, and is reported as `late_executions`. |
+| An execution whose *operation* began after a user read the result | Chosen. The operation's id reaches the task in an environment variable that the task reads untracked. |
+
+Order across machines comes from UDP beacons that carry the size of the sender's history. A lost beacon only leaves two events
+unordered, so it can hide a rerun but cannot invent one. Reruns within about 0.2 s of the first read, or across a partition, are
+therefore visible only through a second value. So is the rerun of a result that was saved but that nobody had read.
+
+`gc --keep-unused 0s` makes a second value legal, which could excuse every violation. The checker therefore gives each read a
+retention interval (until the script ends, or until `delete` or `prune` is invoked), and accepts a second value only if a cycle can
+have run after all intervals of the first. Even topics are never deleted, and the last minutes use `14d`.
+
+## Seeded defects
+
+Each scenario runs with and without its defect. The defects are patched in through `sitecustomize`.
+
+| Defect | Scenario | Rules that must fail |
+| --- | --- | --- |
+| Acknowledge one copy | Replace one disk | `one-result`, `no-rerun`, `explained-failure` |
+| Skip fsync | Kill all nodes, truncate unsynced pack writes | the same |
+| Last write wins | A worker publishes after its claim expired | `one-result` |
+| Skip the fence | A former primary handles a buffered publish | `one-result` |
+| GC ignores pins | Delete and collect during an export | `explained-failure` |
+| GC ignores sessions | Collect during a script | `one-result`, `no-rerun` |
+
+The fence scenario missed its defect at first. The guess that a read was needed sooner was wrong. The stale write did overwrite the
+new primary's record, but the former primary rejoined 0.3 s later, and that recovery restored the higher version from the backup.
+It must stay cut off from the controller while it reaches its peers. Random kills and pauses are unlikely to find such a defect.
+
+## Runs
+
+| | One machine | Rehearsal | Full (4464707) |
+| --- | --- | --- | --- |
+| Machines, users | 1, 9 | 9, 8 | 24, 60 |
+| Seconds under faults | 240 | 35 | 690 |
+| Operations | 2,064 | 317 | 23,723 |
+| Values read | 65,275 | 9,260 | 797,659 |
+| Computations, distinct values, executions | 14,050, 15,904, 15,951 | 1,347, 1,441, 1,451 | 46,215, 46,215, 47,457 |
+| Entries reclaimed under faults | 5,580 | 139 | 0 |
+| Exports with a deletion and a finished cycle meanwhile | 36 | 4 | 3 |
+| Replaced disks: store, etcd | 5, 5 | 1, 0 | 6, 0 |
+| Violations of P1 to P5 | 0 | 0 | 0 |
+
+The full run had 8 store machines (3 with etcd), 10 worker machines (3 with the partner cluster) and 6 user machines, 72 cores in all.
+Across both clusters it had 91 node kills and 80 pauses, of which 18 were aimed at the controller and 22 at etcd's leader; 8 two-way and
+9 one-way partitions; 16 clock steps of up to 2 h; 7 power losses of one machine and one of all store machines; and 116 kills and 303
+pauses of clients. After power loss on all 24, all 3,494 remaining checkpoints loaded and every acknowledged task result was unchanged.
+`fsck` of the main cluster was clean. The partner's did not finish (finding 2), so the checker reported `complete-history` for each user machine.
+
+That run says little about GC. A cycle took about 9 s at 52,000 entries, needs every partition clean, and aborts on any placement
+change, while a fault began every few seconds. Only 18 of 212 cycles finished, and none reclaimed anything; the first cycle afterwards
+reclaimed 27,378 entries. A fault schedule needs gaps of 30 s or so to test GC, and the short run now continues until a cycle has reclaimed data.
+
+## Findings
+
+1. **A clock step expired live sessions.** The collector compared a session's deadline, from another node's wall clock, with its own.
+   With a clock an hour ahead, `gc --keep-unused 0s` deleted what a running script held, and the tasks gave second values: 33
+   violations in `test_collection_during_a_script`. Sessions now expire after a number of polls that show no renewal.
+2. **`gc` and `fsck` were quadratic in the number of imports.** Every task was marked in every namespace. With 730 imports `fsck` had
+   not finished after 240 s, against 14 s for the main cluster. Marks now carry their namespace.
+3. **A command that starts while every store node is restarting fails** with "The cluster is unreachable", whereas running commands
+   wait. 19 operations failed with that message. P5 allows it, and it is unchanged.

@@ -6,7 +6,8 @@ import itertools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from typing import Protocol
 
-from recell.cluster.pipeline import map_concurrently, split_by_size
+from recell.cluster.pipeline import map_concurrently
+from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob, Node, decode_blob, encode_blob
 from recell.formats.content import Content, Payload, get_digest, get_size, is_stored
 from recell.formats.digest import Buffer, Digest, split_digests
@@ -148,7 +149,7 @@ class ContentClient:
         async def fetch_batch(batch: list[Digest]) -> list[Node]:
             return [_require_node(node, root.digest) for node in await self.get_nodes(batch)]
 
-        return map_concurrently(fetch_batch, split_by_size(digests, lambda _: CHUNK_SIZE, BATCH_SIZE))
+        return map_concurrently(fetch_batch, split_by_length(digests, BATCH_CHUNK_COUNT))
 
 
 def _needs_thread(size: int, blob_count: int) -> bool:

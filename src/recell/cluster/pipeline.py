@@ -1,26 +1,14 @@
-"""Batching and bounded, ordered concurrency for bulk transfers."""
+"""Bounded, ordered concurrency for bulk transfers."""
 
 import asyncio
 import collections
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from typing import TypeVar
+
+from recell.formats.batches import split_by_size as split_by_size
 
 T = TypeVar("T")
 R = TypeVar("R")
-
-
-def split_by_size(items: Iterable[T], get_size: Callable[[T], int], batch_size: int) -> Iterator[list[T]]:
-    """Yield consecutive batches, each ending with the item that brings it to `batch_size`."""
-    batch: list[T] = []
-    size = 0
-    for item in items:
-        batch.append(item)
-        size += get_size(item)
-        if size >= batch_size:
-            yield batch
-            batch, size = [], 0
-    if batch:
-        yield batch
 
 
 async def map_concurrently(

@@ -4,6 +4,8 @@ from typing import TypeAlias
 
 from blake3 import blake3
 
+from recell.formats.batches import split_by_length
+
 Digest: TypeAlias = bytes
 Buffer: TypeAlias = bytes | bytearray | memoryview
 
@@ -21,4 +23,4 @@ def hash_parts(*parts: bytes) -> Digest:
 
 def split_digests(packed: bytes) -> list[Digest]:
     """Return the digests that are concatenated in `packed`."""
-    return [packed[offset : offset + DIGEST_SIZE] for offset in range(0, len(packed), DIGEST_SIZE)]
+    return split_by_length(packed, DIGEST_SIZE)

@@ -17,6 +17,7 @@ from typing import BinaryIO
 
 import msgspec
 
+from recell.formats.batches import split_by_length
 from recell.formats.blob import Node, create_node
 from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload, make_stored_content
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
@@ -65,7 +66,8 @@ def build_tree(payload: Payload) -> ContentTree:
 
     first_segment = b"".join([size_table, *(frame for frame in frames if len(frame) < MIN_LARGE_FRAME_SIZE)])
     segments = [memoryview(first_segment), *(frame for frame in frames if len(frame) >= MIN_LARGE_FRAME_SIZE)]
-    chunks = _hash_chunks([chunk for segment in segments for chunk in _split_segment(memoryview(segment))])
+    bodies = [body for segment in segments for body in split_by_length(memoryview(segment), CHUNK_SIZE)]
+    chunks = _hash_chunks(bodies)
     tree = _build_root([chunk.digest for chunk in chunks], len(frames), size, payload.links)
     return ContentTree(tree.content, chunks + tree.nodes)
 
@@ -151,16 +153,12 @@ class FrameAssembler:
                 offset += size
             else:
                 self.frames.append(allocate_buffer(size))
-                destinations += _split_segment(memoryview(self.frames[-1]))
+                destinations += split_by_length(memoryview(self.frames[-1]), CHUNK_SIZE)
         self._destinations = iter(destinations)
 
 
 def _pack_sizes(sizes: Sequence[int]) -> bytes:
     return struct.pack(f"<{len(sizes)}Q", *sizes)
-
-
-def _split_segment(segment: memoryview) -> list[memoryview]:
-    return [segment[offset : offset + CHUNK_SIZE] for offset in range(0, len(segment), CHUNK_SIZE)]
 
 
 def _hash_chunks(bodies: list[memoryview]) -> list[Node]:
@@ -175,11 +173,9 @@ def _build_root(chunk_digests: list[Digest], frame_count: int, size: int, links:
     children = b"".join(chunk_digests) + links
     nodes: list[Node] = []
     depth = 0
-    step = MAX_CHILD_COUNT * DIGEST_SIZE
-    while len(children) > step:
-        branches = [
-            create_node(b"", children[start : start + step]) for start in range(0, len(children), step)
-        ]
+    max_children_size = MAX_CHILD_COUNT * DIGEST_SIZE
+    while len(children) > max_children_size:
+        branches = [create_node(b"", part) for part in split_by_length(children, max_children_size)]
         nodes += branches
         children = b"".join(branch.digest for branch in branches)
         depth += 1

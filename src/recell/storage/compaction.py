@@ -3,10 +3,11 @@
 import functools
 from collections import Counter
 
+from recell.formats.batches import split_by_size
 from recell.formats.digest import Digest
 from recell.storage.node_storage import AsyncStorage
 from recell.storage.rows import Location
-from recell.storage.scans import iterate_locations, split_by_weight, split_reads
+from recell.storage.scans import iterate_locations, split_reads
 
 MAX_DEAD_FRACTION = 0.1
 # What a blob's index row adds to its group. A copy needs it too, so it counts as live.
@@ -36,7 +37,7 @@ async def compact_packs(storage: AsyncStorage) -> int:
         (pack for pack, size in sizes.items() if live_bytes[pack] <= size * (1 - MAX_DEAD_FRACTION)),
         key=live_bytes.__getitem__,
     )
-    for selected in split_by_weight({pack: blob_counts[pack] for pack in packs}, MAX_BLOBS_PER_PASS):
+    for selected in split_by_size(packs, blob_counts.__getitem__, MAX_BLOBS_PER_PASS):
         await _rewrite_packs(storage, selected)
     await storage.flush_index()
     await storage.shrink_index()

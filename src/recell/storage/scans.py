@@ -2,8 +2,8 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
-from typing import TypeVar
 
+from recell.formats.batches import split_by_size
 from recell.formats.digest import Digest
 from recell.formats.entry import EntryKind, Key
 from recell.storage.engine import StorageEngine
@@ -12,8 +12,6 @@ from recell.storage.rows import ALL_PREFIXES, Location
 BATCH_SIZE = 256
 BATCH_PAUSE = 0.001
 BATCH_BYTES = 2 * 1024 * 1024
-
-T = TypeVar("T")
 
 
 async def iterate_records(
@@ -41,18 +39,4 @@ async def iterate_locations(
 def split_reads(locations: Mapping[Digest, Location]) -> Iterator[list[Digest]]:
     """Yield the digests in disk order, in batches of about BATCH_BYTES."""
     ordered = sorted(locations, key=locations.__getitem__)
-    return split_by_weight({digest: locations[digest].size for digest in ordered}, BATCH_BYTES)
-
-
-def split_by_weight(weights: Mapping[T, int], limit: int) -> Iterator[list[T]]:
-    """Yield the keys of `weights` in order, ending each batch when its weight reaches `limit`."""
-    batch: list[T] = []
-    batch_weight = 0
-    for item, weight in weights.items():
-        batch.append(item)
-        batch_weight += weight
-        if batch_weight >= limit:
-            yield batch
-            batch, batch_weight = [], 0
-    if batch:
-        yield batch
+    return split_by_size(ordered, lambda digest: locations[digest].size, BATCH_BYTES)

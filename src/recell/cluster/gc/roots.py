@@ -7,6 +7,7 @@ from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, PINS, RUNS, SES
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Snapshot
 from recell.cluster.gc import marks
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
+from recell.formats.batches import split_by_length
 from recell.formats.errors import ClusterUnavailableError
 
 KERNEL_PIN_LIFETIME = 14 * 86400.0
@@ -73,8 +74,8 @@ async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
         key for key, item in IMPORTS.get_records(snapshot).items() if item.namespace not in used_namespaces
     ]
     keys += list(AUDIT_EVENTS.get_records(snapshot))[:-MAX_AUDIT_EVENTS]
-    for start in range(0, len(keys), MAX_OPERATIONS):
-        conditions = {key: snapshot.get_revision(key) for key in keys[start : start + MAX_OPERATIONS]}
+    for batch in split_by_length(keys, MAX_OPERATIONS):
+        conditions = {key: snapshot.get_revision(key) for key in batch}
         await coordinator.transact(conditions, dict.fromkeys(conditions))
 
 

@@ -14,6 +14,7 @@ from recell.cluster.placement import Placement
 from recell.cluster.replication.records import decode_records
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
+from recell.formats.batches import split_by_size
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import get_roots, get_size
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
@@ -21,7 +22,7 @@ from recell.formats.entry import EntryKind, Key, make_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.records import decode_record
 from recell.formats.task_tree import TaskTable
-from recell.storage.scans import BATCH_BYTES, BATCH_PAUSE, BATCH_SIZE, split_by_weight
+from recell.storage.scans import BATCH_BYTES, BATCH_PAUSE, BATCH_SIZE
 
 MAX_LISTED_PROBLEMS = 100
 UNREADABLE_CHECKPOINT = "unreadable checkpoint"
@@ -92,7 +93,7 @@ class Traversal:
                 for mark in new_marks
                 if mark[:1] in marks.RECORD_TAGS
             }
-            for batch in split_by_weight(record_sizes, BATCH_BYTES):
+            for batch in split_by_size(record_sizes, record_sizes.__getitem__, BATCH_BYTES):
                 await self._trace_records(batch)
             await asyncio.sleep(BATCH_PAUSE)
 

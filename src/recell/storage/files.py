@@ -1,4 +1,4 @@
-"""The pack files of one data directory. Every fsync of a pack or directory is in this module."""
+"""The pack files of one data directory."""
 
 import contextlib
 import errno
@@ -11,6 +11,7 @@ from typing import Protocol
 
 from recell.formats.digest import Buffer
 from recell.formats.errors import InvalidInputError
+from recell.storage.durability import create_directory, resize_file, sync_file
 
 # Writes of this size bypass the page cache's retention (journal/storage-log.md).
 MIN_UNCACHED_WRITE_SIZE = 4 * 1024 * 1024
@@ -126,33 +127,3 @@ class PackDirectory:
 
     def _get_path(self, pack: int) -> str:
         return f"{self._directory}/{pack:08d}.pack"
-
-
-def sync_file(descriptor: int) -> None:
-    if hasattr(fcntl, "F_FULLFSYNC"):
-        # fsync on macOS does not flush the drive's cache.
-        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
-    else:
-        os.fdatasync(descriptor)
-
-
-def resize_file(path: str | Path, size: int) -> None:
-    with open(path, "r+b") as file:
-        file.truncate(size)
-        sync_file(file.fileno())
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def create_directory(directory: Path) -> None:
-    """Create `directory` and its missing parents durably."""
-    if not directory.is_dir():
-        create_directory(directory.parent)
-        directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(directory.parent)

@@ -12,7 +12,7 @@ from zlib import crc32
 import lmdb
 
 from recell.formats.errors import CorruptDataError
-from recell.storage.files import create_directory, resize_file, sync_directory, sync_file
+from recell.storage.durability import create_directory, resize_file, sync_directory, sync_file
 
 INITIAL_MAP_SIZE = 1 << 30
 MAX_FREE_PAGE_FRACTION = 0.3

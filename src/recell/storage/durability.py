@@ -1,0 +1,68 @@
+"""File operations that are atomic, or durable when they return."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from recell.formats.digest import Buffer
+
+
+def sync_file(descriptor: int) -> None:
+    if hasattr(fcntl, "F_FULLFSYNC"):
+        # fsync on macOS does not flush the drive's cache.
+        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+    else:
+        os.fdatasync(descriptor)
+
+
+def resize_file(path: str | Path, size: int) -> None:
+    with open(path, "r+b") as file:
+        file.truncate(size)
+        sync_file(file.fileno())
+
+
+def sync_directory(directory: str | Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents durably."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+
+
+@contextlib.contextmanager
+def stage_replacement(path: str | Path) -> Iterator[str]:
+    """Yield an unused path that ends in `.tmp`. The file there replaces `path` unless the block raises."""
+    temporary_path = f"{path}.{os.urandom(8).hex()}.tmp"
+    try:
+        yield temporary_path
+        os.replace(temporary_path, path)
+    except BaseException:
+        with contextlib.suppress(OSError):
+            os.unlink(temporary_path)
+        raise
+
+
+def write_file_durably(path: str | Path, parts: Iterable[Buffer], mode: int) -> None:
+    """Replace `path` atomically with a file of exactly `mode`, which the page cache does not retain."""
+    with (
+        stage_replacement(path) as temporary_path,
+        open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file,
+    ):
+        if os.fstat(file.fileno()).st_mode & mode != mode:  # The umask removed permissions.
+            os.fchmod(file.fileno(), mode)
+        file.writelines(parts)
+        file.flush()
+        os.fsync(file.fileno())
+        if hasattr(os, "posix_fadvise"):
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    sync_directory(Path(path).parent)

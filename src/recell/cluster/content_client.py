@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from recell.cluster.pipeline import map_concurrently
 from recell.formats.batches import split_by_length, split_by_size
@@ -21,6 +21,7 @@ from recell.formats.merkle import (
     build_tree,
     read_root,
 )
+from recell.formats.records import decode_record
 
 BATCH_SIZE = 4 * CHUNK_SIZE
 BATCH_CHUNK_COUNT = BATCH_SIZE // CHUNK_SIZE
@@ -29,6 +30,7 @@ MIN_LARGE_BATCH_SIZE = 256 * 1024
 # Threads slow down the hashing of smaller blobs, because each one releases and reacquires the GIL.
 MIN_THREADED_BLOB_SIZE = 32 * 1024
 
+T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
 
 
@@ -75,11 +77,14 @@ class ContentClient:
 
         async def fetch_batch(indices: list[int]) -> None:
             digests = [get_digest(contents[index]) for index in indices]
-            for index, digest, root in zip(indices, digests, await self.get_nodes(digests), strict=True):
+            for index, digest, node in zip(indices, digests, await self.get_nodes(digests), strict=True):
                 try:
-                    layout = read_root(_require_node(root, digest))
-                    is_chunked = isinstance(layout, ChunkedLayout)
-                    results[index] = await self._assemble_frames(root, layout) if is_chunked else layout  # type: ignore[arg-type, assignment]
+                    root = _require_node(node, digest)
+                    layout = read_root(root)
+                    if isinstance(layout, ChunkedLayout):
+                        results[index] = await self._assemble_frames(root, layout)
+                    else:
+                        results[index] = layout
                 except ContentMissingError:
                     missing.append(digest)
 
@@ -90,6 +95,9 @@ class ContentClient:
         if missing:
             raise _create_missing_error(list(dict.fromkeys(missing)))
         return results
+
+    async def load_records(self, contents: Sequence[Content], record_type: type[T]) -> list[T]:
+        return [decode_record(frames, record_type) for frames in await self.get(contents)]
 
     async def get_file(self, content: Content, path: str) -> None:
         with open(path, "wb") as file:

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from recell.formats.content import Content, Payload, pack_links
+from recell.formats.content import Content, ContentStore, Payload, pack_links
 from recell.formats.digest import Buffer
 from recell.formats.errors import CorruptDataError, FormatVersionError
 
@@ -35,6 +35,15 @@ def decode_record(frames: Sequence[Buffer], record_type: type[T]) -> T:
     except msgspec.DecodeError as error:
         raise CorruptDataError(f"Record is not a valid {record_type}: {error}") from error
     return record
+
+
+def load_records(store: ContentStore, contents: Sequence[Content], record_type: type[T]) -> list[T]:
+    return [decode_record(frames, record_type) for frames in store.get(contents)]
+
+
+def load_record(store: ContentStore, content: Content, record_type: type[T]) -> T:
+    """Return the record in `content`, or an empty one if there is no content."""
+    return load_records(store, [content], record_type)[0] if content else record_type()
 
 
 @functools.cache

@@ -1,15 +1,11 @@
 """The cells of a checkpoint as a dependency graph. Nothing is unpickled."""
 
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from recell.cluster.catalog_messages import Run
 from recell.cluster.content_client import ContentClient
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import Content
-from recell.formats.records import decode_record
 from recell.notebook.records import CellRecord, NotebookSource, ReadKind
-
-Record = TypeVar("Record")
 
 
 class CellNode(NamedTuple):
@@ -25,14 +21,11 @@ class CellNode(NamedTuple):
 
 
 async def load_cell_graph(contents: ContentClient, run: Run) -> list[CellNode]:
-    async def load_records(record_contents: list[Content], record_type: type[Record]) -> list[Record]:
-        return [decode_record(frames, record_type) for frames in await contents.get(record_contents)]
 
-    (checkpoint,) = await load_records([run.checkpoint], Checkpoint)
-    records = await load_records([entry.result for entry in checkpoint.cells], CellRecord)
-    sources = iter(
-        (await load_records([checkpoint.source], NotebookSource))[0].cells if checkpoint.source else []
-    )
+    (checkpoint,) = await contents.load_records([run.checkpoint], Checkpoint)
+    records = await contents.load_records([entry.result for entry in checkpoint.cells], CellRecord)
+    notebooks = await contents.load_records([checkpoint.source] if checkpoint.source else [], NotebookSource)
+    sources = (source for notebook in notebooks for source in notebook.cells)
     outcomes = iter(run.cell_outcomes)
     writers: dict[str, int] = {}
     nodes = []

@@ -1,10 +1,10 @@
-"""Options and output helpers of the administrative subcommands."""
+"""Options of the administrative subcommands."""
 
 import os
-from collections.abc import Iterable, Sequence
 
 import click
 
+from recell.cli.output import print_table as print_table
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.embedded import find_cluster_directory
 
@@ -25,10 +25,3 @@ directory_option = click.option(
     callback=_select_directory,
     help="Cluster directory. Default: that of $RECELL_CLUSTER, or of the embedded cluster.",
 )
-
-
-def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    lines = [header, *([str(value) for value in row] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    for line in lines:
-        click.echo("  ".join(map(str.ljust, line, widths)).rstrip())

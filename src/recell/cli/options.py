@@ -1,9 +1,10 @@
-"""Options and output helpers that several subcommands share."""
+"""Options that several subcommands share."""
 
 import os
 
 import click
-import msgspec
+
+from recell.cli.output import print_json as print_json
 
 
 def _select_cluster(context: click.Context, parameter: click.Parameter, path: str | None) -> None:
@@ -20,7 +21,3 @@ cluster_option = click.option(
     help="Cluster file. Default: $RECELL_CLUSTER, or the embedded cluster.",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
-
-
-def print_json(document: object) -> None:
-    click.echo(msgspec.json.format(msgspec.json.encode(document)))

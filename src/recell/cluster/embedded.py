@@ -73,18 +73,18 @@ def _start_embedded_cluster() -> ClusterConfig:
 
 
 def _write_embedded_files(directory: ClusterDirectory, worker_id: str) -> ClusterConfig:
-    from recell.cluster.deployment import provision, topology
+    from recell.cluster.deployment import ports, provision
 
     slot_count = _read_positive_integer("RECELL_WORKERS", machine.choose_slot_count())
     worker = NodeConfig(id=worker_id, roles=("worker",), address="127.0.0.1:0", slots=slot_count)
     if not directory.cluster_file.exists():
-        store = NodeConfig(id=STORE_ID, roles=("store",), address=topology.choose_loopback_address())
+        store = NodeConfig(id=STORE_ID, roles=("store",), address=ports.choose_loopback_address())
         return provision.create_cluster(directory, [store, worker], replicas=1)
     config = load_config(directory.cluster_file)
     nodes = {node.id: node for node in (*config.nodes, worker)}
-    if not get_node_pid(directory, STORE_ID) and not topology.is_address_free(nodes[STORE_ID].address):
+    if not get_node_pid(directory, STORE_ID) and not ports.is_address_free(nodes[STORE_ID].address):
         stop_nodes(directory, list(nodes))  # Running workers know only the old address.
-        nodes[STORE_ID] = replace(nodes[STORE_ID], address=topology.choose_loopback_address())
+        nodes[STORE_ID] = replace(nodes[STORE_ID], address=ports.choose_loopback_address())
     return provision.save_cluster(directory, replace(config, nodes=tuple(nodes.values())))
 
 

@@ -4,8 +4,8 @@ import time
 
 import click
 
-from recell.cli.cluster_options import print_table
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json, print_table
 from recell.cli.store_access import run_with_store
 from recell.cluster.catalog_client import CatalogClient
 

@@ -9,8 +9,9 @@ from typing import Any, TextIO
 
 import click
 
-from recell.cli.cluster_options import directory_option, print_table
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.cluster_options import directory_option
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json, print_table
 from recell.cluster.config import load_config
 from recell.cluster.coordinator import open_coordinator
 from recell.cluster.deployment.directory import ClusterDirectory

@@ -5,8 +5,9 @@ import datetime
 import click
 import msgspec
 
-from recell.cli.cluster_options import directory_option, print_table
-from recell.cli.options import json_option, print_json
+from recell.cli.cluster_options import directory_option
+from recell.cli.options import json_option
+from recell.cli.output import print_json, print_table
 from recell.cluster.config import load_config, save_config
 from recell.cluster.credentials import CREDENTIAL_LIFETIME, get_serial
 from recell.cluster.deployment import ledger, provision

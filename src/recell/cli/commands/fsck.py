@@ -1,10 +1,10 @@
 """`recell fsck`."""
 
 import click
-from rich.filesize import decimal
+from rich.filesize import decimal as format_size
 
-from recell.cli.cluster_options import print_table
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json, print_table
 from recell.cli.store_access import run_with_store
 from recell.cluster.gc.client import call_collector
 from recell.cluster.gc.messages import CHECK, FsckReport
@@ -34,7 +34,7 @@ def _print_report(report: FsckReport) -> None:
         )
     click.echo(
         f"Verified {report.verified_entries:,} entries and {report.verified_blobs:,} blobs "
-        f"({decimal(report.verified_bytes)}) across all replicas. Problems: {report.problem_count:,}."
+        f"({format_size(report.verified_bytes)}) across all replicas. Problems: {report.problem_count:,}."
     )
     if report.problem_count:
         click.echo(

@@ -1,9 +1,10 @@
 """`recell gc`."""
 
 import click
-from rich.filesize import decimal
+from rich.filesize import decimal as format_size
 
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json
 from recell.cli.store_access import run_with_store
 from recell.cli.units import DURATION
 from recell.cluster.gc.client import call_collector
@@ -31,12 +32,12 @@ def command(keep_unused: float, is_dry_run: bool, as_json: bool) -> None:
         print_json(report)
         return
     click.echo(
-        f"{'Would reclaim' if is_dry_run else 'Reclaimed'} {decimal(report.reclaimed_bytes)} "
+        f"{'Would reclaim' if is_dry_run else 'Reclaimed'} {format_size(report.reclaimed_bytes)} "
         f"({report.reclaimed_entries:,} entries, {report.reclaimed_blobs:,} blobs). "
-        f"{decimal(report.live_bytes)} is live "
+        f"{format_size(report.live_bytes)} is live "
         f"({report.live_entries:,} entries, {report.live_blobs:,} blobs)."
     )
     if not is_dry_run:
-        click.echo(f"Compaction freed {decimal(report.freed_disk_bytes)} across all replicas.")
+        click.echo(f"Compaction freed {format_size(report.freed_disk_bytes)} across all replicas.")
     if report.open_sessions:
         click.echo(f"Open sessions: {report.open_sessions}. Data used since the oldest one began is kept.")

@@ -1,10 +1,10 @@
 """`recell usage`."""
 
 import click
-from rich.filesize import decimal
+from rich.filesize import decimal as format_size
 
-from recell.cli.cluster_options import print_table
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json, print_table
 from recell.cli.store_access import run_with_store
 from recell.cluster.gc.client import call_collector
 from recell.cluster.gc.messages import MEASURE_USAGE
@@ -23,7 +23,7 @@ def command(as_json: bool) -> None:
         usages.sort(key=lambda usage: -usage.stored_bytes)
         print_table(
             [title, "RUNS", "STORED"],
-            ((item.name, item.run_count, decimal(item.stored_bytes)) for item in usages),
+            ((item.name, item.run_count, format_size(item.stored_bytes)) for item in usages),
         )
         click.echo()
     click.echo("Sizes are of one copy. Shared data counts in every row that references it.")

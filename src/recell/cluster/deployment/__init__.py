@@ -1,0 +1,1 @@
+"""Cluster directories: their files, credentials and node processes."""

@@ -1,22 +1,18 @@
 """Turns node counts and host lists into node configurations."""
 
 import itertools
-import random
-import socket
 from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 
 from recell.cluster.config import NodeConfig, NodeRole
+from recell.cluster.deployment.ports import LOOPBACK_HOST, choose_loopback_address
 from recell.formats.errors import InvalidInputError
-from recell.rpc.address import join_address, split_address
+from recell.rpc.address import join_address
 
 DEFAULT_BASE_PORT = 7401
 ETCD_MEMBER_COUNT = 3
-_LOOPBACK_HOST = "127.0.0.1"
-# Below the ephemeral range, so outgoing connections never take one.
-_LOOPBACK_PORTS = range(10_000, 32_000, 2)
 
 
 class HostSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -90,42 +86,8 @@ def add_local_nodes(nodes: list[NodeConfig], role: NodeRole, total_count: int) -
     """Append loopback nodes until `total_count` have `role`. Each counts as a machine of its own."""
     for _ in range(total_count - sum(role in node.roles for node in nodes)):
         node_id = _choose_node_id(nodes, role)
-        address = join_address(_LOOPBACK_HOST, 0) if role == "worker" else choose_loopback_address(nodes)
+        address = join_address(LOOPBACK_HOST, 0) if role == "worker" else choose_loopback_address(nodes)
         nodes.append(NodeConfig(id=node_id, roles=(role,), address=address, machine=node_id))
-
-
-def choose_loopback_address(nodes: Sequence[NodeConfig] = ()) -> str:
-    """Return a random loopback address that `nodes` do not use, whose port and next port are free."""
-    while True:
-        port = random.SystemRandom().choice(_LOOPBACK_PORTS)
-        address = join_address(_LOOPBACK_HOST, port)
-        if all(node.address != address for node in nodes) and _reserve_port(port) and _reserve_port(port + 1):
-            return address
-
-
-def _reserve_port(port: int) -> bool:
-    """Leave a free `port` in TIME_WAIT, so that no concurrent launcher chooses it before its node listens.
-
-    For a minute, a bind without SO_REUSEADDR, such as this one, fails. Nodes bind with that option.
-    """
-    with socket.socket() as listener:
-        try:
-            listener.bind((_LOOPBACK_HOST, port))
-        except OSError:
-            return False
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        listener.listen()
-        with socket.create_connection((_LOOPBACK_HOST, port)):
-            listener.accept()[0].close()
-    return True
-
-
-def is_address_free(address: str) -> bool:
-    try:
-        socket.create_server(split_address(address)).close()
-    except OSError:
-        return False
-    return True
 
 
 def _choose_node_id(nodes: Sequence[NodeConfig], role: NodeRole) -> str:

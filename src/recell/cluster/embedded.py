@@ -3,7 +3,6 @@
 The embedded cluster has one store node, and one worker for each Python environment that uses it.
 """
 
-import hashlib
 import os
 import stat
 from pathlib import Path
@@ -16,6 +15,7 @@ from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
 from recell.cluster.deployment.processes import get_node_pid, start_nodes, stop_nodes
 from recell.fingerprint.environment import get_library_directories
+from recell.formats.digest import compute_short_id
 from recell.formats.errors import InvalidInputError
 
 STORE_ID = "store-0"
@@ -56,12 +56,12 @@ def get_embedded_directory() -> ClusterDirectory:
     status = parent.lstat()
     if status.st_uid != os.getuid() or not stat.S_ISDIR(status.st_mode) or status.st_mode & 0o077:
         raise InvalidInputError(f"{parent} is not private to this user; set RECELL_HOME to a local directory")
-    return ClusterDirectory(parent / _hash_text(str(home)))
+    return ClusterDirectory(parent / compute_short_id(str(home)))
 
 
 def _start_embedded_cluster() -> ClusterConfig:
     directory = get_embedded_directory()
-    node_ids = [STORE_ID, f"worker-{_hash_text(os.pathsep.join(get_library_directories()))}"]
+    node_ids = [STORE_ID, f"worker-{compute_short_id(os.pathsep.join(get_library_directories()))}"]
     with hold_lock(directory.lock_file):
         os.utime(directory.lock_file)  # Restarts the idle timeout, which nodes check under the same lock.
         if all(get_node_pid(directory, node_id) for node_id in node_ids):
@@ -93,7 +93,3 @@ def _read_positive_integer(variable_name: str, default: int) -> int:
     if not value.isdecimal() or int(value) == 0:
         raise InvalidInputError(f"{variable_name} must be a positive integer, not {value!r}")
     return int(value)
-
-
-def _hash_text(text: str) -> str:
-    return hashlib.sha256(os.fsencode(text)).hexdigest()[:8]

@@ -1,5 +1,7 @@
 """BLAKE3 digests, and packed sequences of them."""
 
+import hashlib
+import os
 from typing import TypeAlias
 
 from blake3 import blake3
@@ -24,3 +26,8 @@ def hash_parts(*parts: bytes) -> Digest:
 def split_digests(packed: bytes) -> list[Digest]:
     """Return the digests that are concatenated in `packed`."""
     return split_by_length(packed, DIGEST_SIZE)
+
+
+def compute_short_id(text: str) -> str:
+    """Return 8 hexadecimal digits that stand for `text` in a file, job or cookie name."""
+    return hashlib.sha256(os.fsencode(text)).hexdigest()[:8]

@@ -62,7 +62,3 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
 def make_key(kind: EntryKind, fingerprint: Digest, namespace: str = SHARED_NAMESPACE) -> Key:
     """Return the index key of `fingerprint`. Store nodes are unaware of namespaces."""
     return bytes([kind]) + (hash_parts(namespace.encode(), fingerprint) if namespace else fingerprint)
-
-
-def get_kind(key: Key) -> EntryKind:
-    return EntryKind(key[0])

@@ -121,10 +121,6 @@ class Connection(asyncio.Protocol):
         else:
             self._close_callbacks.append(callback)
 
-    def remove_close_callback(self, callback: Callable[[], object]) -> None:
-        if callback in self._close_callbacks:
-            self._close_callbacks.remove(callback)
-
     def raise_if_closed(self) -> None:
         """Raise a copy of the error that closed the connection, if any."""
         if self._close_error is not None:

@@ -33,7 +33,7 @@ PACK_SIZE = 64 * 1024 * 1024
 RESERVED_BYTES = 4 * PACK_SIZE
 SCAN_LIMIT = 1024
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 @dataclasses.dataclass
@@ -91,10 +91,10 @@ class StorageEngine:
     def put_records(self, records: Iterable[tuple[Key, bytes]]) -> None:
         """Insert or overwrite `records`, and set their last-use time."""
         use_time = self._encode_time()
-        self._write({key: value + use_time for key, value in records})
+        self._apply_changes({key: value + use_time for key, value in records})
 
     def delete_records(self, keys: Iterable[Key]) -> None:
-        self._write(dict.fromkeys(keys))
+        self._apply_changes(dict.fromkeys(keys))
 
     def scan_records(
         self,
@@ -106,7 +106,7 @@ class StorageEngine:
         """Return, in key order, the first `limit` records whose keys follow `after`."""
         rows: list[tuple[bytes, bytes]] = []
         for kind in sorted(kinds):
-            rows += self._scan(bytes([kind]), prefixes, after, limit - len(rows))
+            rows += self._scan_rows(bytes([kind]), prefixes, after, limit - len(rows))
         return [(key, value[:-USE_TIME_SIZE]) for key, value in rows]
 
     def get_use_times(self, names: Sequence[Key | Digest]) -> dict[bytes, int]:
@@ -121,13 +121,13 @@ class StorageEngine:
     def touch_blobs(self, digests: Sequence[Digest]) -> None:
         keys, use_time = [BLOB_PREFIX + digest for digest in digests], self._encode_time()
         rows = zip(keys, self.table.get(keys), strict=True)
-        self._write({key: row[:-USE_TIME_SIZE] + use_time for key, row in rows if row})
+        self._apply_changes({key: row[:-USE_TIME_SIZE] + use_time for key, row in rows if row})
 
     def get_metadata(self, name: str) -> bytes | None:
         return self.table.get([METADATA_PREFIX + name.encode()])[0]
 
     def set_metadata(self, name: str, value: bytes | None) -> None:
-        self._write({METADATA_PREFIX + name.encode(): value})
+        self._apply_changes({METADATA_PREFIX + name.encode(): value})
 
     def find_missing(self, digests: Sequence[Digest]) -> list[Digest]:
         """Return the absent `digests`. A blob in a pack that has shown corruption is verified first."""
@@ -161,7 +161,7 @@ class StorageEngine:
             group.size += size
             group.blobs[blob.digest] = blob
             self.corrupt_digests.discard(blob.digest)
-        self._write(changes)
+        self._apply_changes(changes)
 
     def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
         """Return each verified blob, or None if it is absent or corrupt. Blocks on the disk."""
@@ -200,7 +200,7 @@ class StorageEngine:
                 blobs[digest] = blob
             except CorruptDataError as error:
                 if self.locate_blobs([digest])[1].get(digest) == locations[digest]:
-                    logger.error("Dropping blob %s at %s: %s", digest.hex(), locations[digest], error)
+                    _logger.error("Dropping blob %s at %s: %s", digest.hex(), locations[digest], error)
                     self.delete_blobs([digest])
                     self.corrupt_digests.add(digest)
                     self._damaged_packs.add(locations[digest].pack)
@@ -209,19 +209,19 @@ class StorageEngine:
     def delete_blobs(self, digests: Iterable[Digest]) -> None:
         digests = list(digests)
         self.corrupt_digests.difference_update(digests)
-        self._write({BLOB_PREFIX + digest: None for digest in digests})
+        self._apply_changes({BLOB_PREFIX + digest: None for digest in digests})
 
     def scan_digests(
         self, prefixes: range = ALL_PREFIXES, after: Digest = b"", limit: int = SCAN_LIMIT
     ) -> list[Digest]:
         """Return, in order, the first `limit` blob digests that follow `after`."""
-        return [key[1:] for key, _ in self._scan(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)]
+        return [key[1:] for key, _ in self._scan_rows(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)]
 
     def scan_locations(
         self, prefixes: range = ALL_PREFIXES, after: Digest = b"", limit: int = SCAN_LIMIT
     ) -> dict[Digest, Location]:
         """Like `scan_digests`, with each blob's location."""
-        rows = self._scan(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)
+        rows = self._scan_rows(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)
         return {key[1:]: Location._make(LOCATION.unpack(value)) for key, value in rows}
 
     def check_free_space(self) -> None:
@@ -283,7 +283,7 @@ class StorageEngine:
         self._open_group = PendingGroup(start)
         return group
 
-    def _write(self, changes: Changes) -> None:
+    def _apply_changes(self, changes: Changes) -> None:
         if changes:
             self._open_group.changes.update(changes)
             self.table.apply(changes)
@@ -294,8 +294,10 @@ class StorageEngine:
         return int(self.get_time()).to_bytes(USE_TIME_SIZE, "little")
 
     def _write_disk_id(self) -> None:
-        self._write({DISK_ID_KEY: self.disk_id.encode()})
+        self._apply_changes({DISK_ID_KEY: self.disk_id.encode()})
 
-    def _scan(self, space: bytes, prefixes: range, after: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+    def _scan_rows(
+        self, space: bytes, prefixes: range, after: bytes, limit: int
+    ) -> list[tuple[bytes, bytes]]:
         start = max(space + prefixes.start.to_bytes(2), after + b"\0")
         return self.table.scan(start, space + (prefixes.stop - 1).to_bytes(2) + b"\xff" * 31, limit)

@@ -58,7 +58,7 @@ class LmdbIndex:
         self._transaction: lmdb.Transaction | None = None
 
     def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        with self._open() as environment, environment.begin() as transaction:
+        with self._open_environment() as environment, environment.begin() as transaction:
             values = list(map(transaction.get, keys))
         return [
             value if value is None else _strip_crc(key, value)
@@ -66,7 +66,7 @@ class LmdbIndex:
         ]
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        with self._open() as environment, environment.begin() as transaction:
+        with self._open_environment() as environment, environment.begin() as transaction:
             cursor = transaction.cursor()
             if not cursor.set_range(start):
                 return []
@@ -74,7 +74,7 @@ class LmdbIndex:
             return [(key, _strip_crc(key, value)) for key, value in rows]
 
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
-        with self._open() as environment:
+        with self._open_environment() as environment:
             transaction, self._transaction = self._transaction, None
             if transaction is None:
                 _grow_map(environment)
@@ -93,14 +93,14 @@ class LmdbIndex:
     def commit(self) -> None:
         transaction, self._transaction = self._transaction, None
         if transaction is not None:
-            with self._open() as environment:
+            with self._open_environment() as environment:
                 transaction.commit()
                 # LMDB does not write free pages at the end of the file, which would look like truncation.
                 if self._data_path.stat().st_size < _get_used_size(environment):
                     resize_file(self._data_path, _get_used_size(environment))
 
     def shrink(self, free_bytes: int) -> Steps:
-        with self._open() as environment:
+        with self._open_environment() as environment:
             stats = environment.stat()
             live_size = stats["psize"] * (
                 stats["branch_pages"] + stats["leaf_pages"] + stats["overflow_pages"]
@@ -110,7 +110,7 @@ class LmdbIndex:
         copy_path = self._data_path.with_suffix(".copy")
 
         def write_copy() -> None:
-            with self._open() as environment, open(copy_path, "wb") as file:
+            with self._open_environment() as environment, open(copy_path, "wb") as file:
                 environment.copyfd(file.fileno(), compact=True)
                 sync_file(file.fileno())
 
@@ -131,7 +131,7 @@ class LmdbIndex:
         self._environment = self._transaction = None
 
     @contextlib.contextmanager
-    def _open(self) -> Iterator["lmdb.Environment"]:
+    def _open_environment(self) -> Iterator["lmdb.Environment"]:
         """Yield the environment, and translate LMDB's errors."""
         try:
             if self._environment is None:

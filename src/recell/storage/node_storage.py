@@ -33,7 +33,7 @@ GIL_SWITCH_INTERVAL = 0.0002
 
 T = TypeVar("T")
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class AsyncStorage:
@@ -216,4 +216,4 @@ class NodeStorage(AsyncStorage):
 def _raise_unless_disk_full(error: OSError) -> None:
     if error.errno not in (errno.ENOSPC, errno.EDQUOT):
         raise error
-    logger.warning("Disk is full; the write will be retried: %s", error)
+    _logger.warning("Disk is full; the write will be retried: %s", error)

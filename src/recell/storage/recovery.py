@@ -13,7 +13,7 @@ from recell.storage.table import Table
 
 GROUPS_PER_SALVAGE_COMMIT = 256
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 def recover_table(files: PackFiles, index: Index) -> Table:
@@ -26,7 +26,7 @@ def recover_table(files: PackFiles, index: Index) -> Table:
     try:
         table = _replay_log(files, index)
     except CorruptDataError as error:
-        logger.error("Storage is damaged; keeping its blobs under a new disk identity: %s", error)
+        _logger.error("Storage is damaged; keeping its blobs under a new disk identity: %s", error)
         table = _salvage_blobs(files, index)
     end = table.durable_position
     for pack, size in files.list_packs().items():

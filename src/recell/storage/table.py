@@ -56,9 +56,8 @@ class Table:
                 self.corruption = error
                 raise
             end = stored[-1][0] + b"\0" if len(stored) == limit else stop
-            changed_keys = sorted({key for keys in self._key_sets for key in keys.select(start, end, limit)})[
-                :limit
-            ]
+            candidate_keys = {key for keys in self._key_sets for key in keys.select(start, end, limit)}
+            changed_keys = sorted(candidate_keys)[:limit]
             if len(changed_keys) == limit:
                 end = changed_keys[-1] + b"\0"
             merged = {**dict(stored), **{key: self._overlay[key] for key in changed_keys}}
@@ -90,9 +89,8 @@ class Table:
                 yield None
             keys = filter(changes.__contains__, flushed_keys)
             for step in itertools.count(1):
-                if not (
-                    rows := [(key, changes[key]) for key in itertools.islice(keys, self._compute_step_size())]
-                ):
+                rows = [(key, changes[key]) for key in itertools.islice(keys, self._compute_step_size())]
+                if not rows:
                     break
                 self._index.stage(rows)
                 new_keys.sort_new()

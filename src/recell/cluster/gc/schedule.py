@@ -19,7 +19,7 @@ FULL_DISK_KEEP_UNUSED = 86400.0
 
 _LAST_START_KEY = "gc/last-scheduled-start"
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class GcSchedule:
@@ -42,7 +42,7 @@ class GcSchedule:
                 elif self._store.is_primary(COLLECTOR_NAME):
                     await self._collect_if_due(CYCLE_INTERVAL, DEFAULT_KEEP_UNUSED)
             except RecellError as error:
-                logger.warning("Scheduled GC failed: %s", error)
+                _logger.warning("Scheduled GC failed: %s", error)
 
     async def _collect_if_due(self, interval: float, keep_unused: float) -> None:
         snapshot = await self._coordinator.read(_LAST_START_KEY)
@@ -54,6 +54,6 @@ class GcSchedule:
             return
         # In a new cluster with enough space, the first interval starts now.
         if last_start is not None or interval < CYCLE_INTERVAL:
-            logger.info(
+            _logger.info(
                 "Scheduled GC: %s", await call_collector(self._store.client, COLLECT, GcRequest(keep_unused))
             )

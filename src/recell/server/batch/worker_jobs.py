@@ -1,7 +1,6 @@
 """Runs workers as batch jobs, in numbers that follow the task queue."""
 
 import asyncio
-import hashlib
 import os
 import shlex
 import sys
@@ -12,6 +11,7 @@ import msgspec
 from recell.cluster.config import ClusterConfig
 from recell.cluster.store_client import StoreClient
 from recell.fingerprint.environment import find_differences, refresh_environment
+from recell.formats.digest import compute_short_id
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
 from recell.server.batch.scaling import ScalingPolicy
 from recell.server.batch.schedulers import JobResources, Scheduler, SchedulerError
@@ -36,7 +36,7 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True):
 
 def compute_job_name(config: ClusterConfig) -> str:
     """Return a name for this cluster and environment, by which a restarted scaler finds its jobs."""
-    return f"recell-{hashlib.sha256(os.fsencode(config.cluster_id + sys.prefix)).hexdigest()[:8]}"
+    return f"recell-{compute_short_id(config.cluster_id + sys.prefix)}"
 
 
 def render_worker_script(scheduler: Scheduler, resources: JobResources, settings: WorkerSettings) -> str:

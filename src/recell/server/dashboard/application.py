@@ -1,7 +1,6 @@
 """The read-only dashboard. Pages have no scripts, escape all text and use only relative URLs."""
 
 import asyncio
-import hashlib
 import hmac
 from pathlib import Path
 from typing import Any
@@ -14,6 +13,7 @@ from tornado import web
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.formats.digest import compute_short_id
 from recell.formats.errors import RecellError
 from recell.server.cluster_status import STATUS_TIMEOUT, fetch_cluster_status
 from recell.server.dashboard.cell_graph import load_cell_graph
@@ -49,7 +49,7 @@ class _AuthenticatedHandler(web.RequestHandler):
 
     def prepare(self) -> None:
         # Cookies ignore ports, so each dashboard on a host needs its own cookie name.
-        cookie_name = f"recell-{hashlib.sha256(self._token.encode()).hexdigest()[:8]}"
+        cookie_name = f"recell-{compute_short_id(self._token)}"
         bearer_token = self.request.headers.get("Authorization", "").removeprefix("Bearer ")
         if self._is_valid(self.get_query_argument(TOKEN_PARAMETER, "")):
             # With no Path attribute, the browser limits the cookie to the proxy's URL prefix.

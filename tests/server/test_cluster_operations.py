@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from recell.cluster.deployment.topology import choose_loopback_address
+from recell.cluster.deployment.ports import choose_loopback_address
 from recell.rpc.address import split_address
 from tests.support.cluster import LocalCluster, run_recell, wait_until
 from tests.support.notebooks import Project

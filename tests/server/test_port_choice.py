@@ -1,6 +1,6 @@
 import socket
 
-from recell.cluster.deployment.topology import choose_loopback_address
+from recell.cluster.deployment.ports import choose_loopback_address
 from recell.rpc.address import split_address
 
 

@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from recell.cluster.deployment.topology import choose_loopback_address
+from recell.cluster.deployment.ports import choose_loopback_address
 from recell.rpc.address import split_address
 from tests.support.cluster import wait_until
 

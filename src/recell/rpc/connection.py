@@ -11,6 +11,7 @@ import msgspec
 from recell.formats.errors import AuthenticationError, RecellError
 from recell.rpc import frames
 from recell.rpc.address import join_address
+from recell.rpc.background import BackgroundTasks
 from recell.rpc.channel import SecureChannel, compute_binding
 from recell.rpc.credential import Credential, Identity
 from recell.rpc.errors import (
@@ -38,7 +39,7 @@ _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5, 
 
 _logger = logging.getLogger(__name__)
 _encode = msgspec.msgpack.encode
-_handler_tasks: set[asyncio.Task[None]] = set()  # The event loop references tasks only weakly.
+_handler_tasks = BackgroundTasks()
 
 
 class Connection(asyncio.Protocol):
@@ -226,9 +227,7 @@ class Connection(asyncio.Protocol):
         size = len(frame.body) + _REQUEST_OVERHEAD_BYTES
         self._active_request_bytes += size
         self._update_reading()
-        task = self._loop.create_task(self._finish_request(request_id, frame.method_name, result, size))
-        _handler_tasks.add(task)
-        task.add_done_callback(_handler_tasks.discard)
+        _handler_tasks.start_task(self._finish_request(request_id, frame.method_name, result, size))
 
     async def _finish_request(
         self, request_id: int | None, method_name: bytes, result: Awaitable[Any], size: int

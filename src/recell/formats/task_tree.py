@@ -21,6 +21,10 @@ class TaskTable(msgspec.Struct, array_like=True):
     variants: list[bytes]
     results: list[Content]
 
+    def iterate_rows(self) -> Iterator[tuple[Digest, bytes, Content]]:
+        """Yield the fingerprint, variant and result of each task."""
+        return zip(self.fingerprints, self.variants, self.results, strict=True)
+
     def iterate_keys(self, namespace: str = SHARED_NAMESPACE) -> Iterator[Key]:
         """Yield the key of each task. Under an import, an entry is in its namespace or the shared one."""
         return (make_key(EntryKind.TASK, fingerprint, namespace) for fingerprint in self.fingerprints)

@@ -5,8 +5,9 @@ from collections.abc import Iterable
 
 import msgspec
 
-from recell.formats.content import NO_CONTENT, Content
+from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.digest import hash_parts
+from recell.formats.records import encode_record
 
 
 class View(msgspec.Struct, frozen=True):
@@ -81,3 +82,13 @@ def compute_variant(observations: Iterable[Observation]) -> bytes:
     """Return the identity of a set of observations, or b"" for the empty set."""
     identities = sorted({(item.kind, item.subject, item.state) for item in observations})
     return hash_parts(msgspec.msgpack.encode(identities)) if identities else b""
+
+
+def encode_effects(effects: Effects) -> Payload:
+    """Return the record of `effects`, which keeps the written files alive."""
+    return encode_record(effects, (effect.content for effect in effects.files))
+
+
+def observe_versions(versions: Iterable[tuple[str, str]]) -> list[Observation]:
+    """Return the observation of each (distribution name, version)."""
+    return [Observation(ObservationKind.DISTRIBUTION, name, version.encode()) for name, version in versions]

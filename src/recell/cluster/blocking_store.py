@@ -1,4 +1,4 @@
-"""The store client for synchronous code, on an I/O thread of its own."""
+"""The store client for synchronous code."""
 
 import asyncio
 import functools
@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from recell.cluster.config import ClusterConfig
-from recell.cluster.content_client import ContentClient
+from recell.cluster.content_client import BlobStore, ContentClient
 from recell.cluster.imports import get_attached_blobs
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
@@ -27,23 +27,19 @@ T = TypeVar("T")
 THREAD_COUNT = 8
 
 
-class BlockingStore:
-    """A ContentStore with index access. Any thread except the I/O thread may call it."""
+class EventLoopStore:
+    """A ContentStore with index access. Any thread except that of `loop` may call it."""
 
-    def __init__(self, config: ClusterConfig) -> None:
-        retain_freed_buffers()
-        with suspend_tracing():
-            self.loop = uvloop.new_event_loop()
-        self.loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT, "recell-io", suspend_thread))
-        self._thread = threading.Thread(target=self._run_loop, name="recell-loop", daemon=True)
-        self._thread.start()
-        try:
-            self.client = self.run(StoreClient.connect(config))
-        except BaseException:
-            self._stop_loop()
-            raise
-        self.contents = ContentClient(self.client)
-        self.contents.fallbacks.append(functools.partial(get_attached_blobs, self.client))
+    def __init__(self, client: StoreClient, loop: asyncio.AbstractEventLoop) -> None:
+        self.client = client
+        self.loop = loop
+        self.contents = self.create_content_client(client)
+
+    def create_content_client(self, blobs: BlobStore) -> ContentClient:
+        """Return a client that reads from `blobs`, then from the attached bundles."""
+        contents = ContentClient(blobs)
+        contents.fallbacks.append(functools.partial(get_attached_blobs, self.client))
+        return contents
 
     def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
         """Run `coroutine` on the I/O thread and return its result."""
@@ -85,6 +81,23 @@ class BlockingStore:
 
     def publish(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
         return self.run(self.client.publish(items))
+
+
+class BlockingStore(EventLoopStore):
+    """Connects to the cluster on an I/O thread of its own."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        retain_freed_buffers()
+        with suspend_tracing():
+            self.loop = uvloop.new_event_loop()
+        self.loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT, "recell-io", suspend_thread))
+        self._thread = threading.Thread(target=self._run_loop, name="recell-loop", daemon=True)
+        self._thread.start()
+        try:
+            super().__init__(self.run(StoreClient.connect(config)), self.loop)
+        except BaseException:
+            self._stop_loop()
+            raise
 
     def close(self) -> None:
         self.loop.call_soon_threadsafe(self.client.close)

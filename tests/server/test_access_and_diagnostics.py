@@ -71,3 +71,9 @@ def test_metrics_parse_as_prometheus_text(cluster):
     families = {family.name: family for family in text_string_to_metric_families(text)}
     assert [sample.value for sample in families["recell_node_up"].samples] == [1] * 5
     assert families["recell_store_lookups"].type == "counter"
+
+
+def test_cluster_file_may_be_relative_to_the_home_directory(cluster):
+    home = {"HOME": cluster.cluster_file.parent}
+    run_recell("list", "--cluster=~/cluster.toml", env=home)
+    run_recell("list", env={**home, "RECELL_CLUSTER": "~/cluster.toml"})

@@ -9,7 +9,7 @@ from recell.cli.output import print_json as print_json
 
 def _select_cluster(context: click.Context, parameter: click.Parameter, path: str | None) -> None:
     if path is not None:
-        os.environ["RECELL_CLUSTER"] = os.path.abspath(path)
+        os.environ["RECELL_CLUSTER"] = os.path.abspath(os.path.expanduser(path))
 
 
 cluster_option = click.option(

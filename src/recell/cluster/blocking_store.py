@@ -89,7 +89,7 @@ class BlockingStore(EventLoopStore):
     def __init__(self, config: ClusterConfig) -> None:
         retain_freed_buffers()
         with suspend_tracing():
-            self.loop = uvloop.new_event_loop()
+            self.loop: uvloop.Loop = uvloop.new_event_loop()
         self.loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT, "recell-io", suspend_thread))
         self._thread = threading.Thread(target=self._run_loop, name="recell-loop", daemon=True)
         self._thread.start()

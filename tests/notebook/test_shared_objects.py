@@ -64,8 +64,9 @@ def test_rebinding_without_mutation_ignores_aliases(project):
         ["def f(): pass", "g = f\ntable = {'f': f}", "f.level = 2", "print(g.level, table['f'].level)"],
         ["class A: level = 0", "B = A\ndel A\nitem = B()", "B.level = 2", "print(item.level)"],
         ["class A: pass", "pass", "class B2(A): pass", "print(A.__subclasses__())"],
+        ["class A: level = 0\nitem = A()", "A.level = 2", "class A: pass", "print(item.level)"],
     ],
-    ids=["function_attribute", "renamed_class", "subclasses"],
+    ids=["function_attribute", "renamed_class", "subclasses", "redefined_class"],
 )
 def test_changed_definition_reaches_its_holders(project, cells):
     project.run(cells[:3])

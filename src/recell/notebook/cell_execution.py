@@ -106,11 +106,7 @@ class CellExecution:
 
         uses_plots = "matplotlib" in get_environment(modules)
         variables = self._capture_variables(read_names, local_modules, uses_plots)
-        if names := self._find_untraceable_definitions(variables):
-            self._setup.record_unrestorable_change(f"set an attribute of {', '.join(names)}")
-            tracker.read_variables(
-                name for name, item in self._state.get_variables().items() if item.has_notebook_code
-            )
+        if self._mark_definition_holders(variables):
             variables = self._capture_variables(
                 set(filter(is_tracked_name, tracker.reads)), local_modules, uses_plots
             )
@@ -157,17 +153,27 @@ class CellExecution:
                 reasons.append(f"left the thread {thread.name} running")
         return reasons
 
-    def _find_untraceable_definitions(self, changes: VariableChanges) -> list[str]:
-        """Return the mutated classes and functions that other variables may hold without naming them."""
-        namespace, values = self._runtime.shell.namespace, changes.values
-        return sorted(
-            name
-            for name in changes.mutated_names
-            if self._state.bindings[name].group.variables[name].is_definition
-            and not (
-                isinstance(values[name], type) and namespace.get(values[name].__qualname__) is values[name]
-            )
-        )
+    def _mark_definition_holders(self, changes: VariableChanges) -> bool:
+        """Count the variables that hold a mutated class or function as written. Return if any do.
+
+        Each was saved with a copy of the definition's attributes, which is now out of date.
+        """
+        variables, namespace = self._state.get_variables(), self._runtime.shell.namespace
+        holders: set[str] = set()
+        for name in sorted(changes.mutated_names & variables.keys()):
+            value = changes.values[name]
+            if not variables[name].is_definition:
+                continue
+            if isinstance(value, type) and namespace.get(value.__qualname__) is value:
+                self._reads.add(Read(ReadKind.HOLDERS, value.__qualname__))
+                holders.update(self._state.list_holders(value.__qualname__))
+            else:
+                self._setup.record_unrestorable_change(f"set an attribute of {name}")
+                holders.update(other for other, item in variables.items() if item.has_notebook_code)
+        holders -= self.tracker.reads | self.tracker.writes
+        self.tracker.read_variables(holders)
+        self.tracker.writes |= holders
+        return bool(holders)
 
     def _find_used_modules(self, read_names: set[str]) -> tuple[set[str], set[str]]:
         """Return the modules that the cell could use, and the local modules that it could have imported."""

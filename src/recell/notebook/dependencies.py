@@ -51,6 +51,8 @@ def _resolve_read(state: State, read: Read) -> Dependency:
             return Dependency(read, state.describe_sharing(read.name.split()).encode())
         case ReadKind.NAMES:
             return Dependency(read, hash_parts(*sorted(map(str.encode, state.list_names(read.name)))))
+        case ReadKind.HOLDERS:
+            return Dependency(read, hash_parts(*map(str.encode, state.list_holders(read.name))))
         case ReadKind.SETTING:
             value = state.settings.get(read.name)
             return Dependency(read, hash_parts(value) if value else b"")
@@ -77,6 +79,8 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
             return f"sharing between {(present.state or previous.state).decode()} changed"
         case ReadKind.NAMES:
             return f"state of module {name} changed" if name else "the set of variables changed"
+        case ReadKind.HOLDERS:
+            return f"the instances of {name} changed"
         case ReadKind.SETTING:
             return f"{name} changed"
         case ReadKind.IMPORT:

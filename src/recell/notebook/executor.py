@@ -71,10 +71,10 @@ class Executor:
         self._shell = shell
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
-        self._tracer = start_tracer()
         self.runtime = Runtime(
             shell, session.store, session.directory, engine.process_settings, self._guard_rebuild
         )
+        self._tracer = start_tracer()
 
     def begin_cell(self, index: int, source: CellSource) -> RunningCell:
         """Prepare the process for `source`, and start observing it."""

@@ -62,6 +62,7 @@ class ReadKind(enum.IntEnum):
     SETTING = 6  # The process setting `name`.
     LOCAL_MODULE = 7  # The source of the local module `name`.
     IMPORT = 8  # Whether an earlier cell imported the module `name`.
+    HOLDERS = 9  # The set of variables that reference the class `name`.
 
 
 class Read(NamedTuple):

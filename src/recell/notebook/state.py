@@ -78,6 +78,11 @@ class State:
                     pending += variable.global_names
         return closure
 
+    def list_holders(self, class_name: str) -> list[str]:
+        """Return the saved variables whose contents may include the attributes of the class `class_name`."""
+        variables = self.get_variables().items()
+        return sorted(name for name, item in variables if class_name in item.global_names and not item.error)
+
     def hash_aliases(self, name: str) -> bytes:
         """Return the identity of the group of `name`, or b"" if it shares no object with another variable."""
         binding = self.bindings.get(name)

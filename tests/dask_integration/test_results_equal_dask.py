@@ -156,6 +156,7 @@ def test_dataframe(shuffle_method):
 
 def test_persisted_collection_computes_on_any_scheduler(dataset):
     persisted = (dataset + 1).persist()
+    da.utils.assert_eq(persisted.tas.data, dataset.tas.values + 1, scheduler=recell.dask_get)
     expected = (dataset + 1).sum().compute(scheduler="sync")
     xr.testing.assert_identical(persisted.sum().compute(), expected)
     xr.testing.assert_identical(persisted.sum().compute(scheduler="sync"), expected)

@@ -7,7 +7,7 @@ from dask.core import flatten
 
 from recell.client.dask.costs import Kind
 from recell.client.dask.futures import Future, load_persisted_block
-from recell.client.dask.internals import DaskKey, is_finalize_key, translate_graph
+from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key, translate_graph
 from recell.client.dask.local_steps import evaluate_nodes
 from recell.client.dask.submission import Submission, report_local_fallback
 from recell.client.refs import Ref
@@ -25,7 +25,7 @@ def submit_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Ref | Any]:
 def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
     """Return the graph entry that stands for each of `keys` in a persisted collection."""
     return [
-        (load_persisted_block, Future(result, key)) if isinstance(result, Ref) else result
+        PersistedTask(key, load_persisted_block, Future(result, key)) if isinstance(result, Ref) else result
         for key, result in zip(keys, submit_keys(dask_graph, keys), strict=True)
     ]
 

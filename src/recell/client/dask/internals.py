@@ -41,6 +41,15 @@ Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
 _LAYER_CACHE_NAMES = ("_cached_dict", "_dims", "has_legacy_tasks")
 
 
+class PersistedTask(Task):
+    """The task of a persisted block. Code that inspects persisted graphs expects a Future's `result`."""
+
+    __slots__ = ()
+
+    def result(self) -> Any:
+        return self()
+
+
 def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
     """Return the part of `dask_graph`, an expression or a mapping, that the flat list `keys` needs."""
     source = _GraphSource()

@@ -24,16 +24,24 @@ survive deletion, GC and failing nodes, and a foreign bundle must not be able to
 
 ## One machine
 
-`python -m benchmarks.bundles --size-gb 2.6 --workers 4`: random data, 3 store nodes, restic 0.14.0, three alternating
-runs, median and range. The machine has 32 cores and one disk, and its load average was 30 to 60.
+`python -m benchmarks.bundles`: 4 GB of random data, 3 store nodes, restic 0.14.0, an otherwise idle 32-core AMD EPYC
+machine with one disk. Six alternating runs, median and range.
 
 | Step | recell | restic | Ratio per copy written |
 | --- | --- | --- | --- |
-| Export, or backup | 4.6 s (4.5 to 4.7) | 9.1 s (8.5 to 13.0) | 2.0 |
-| Import of two copies, or restore of one | 7.8 s (7.5 to 8.3) | 10.4 s (10.3 to 11.9) | 2.7 |
+| Export, or backup | 4.7 s (4.1 to 6.8) | 8.5 s (8.1 to 9.2) | 1.8, against a goal of 2 |
+| Import of two copies, or restore of one | 6.9 s (6.5 to 9.0) | 9.6 s (9.4 to 10.5) | 2.8 |
 
-`cp` with fsync took 5.5 s (4.9 to 5.6). A profile of an exporting node splits about evenly among verifying digests,
-writing files and the loopback connection to its own store.
+`cp` with fsync took 3.5 s (3.2 to 3.6). A profile of an exporting node splits about evenly among verifying digests,
+writing files and the loopback connection to its own store, so a node now reads its own blobs straight from disk. That
+was measured only at a load average of 45 to 70, where the disk is the limit (`cp` took 8.4 s). In three alternating
+pairs, export went from 8.1, 7.5 and 7.6 s to 7.8, 7.2 and 6.7 s. The tables here are from before that change.
+
+## Pauses
+
+An exporter that was stopped for over 610 s, longer than any timeout, while its notebook was deleted and GC ran five
+times, finished with the same digest as an earlier export. In a first attempt at this, run as a background shell job,
+the exporter ended with no output, and the cause was not found. Its pin held, and repeating the command finished it.
 
 ## Two clusters, 80 ms apart
 
@@ -64,10 +72,11 @@ Limits measured on the same machines, summed over eight pairs:
 
 Neither direction reaches 70% of raw TCP. At 50 GB the attach and the first variable together take 10.5 s, against a
 goal of 10 s. After this run, the listing of packs, the reading of records and the nodes' access check were made
-concurrent; that change has not been measured at this scale.
+concurrent, and a bundle of over 1,000 files has only a sample of its sizes checked. Neither change has been measured at
+this scale.
 
-Extrapolated to 500 GB on these machines: 16 minutes to export, and 23 until durable. The manifest and the listing grow
-with the pack count, so if the 2 s between the two attach times is all theirs, attaching takes about 25 s.
+Extrapolated to 500 GB on these machines: 16 minutes to export, and 23 until durable. If the 2 s between the two attach
+times all grows with the pack count, attaching takes about 25 s; without the listing, only the manifest still grows.
 
 The first 5 GB export ran at 82 MB/s, and its import took 36 s. SeaweedFS had put every volume on one machine. The
 table is from after creating volumes on all eight.

@@ -8,9 +8,10 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.support.bundles import create_author, list_names, run_json
+from tests.support.bundles import create_author, create_partner, list_names, run_json
 from tests.support.cluster import wait_until
 
 RESULT_COUNT = 24
@@ -27,13 +28,13 @@ import os, signal
 from recell.bundle import distribution, ingestion, writer
 from recell.cli.main import main
 
+signals = [signal.SIGSTOP]
+
 def distribute_packs(store, method, requests, run_locally, on_finish):
-    finished = []
     def finish_pack(*arguments):
         on_finish(*arguments)
-        finished.append(arguments)
-        if len(finished) == 1 and len(requests) > 1:
-            os.kill(os.getpid(), signal.SIGSTOP)
+        if signals and len(requests) > 1:
+            os.kill(os.getpid(), signals.pop())
     return distribution.distribute_packs(store, method, requests, run_locally, finish_pack)
 
 writer.distribute_packs = ingestion.distribute_packs = distribute_packs
@@ -84,6 +85,18 @@ def test_c33_killed_export_and_import_resume(author, partner, bundle_path):
     assert author.name not in list_names(partner)
     assert 0 < run_json(partner, "import", bundle_path)["added_bytes"] < report["bytes"]
     check_results_arrive(partner, bundle_path)
+
+
+def test_import_restarts_after_gc_reclaims_its_expired_session(author, create_cluster, bundle_path):
+    partner = create_partner(author, create_cluster(stores=2, workers=1))
+    author.run(CELLS)
+    author.run_command("export", author.name, bundle_path)
+    with start_stopped(partner, "import", bundle_path) as process:
+        while not run_json(partner, "gc", "--keep-unused", "0s")["reclaimed_bytes"]:
+            time.sleep(5)
+        finish_stopped(process)
+    partner.run_command("fsck")
+    assert run_json(partner, "import", bundle_path)["added_bytes"] == 0
 
 
 def test_aborted_export_releases_its_content(tmp_path, create_cluster, bundle_path):

@@ -73,3 +73,6 @@ reclaimed 27,378 entries. A fault schedule needs gaps of 30 s or so to test GC, 
    not finished after 240 s, against 14 s for the main cluster. Marks now carry their namespace.
 3. **A command that starts while every store node is restarting fails** with "The cluster is unreachable", whereas running commands
    wait. 19 operations failed with that message. P5 allows it, and it is unchanged.
+4. **On one machine, a paused node can hold the SQLite coordinator's write lock.** The fence scenario once saw no failover for 300 s after
+   it paused the controller, and its script waited without an error. Pausing the controller inside a transaction reproduces that. It costs
+   only time and is listed as a limit. The scenario needs a failover, so it now holds the lock itself while it pauses the nodes.

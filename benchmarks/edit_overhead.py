@@ -79,6 +79,7 @@ def run_scenarios(
         "library_imports", wall_s=summarize_samples([run_timed(import_command, {})[0] for _ in range(3)])
     )
     print_record("local_cells", wall_s=summarize_samples([project.time_local_cells() for _ in range(3)]))
+    print_record("edit_samples", overhead_s=[round(overhead, 3) for overhead in overheads])
     print_record("edit", files=file_count, overhead_s=summarize_samples(overheads), executed=edit_counts)
 
 

@@ -2,8 +2,10 @@
 
 import collections
 import contextlib
+import functools
 import io
 import json
+import multiprocessing
 import os
 import pickle
 import re
@@ -35,6 +37,9 @@ def log_execution(function):
 """
 _ANSWER_STATEMENT = "\nnp.save('heatwave_days.npy', heatwave_days)"
 _ANSWER_FILES = ("heatwave_days.npy", "heatwave_decades.csv")
+_MINIMUM_POOL_CALL_COUNT = 2000
+
+_reference_calls: list[functools.partial] = []
 
 
 @dataclass
@@ -93,9 +98,9 @@ class HeatwaveProject:
         return executions
 
     def prepare_reference(self) -> None:
-        """Execute the cells above the edit serially. Call this again after changing input files."""
+        """Execute the cells above the edit with no cache. Call this again after changing input files."""
         os.environ["MPLBACKEND"] = "agg"
-        self._reference_namespace = {"recell": types.SimpleNamespace(task=_SerialTask)}
+        self._reference_namespace = {"recell": types.SimpleNamespace(task=_ReferenceTask)}
         self._execute_reference(self._sources[: EDITED_CELL - 1])
         del os.environ["MPLBACKEND"]
 
@@ -131,12 +136,23 @@ class _Values(list):
         return self
 
 
-class _SerialTask:
+class _ReferenceTask:
+    """An uncached map. A large one runs on a process pool, which inherits the calls by fork."""
+
     def __init__(self, function) -> None:
         self._function = function
 
     def map(self, *iterables, **kwargs) -> _Values:
-        return _Values(self._function(*arguments, **kwargs) for arguments in zip(*iterables, strict=True))
+        rows = zip(*iterables, strict=True)
+        _reference_calls[:] = [functools.partial(self._function, *arguments, **kwargs) for arguments in rows]
+        if len(_reference_calls) < _MINIMUM_POOL_CALL_COUNT:
+            return _Values(call() for call in _reference_calls)
+        with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+            return _Values(pool.map(_run_reference_call, range(len(_reference_calls))))
+
+
+def _run_reference_call(index: int) -> object:
+    return _reference_calls[index]()
 
 
 def _read_answer(directory: Path) -> list[bytes]:

@@ -5,24 +5,17 @@ from collections.abc import Coroutine, Iterable, Sequence
 from typing import Any
 
 from recell.client.results import ResultColumn
+from recell.rpc.background import BackgroundTasks
 
 
-class BackgroundTasks:
-    """Keeps coroutines alive, and turns their exceptions into task errors so that no waiter hangs."""
+class ResultProducers(BackgroundTasks):
+    """Turns the exceptions of coroutines into task errors, so that no waiter hangs."""
 
-    def __init__(self) -> None:
-        self._running: set[asyncio.Task[None]] = set()
-
-    def start(
+    def start_producer(
         self, coroutine: Coroutine[Any, Any, None], affected: Iterable[tuple[ResultColumn, Sequence[int]]]
     ) -> asyncio.Task[None]:
-        def finish_task(task: asyncio.Task[None]) -> None:
-            self._running.discard(task)
-            if not task.cancelled() and (error := task.exception()):
-                for column, indices in affected:
-                    column.set_error(indices, error)
+        def fail_tasks(error: BaseException) -> None:
+            for column, indices in affected:
+                column.set_error(indices, error)
 
-        task = asyncio.create_task(coroutine)
-        self._running.add(task)
-        task.add_done_callback(finish_task)
-        return task
+        return self.start_task(coroutine, fail_tasks)

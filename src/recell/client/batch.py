@@ -52,7 +52,6 @@ class Batch(ResultColumn):
         self.changed_observations: list[Observation] = []
         self.effects: dict[int, Effects] = {}
         self.volatile_reasons: dict[int, list[str]] = {}
-        self.nondeterministic_indices: list[int] = []
         self.retry_counts: dict[int, int] = collections.defaultdict(int)
         self._group: TaskGroup | None = None
         self._prefix = b""

@@ -10,6 +10,7 @@ from recell.client.results import Segment
 from recell.cluster.blocking_store import BlockingStore
 from recell.fingerprint.values import serialize_many
 from recell.formats.arguments import Argument, Composite, InputSlot, replace_leaves
+from recell.formats.batches import split_by_length
 from recell.formats.content import Content, Payload, get_size
 from recell.formats.merkle import ContentTree, build_tree
 
@@ -48,8 +49,7 @@ class Capture:
         if isinstance(values, RefList):
             return values
         arguments: list[CapturedArgument] = []
-        for start in range(0, len(values), _BLOCK_LENGTH):
-            block = values[start : start + _BLOCK_LENGTH]
+        for block in split_by_length(values, _BLOCK_LENGTH):
             is_plain = _ATOM_TYPES.issuperset(map(type, block))
             arguments += (
                 self.capture_payloads(serialize_many(block)) if is_plain else self._capture_block(block)

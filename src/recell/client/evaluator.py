@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING
 
-from recell.client.background import BackgroundTasks
+from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.dependencies import DependencyTracker
 from recell.client.lineage import Lineage
@@ -28,7 +28,7 @@ class Evaluator:
     def __init__(self, session: "Session") -> None:
         self._store = session.store
         self._loop = session.store.loop
-        self._background = BackgroundTasks()
+        self._background = ResultProducers()
         self.lineage = Lineage(session.store, self._start_batch)
         self.resolver = Resolver(session, self.lineage, self._background)
         self.pending_batches: set[Batch] = set()
@@ -89,7 +89,7 @@ class Evaluator:
             ready[-1][1].extend(indices[start : start + LOOKUP_LENGTH])
             if self._lookup_count < MAX_CONCURRENT_LOOKUPS:
                 self._lookup_count += 1
-                self._background.start(self._run_lookups(), ())
+                self._background.start_producer(self._run_lookups(), ())
 
     async def _run_lookups(self) -> None:
         while self._ready:
@@ -98,7 +98,7 @@ class Evaluator:
             while self._ready and task_count < LOOKUP_LENGTH:
                 parts.append(self._ready.popleft())
                 task_count += len(parts[-1][1])
-            await asyncio.wait([self._background.start(self.resolver.resolve_tasks(parts), parts)])
+            await asyncio.wait([self._background.start_producer(self.resolver.resolve_tasks(parts), parts)])
         self._lookup_count -= 1
 
     def _queue_split(self, column: ResultColumn, ref: Ref) -> None:
@@ -112,7 +112,7 @@ class Evaluator:
     def _start_splits(self) -> None:
         splits, self._ready_splits = self._ready_splits, []
         affected = [(column, range(len(column.results))) for _, column in splits]
-        self._background.start(self._resolve_splits(splits), affected)
+        self._background.start_producer(self._resolve_splits(splits), affected)
 
     async def _resolve_splits(self, splits: list[tuple[Ref, ResultColumn]]) -> None:
         contents = RefList(ref for ref, _ in splits).get_contents()

@@ -7,8 +7,8 @@ from concurrent.futures import Future
 from typing import Any
 
 from recell.client.session import Session, find_session
-from recell.cluster.pipeline import split_by_size
 from recell.cluster.process_store import get_process_store
+from recell.formats.batches import split_by_size
 from recell.formats.content import Content, get_roots, get_size
 from recell.formats.digest import Buffer
 from recell.formats.errors import ClusterError, ContentMissingError

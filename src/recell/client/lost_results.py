@@ -14,7 +14,7 @@ from recell.cluster.store_client import StoreClient
 from recell.formats.content import Content, get_digest
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
-from recell.formats.records import decode_record, encode_record
+from recell.formats.records import encode_record
 from recell.formats.task_tree import TaskTable
 
 _SUPERSEDED_KEY = make_key(EntryKind.SUPERSEDED, bytes(DIGEST_SIZE))
@@ -61,11 +61,9 @@ async def load_task_results(contents: ContentClient, trees: Iterable[Content]) -
     """Return the tasks in the task `trees`."""
     return {
         (fingerprint, variant): result
-        for frames in await contents.get(list(filter(None, trees)))
-        for table in decode_record(frames, list[TaskTable])
-        for fingerprint, variant, result in zip(
-            table.fingerprints, table.variants, table.results, strict=True
-        )
+        for tables in await contents.load_records(list(filter(None, trees)), list[TaskTable])
+        for table in tables
+        for fingerprint, variant, result in table.iterate_rows()
     }
 
 
@@ -91,8 +89,8 @@ class SupersededResults:
     async def is_tree_superseded(self, tree: Content, namespace: str) -> bool:
         client, contents = self._store.client, self._store.contents
         records = {entry.result for entry in (await client.lookup([_SUPERSEDED_KEY]))[0]}
-        for frames in await contents.get(list(records - self._loaded_records)):
-            self._fingerprints.update(decode_record(frames, list[Digest]))
+        for fingerprints in await contents.load_records(list(records - self._loaded_records), list[Digest]):
+            self._fingerprints.update(fingerprints)
         self._loaded_records |= records
         if not self._fingerprints:
             return False

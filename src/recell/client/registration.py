@@ -9,7 +9,6 @@ from recell.cluster.reachability import find_missing_contents
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import Content
 from recell.formats.errors import ContentMissingError, SessionExpiredError
-from recell.formats.records import decode_record
 
 
 class Registration:
@@ -58,7 +57,7 @@ class Registration:
     async def _reconfirm_checkpoint(self, name: str, checkpoint: Content, namespace: str) -> None:
         client, contents = self._store.client, self._store.contents
         if not await find_missing_contents(client, [checkpoint]):
-            cells = decode_record((await contents.get([checkpoint]))[0], Checkpoint).cells
+            cells = (await contents.load_records([checkpoint], Checkpoint))[0].cells
             tasks = await load_task_results(contents, [cell.tasks for cell in cells])
             if await are_tasks_saved(client, tasks, namespace):
                 return

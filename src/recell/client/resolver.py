@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from recell.client.background import BackgroundTasks
+from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.failures import DeferredFailure, InputMismatchError
 from recell.client.lineage import Lineage
@@ -34,7 +34,7 @@ Misses = dict[Batch, dict[int, tuple[bytes, ...]]]
 
 
 class Resolver:
-    def __init__(self, session: "Session", lineage: Lineage, background: BackgroundTasks) -> None:
+    def __init__(self, session: "Session", lineage: Lineage, background: ResultProducers) -> None:
         self._session = session
         self._store = session.store
         self._lineage = lineage
@@ -79,7 +79,9 @@ class Resolver:
             for index, entries in zip(indices, shared_entries, strict=False):
                 if batch.namespace and (imported := next(imported_entries)):
                     # A thin bundle's entry answers by digest. Its producer runs only if the value is read.
-                    imported = [msgspec.structs.replace(e, flags=e.flags & ~DIGEST_ONLY) for e in imported]
+                    imported = [
+                        msgspec.structs.replace(item, flags=item.flags & ~DIGEST_ONLY) for item in imported
+                    ]
                     entries = imported + entries
                 if not entries:
                     missed_indices.append(index)
@@ -154,7 +156,7 @@ class Resolver:
             blocked = [indices[item.index] for item in outcomes.input_missing]
             digests = {digest for item in outcomes.input_missing for digest in item.digests}
             error = ContentMissingError(f"The store lacks an input of a {batch.name} task", tuple(digests))
-            self._background.start(self._recover_inputs(batch, blocked, error), [(batch, blocked)])
+            self._background.start_producer(self._recover_inputs(batch, blocked, error), [(batch, blocked)])
         self._start_matching()
 
     async def _recover_inputs(self, batch: Batch, indices: list[int], error: ContentMissingError) -> None:
@@ -171,7 +173,7 @@ class Resolver:
             self._is_matching = True
             candidates, self._candidates = self._candidates, []
             affected = ((candidate.batch, [candidate.index]) for candidate in candidates)
-            self._background.start(self._match_candidates(candidates), affected)
+            self._background.start_producer(self._match_candidates(candidates), affected)
 
     async def _match_candidates(self, candidates: list[Candidate]) -> None:
         try:

@@ -22,6 +22,7 @@ from recell.cluster.imports import load_assumed_inputs
 from recell.cluster.process_store import set_process_store_factory
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
+from recell.formats.batches import split_by_length
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE
@@ -200,9 +201,7 @@ class Session:
     def _hash_remotely(self, paths: list[str]) -> list[FileVersion | None]:
         from recell.client.task import InternalTask
 
-        groups = [
-            paths[start : start + FILES_PER_HASH_TASK] for start in range(0, len(paths), FILES_PER_HASH_TASK)
-        ]
+        groups = split_by_length(paths, FILES_PER_HASH_TASK)
         return [
             version
             for group in InternalTask(hash_files, cache=False).map(groups).result()

@@ -91,7 +91,10 @@ class Task(Generic[P, R]):
         lengths = [len(iterable) for iterable in iterables if isinstance(iterable, Sized)]
         if len(lengths) == len(iterables):
             length = min(lengths, default=1)
-            columns = [capture_values(_take_items(item, length), n) for n, item in enumerate(iterables, 1)]
+            columns = [
+                capture_values(_take_items(item, length), position)
+                for position, item in enumerate(iterables, 1)
+            ]
         else:
             # A generator may reuse one buffer, so each row is captured before the next is produced.
             rows = [

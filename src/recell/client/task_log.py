@@ -9,7 +9,7 @@ from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.records import encode_record
 from recell.formats.task_tree import TaskTable
-from recell.formats.trace import FileEffect, Observation, ObservationKind
+from recell.formats.trace import FileEffect, Observation, observe_versions
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch
@@ -75,9 +75,7 @@ class TaskLog:
             task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
             task_reasons.update(["failed"] if batch.errors else [])
             reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
-        observations.update(
-            Observation(ObservationKind.DISTRIBUTION, name, version.encode()) for name, version in versions
-        )
+        observations.update(observe_versions(versions))
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()]
         return TaskSummary(
             self._session.store.put([encode_record(tables)])[0] if tables else NO_CONTENT,

@@ -174,7 +174,7 @@ class _Installer:
             content = hash_stream(stream)
             if is_stored(content) and not self._store.find_missing([content]):
                 return
-            home = self._view.environ.get("RECELL_HOME") or os.path.expanduser("~/.recell")
+            home = os.path.expanduser(self._view.environ.get("RECELL_HOME") or "~/.recell")
             directory = os.path.join(home, "backups", get_digest(content).hex()[:16])
             os.makedirs(directory, 0o700, exist_ok=True)
             self._backup_paths.append(shutil.copy2(path, directory))

@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Iterable, Sequence
 
+from recell.formats.batches import split_by_length
 from recell.formats.digest import hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import Observation, ObservationKind, View
@@ -99,8 +100,7 @@ class Validator:
         unproven = self._compare_signatures(observations[:_SAMPLE_SIZE])
         if time.monotonic() - start < _SAMPLE_SIZE * _SLOW_STAT_SECONDS:
             return unproven + self._compare_signatures(observations[_SAMPLE_SIZE:])
-        offsets = range(_SAMPLE_SIZE, len(observations), _SAMPLE_SIZE)
-        batches = [observations[offset : offset + _SAMPLE_SIZE] for offset in offsets]
+        batches = split_by_length(observations, _SAMPLE_SIZE)[1:]
         return unproven + [
             item for rest in map_file_operation(self._compare_signatures, batches) for item in rest
         ]

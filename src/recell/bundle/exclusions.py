@@ -13,7 +13,7 @@ from recell.formats.content import Content
 from recell.formats.entry import Entry, EntryKind
 from recell.formats.errors import InvalidInputError
 from recell.formats.records import encode_record
-from recell.formats.trace import Effects, FileEffect
+from recell.formats.trace import Effects, FileEffect, encode_effects
 from recell.notebook.records import CellRecord, Dependency, Group, ReadKind, Variable
 from recell.tracing.paths import format_subject, iterate_ancestors
 
@@ -81,9 +81,7 @@ class Exclusions:
         for content, effects in records.items():
             files = list(filter(self._keep_file, effects.files))
             if files != effects.files:
-                payloads[content] = encode_record(
-                    replace(effects, files=files), (item.content for item in files)
-                )
+                payloads[content] = encode_effects(replace(effects, files=files))
         rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
         return [
             replace(item, effects=rewritten[item.effects]) if item.effects in rewritten else item

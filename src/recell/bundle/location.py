@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.formats.digest import Buffer
 from recell.formats.errors import InvalidInputError, RecellError
+from recell.storage.durability import sync_directory, write_file_durably
 
 # Concurrent small requests to one location.
 MAX_REQUEST_COUNT = 64
@@ -86,7 +87,7 @@ class BundleLocation:
         if self._is_local:
             with self._translate_errors(name):
                 os.makedirs(self._get_path(name), exist_ok=True)
-                _sync_directory(os.path.dirname(self._root))
+                sync_directory(os.path.dirname(self._root))
 
     def write_file(self, name: str, parts: Sequence[Buffer]) -> None:
         """Write `name` durably. A reader finds the whole file or none."""
@@ -95,21 +96,8 @@ class BundleLocation:
             if not self._is_local:
                 self._file_system.pipe_file(path, b"".join(parts))
                 return
-            directory, temporary_path = os.path.dirname(path), f"{path}.{os.urandom(8).hex()}.tmp"
-            try:
-                with open(temporary_path, "xb") as file:
-                    # A store node's umask must not hide the file from the directory's owner.
-                    os.fchmod(file.fileno(), os.stat(directory).st_mode & 0o666)
-                    file.writelines(parts)
-                    file.flush()
-                    os.fsync(file.fileno())
-                    if hasattr(os, "posix_fadvise"):
-                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                os.replace(temporary_path, path)
-            finally:
-                with contextlib.suppress(FileNotFoundError):
-                    os.unlink(temporary_path)
-            _sync_directory(directory)
+            # A store node's umask must not hide the file from the directory's owner.
+            write_file_durably(path, parts, os.stat(os.path.dirname(path)).st_mode & 0o666)
 
     def remove_file(self, name: str) -> None:
         with self._translate_errors(name), contextlib.suppress(FileNotFoundError):
@@ -130,11 +118,3 @@ class BundleLocation:
             raise BundleAccessError(
                 f"Cannot access {self.url}/{name}: {type(error).__name__}: {error}"
             ) from error
-
-
-def _sync_directory(path: str) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -9,7 +9,6 @@ from recell.cluster.content_client import ContentClient
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import Content, get_size
 from recell.formats.errors import CorruptDataError, LimitExceededError
-from recell.formats.records import decode_record
 from recell.formats.trace import Effects
 from recell.notebook.records import CellRecord, NotebookSource, Variable
 from recell.notebook.state import Origin, State
@@ -42,11 +41,7 @@ async def load_records(
     distinct = list(filter(None, dict.fromkeys(contents)))
     if (size := max(map(get_size, distinct), default=0)) > MAX_RECORD_SIZE:
         raise LimitExceededError(f"A record has {size} bytes; the limit is {MAX_RECORD_SIZE}")
-    payloads = await client.get(distinct)
-    return {
-        content: decode_record(frames, record_type)
-        for content, frames in zip(distinct, payloads, strict=True)
-    }
+    return dict(zip(distinct, await client.load_records(distinct, record_type), strict=True))
 
 
 async def load_record(client: ContentClient, content: Content, record_type: type[T]) -> T:

@@ -13,6 +13,7 @@ from recell.cluster.catalog_messages import Run
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
+from recell.formats.batches import split_by_length
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
@@ -92,10 +93,10 @@ class Selection:
             tasks = [
                 task
                 for table in await load_record(self.staging.contents, tree, list[TaskTable])
-                for task in zip(table.fingerprints, table.variants, table.results, strict=True)
+                for task in table.iterate_rows()
             ]
-            for start in range(0, len(tasks), ENTRY_BATCH_SIZE):
-                found = await self._find_entries(tasks[start : start + ENTRY_BATCH_SIZE])
+            for task_batch in split_by_length(tasks, ENTRY_BATCH_SIZE):
+                found = await self._find_entries(task_batch)
                 entries = await self._select_contents(
                     await self._exclusions.rewrite_effects(list(found.values()))
                 )

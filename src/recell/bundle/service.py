@@ -21,8 +21,8 @@ from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.content_client import BlobSource
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.imports import FIND_ATTACHED_BLOBS, GET_ATTACHED_BLOBS
-from recell.cluster.pipeline import split_by_size
 from recell.cluster.store_client import StoreClient
+from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import ClusterError, RecellError

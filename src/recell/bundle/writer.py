@@ -25,8 +25,9 @@ from recell.bundle.reader import map_requests
 from recell.bundle.table_of_contents import write_table
 from recell.bundle.transfer import EXPORT_PACK, ExportRequest, export_pack
 from recell.cluster.content_client import BlobStore
-from recell.cluster.pipeline import map_concurrently, split_by_size
+from recell.cluster.pipeline import map_concurrently
 from recell.cluster.store_client import StoreClient
+from recell.formats.batches import split_by_size
 from recell.formats.blob import Node, encode_blob
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.digest import Digest, hash_parts

@@ -9,8 +9,8 @@ from rich.filesize import decimal as format_size
 from recell.bundle.exporter import Exporter, abort_export, list_exports, preview_export
 from recell.bundle.selection import ExportOptions
 from recell.cli.bundle_output import print_line, print_section, print_summary, show_progress
-from recell.cli.cluster_options import print_table
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json, print_table
 from recell.client.session import Session, start_session
 from recell.cluster.catalog_messages import Pin
 from recell.formats.content import get_digest

@@ -9,7 +9,8 @@ from rich.filesize import decimal as format_size
 from recell.bundle.importer import Importer
 from recell.bundle.reader import BundleReader
 from recell.cli.bundle_output import print_differences, print_line, print_section, show_progress
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.embedded import resolve_cluster
 from recell.tracing.view import capture_view

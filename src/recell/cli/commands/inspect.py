@@ -8,7 +8,8 @@ from recell.bundle.reader import BundleReader
 from recell.bundle.summary import format_lock_file, summarize_bundle
 from recell.bundle.verification import verify_bundle
 from recell.cli.bundle_output import print_summary
-from recell.cli.options import json_option, print_json
+from recell.cli.options import json_option
+from recell.cli.output import print_json
 
 
 @click.command("inspect")

@@ -27,18 +27,30 @@ def get_store_status():
     return json.loads(run_recell("cluster", "status", "--json").stdout)["nodes"][0]
 
 
+def connect_client():
+    run_recell("list")
+    return get_store_status()
+
+
+def test_status_does_not_start_a_stopped_cluster(embedded_cluster):
+    connect_client()
+    run_recell("cluster", "down")
+    assert get_store_status()["state"] == "down"
+    assert embedded_cluster.get_pid("store-0") is None
+
+
 def test_concurrent_clients_start_one_cluster(embedded_cluster):
     with ThreadPoolExecutor(4) as executor:
-        pids = set(executor.map(lambda _: get_store_status()["pid"], range(4)))
+        pids = set(executor.map(lambda _: connect_client()["pid"], range(4)))
     assert pids == {embedded_cluster.get_pid("store-0")} != {None}
 
 
 def test_idle_cluster_exits_and_restarts_on_a_free_port(embedded_cluster, monkeypatch):
-    run_recell("cluster", "status", env={"RECELL_IDLE_TIMEOUT": 1})
+    run_recell("list", env={"RECELL_IDLE_TIMEOUT": 1})
     config = embedded_cluster.config
     wait_until(lambda: not any(embedded_cluster.get_pid(node.id) for node in config.nodes))
     with socket.create_server(split_address(config.store_addresses[0])):
-        status = get_store_status()
+        status = connect_client()
     assert status["pid"] and status["address"] != config.store_addresses[0]
     assert embedded_cluster.config.cluster_id == config.cluster_id
 

@@ -32,6 +32,13 @@ def resolve_cluster(path: str | os.PathLike[str] | None = None) -> ClusterConfig
     return load_config(path) if path else _start_embedded_cluster()
 
 
+def load_default_config() -> ClusterConfig:
+    """Like `resolve_cluster()`, but an embedded cluster that has stopped is not started again."""
+    if not os.environ.get("RECELL_CLUSTER") and (path := get_embedded_directory().cluster_file).exists():
+        return load_config(path)
+    return resolve_cluster()
+
+
 def find_cluster_directory(path: str | None = None) -> ClusterDirectory:
     """Return `path`, or else the directory of `$RECELL_CLUSTER`, or else that of the embedded cluster."""
     if not path and (cluster_file := os.environ.get("RECELL_CLUSTER")):

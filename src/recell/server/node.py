@@ -33,6 +33,7 @@ class Node:
         self._node = node
         self._server = Server(config.credential)
         self.services = ServiceGroup(self._server)
+        self._is_ready = False
         self._stop_event = asyncio.Event()
         self._drain_task: asyncio.Task[None] | None = None
 
@@ -96,5 +97,7 @@ class Node:
 
     def _get_status(self) -> NodeStatus:
         metrics = self.services.get_metrics()
-        state: NodeState = "draining" if self._drain_task else "up" if metrics["ready"] else "starting"
+        # A worker that loses one store node keeps running the tasks of the others.
+        self._is_ready = bool(metrics["ready"]) or (self._is_ready and "store" not in self._node.roles)
+        state: NodeState = "draining" if self._drain_task else "up" if self._is_ready else "starting"
         return replace(self._static_status, state=state, metrics=metrics)

@@ -18,7 +18,7 @@ from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
 from recell.cluster.deployment.planning import DEFAULT_REMOTE_SHELL, ClusterRequest, configure_cluster
 from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HostSpec, parse_hosts
-from recell.cluster.embedded import find_cluster_directory, resolve_cluster
+from recell.cluster.embedded import find_cluster_directory, load_default_config
 from recell.formats.errors import InvalidInputError
 from recell.server import coordinator_backup, launcher
 from recell.server.cluster_status import get_cluster_status
@@ -152,7 +152,7 @@ def restart_cluster(directory: ClusterDirectory, timeout: float) -> None:
 def print_status(directory_path: str | None, as_json: bool) -> None:
     """List the nodes and their states."""
     directory = find_cluster_directory(directory_path)
-    config = resolve_cluster(directory.cluster_file if directory_path else None)
+    config = load_config(directory.cluster_file) if directory_path else load_default_config()
     statuses = get_cluster_status(config, directory)
     if as_json:
         print_json(
@@ -219,4 +219,4 @@ def print_metrics() -> None:
     """Print every node's metrics in the Prometheus text format."""
     from recell.server.metrics import render_metrics
 
-    click.echo(render_metrics(get_cluster_status(resolve_cluster())), nl=False)
+    click.echo(render_metrics(get_cluster_status(load_default_config())), nl=False)

@@ -118,7 +118,8 @@ class ContentClient:
         blobs = await self._store.get_blobs(digests)
         for fallback in self.fallbacks:
             if absent := [index for index, blob in enumerate(blobs) if blob is None]:
-                for index, blob in zip(absent, await fallback([digests[i] for i in absent]), strict=True):
+                fetched = await fallback([digests[index] for index in absent])
+                for index, blob in zip(absent, fetched, strict=True):
                     blobs[index] = blob
 
         def decode_blobs() -> list[Node | None]:

@@ -13,9 +13,10 @@ from recell.cluster.credentials import get_expiry
 from recell.cluster.embedded import get_embedded_directory, get_home_directory, resolve_cluster
 from recell.fingerprint.environment import PYTHON, describe_differences, get_installed_versions
 from recell.formats.errors import AuthenticationError, RecellError
+from recell.notebook.dependencies import join_phrases
 from recell.server.administration import call_all_stores
 from recell.server.cluster_status import get_cluster_status
-from recell.server.process_resources import get_release
+from recell.server.node_description import get_release
 from recell.server.status import LIST_ENVIRONMENTS, NodeStatus
 from recell.tracing.tracer import start_tracer
 
@@ -134,6 +135,4 @@ def _check_environments(config: ClusterConfig) -> Finding:
 
 
 def _list_ids(nodes: Sequence[NodeStatus]) -> str:
-    return ", ".join(node.id for node in nodes[:5]) + (
-        f" and {len(nodes) - 5} more" if len(nodes) > 5 else ""
-    )
+    return join_phrases([node.id for node in nodes], limit=5)

@@ -13,12 +13,8 @@ from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.rpc.address import join_address, split_address
 from recell.rpc.server import Server
 from recell.server import assembly
-from recell.server.process_resources import (
-    ProcessMetrics,
-    create_data_directory,
-    get_release,
-    raise_descriptor_limit,
-)
+from recell.server.node_description import create_data_directory, get_release
+from recell.server.process_resources import ProcessMetrics, raise_descriptor_limit
 from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeState, NodeStatus
 

@@ -1,22 +1,14 @@
 """The limits and resource usage of a node process."""
 
 import contextlib
-import functools
-import importlib.metadata
-import os
 import resource
-import socket
 import time
-from pathlib import Path
 
 import psutil
 
 from recell.cluster.credentials import get_expiry
-from recell.cluster.deployment.machine import find_network_file_system
-from recell.formats.errors import InvalidInputError
 from recell.rpc.credential import Credential
 from recell.rpc.server import Server
-from recell.server.status import Volume
 
 _DESCRIPTOR_LIMIT = 65_536
 
@@ -36,24 +28,6 @@ class ProcessMetrics:
             "open_connections": len(self._server.peers),
             "certificate_expiry_seconds": self._expiry_time,
         }
-
-
-def create_data_directory(data_directory: str) -> Volume:
-    """Create `data_directory` if it is missing, and describe the volume that holds it."""
-    try:
-        os.makedirs(data_directory, mode=0o700, exist_ok=True)
-    except OSError as error:
-        raise InvalidInputError(f"cannot create data directory {data_directory}: {error.strerror}") from None
-    device = f"{socket.gethostname()}:{os.stat(data_directory).st_dev}"
-    return Volume(device, find_network_file_system(Path(data_directory)))
-
-
-@functools.cache
-def get_release() -> str:
-    try:
-        return importlib.metadata.version("recell")
-    except importlib.metadata.PackageNotFoundError:  # Running from a source tree on PYTHONPATH.
-        return "unknown"
 
 
 def raise_descriptor_limit() -> None:

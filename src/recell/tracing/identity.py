@@ -18,3 +18,8 @@ def observe_identity(subject: str, view: View) -> Observation:
     else:
         value = posix.uname().nodename if subject == HOST_NAME else str(posix.getuid())
     return Observation(ObservationKind.IDENTITY, subject, hash_parts(os.fsencode(value)))
+
+
+def hash_location(view: View) -> bytes:
+    """Return the state of a LOCATION observation."""
+    return hash_parts(os.fsencode(view.directory))

@@ -9,7 +9,7 @@ from recell.formats.trace import EffectKind, FileEffect, Observation, Observatio
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.identity import WORKING_DIRECTORY, observe_identity
 from recell.tracing.path_origins import match_origin
-from recell.tracing.paths import PathMapper, is_covered
+from recell.tracing.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.resolution import Trace, observe_location
 from recell.tracing.scope import suspend_tracing
 
@@ -36,9 +36,9 @@ def merge_observations(
         if item.kind is ObservationKind.ENVIRONMENT_VARIABLE:
             # The task saw another value only if the work assigned it.
             item = replace(item, state=get_variable_state(item.subject, view.environ))
-        path, separator, selector = item.subject.partition("//")
+        path = strip_selector(item.subject)
         if subject := find_derived_subject(path):
-            observations.add(replace(item, subject=subject + separator + selector))
+            observations.add(replace(item, subject=subject + item.subject.removeprefix(path)))
         observations.add(item)
     if any(find_derived_subject(effect.path) for effect in nested_effects):
         observations.add(observe_location(view))

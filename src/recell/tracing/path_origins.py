@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import AccessLog
-from recell.tracing.paths import iterate_ancestors
+from recell.tracing.paths import iterate_ancestors, strip_selector
 from recell.tracing.scope import state
 
 LITERAL = ""
@@ -40,14 +40,14 @@ def apply_origins(log: AccessLog) -> None:
     log.knows_location |= state.has_module_location
     log.derived_paths = {path: root for path, root in state.path_origins.items() if root}
     if log.derived_paths or state.value_origins:
-        paths = {item.subject.partition("//")[0] for item in log.inputs} | {item.path for item in log.writes}
+        paths = {strip_selector(item.subject) for item in log.inputs} | {item.path for item in log.writes}
         # A library examines and creates the parents of the path that it made absolute.
         parents = {
             parent: root for path, root in log.derived_paths.items() for parent in iterate_ancestors(path)
         }
         for item in log.inputs:
             if item.kind == ObservationKind.LISTING and item.state:
-                parents.pop(item.subject.partition("//")[0], None)
+                parents.pop(strip_selector(item.subject), None)
         for path in paths:
             if root := find_origin(path) or parents.get(path):
                 log.literal_paths.discard(path)

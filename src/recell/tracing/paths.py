@@ -95,6 +95,11 @@ def split_listing_subject(subject: str) -> tuple[str, str, list[str]]:
     return directory, pattern, excluded_names
 
 
+def strip_selector(subject: str) -> str:
+    """Return the directory of a listing subject, and any other path subject unchanged."""
+    return subject.partition(_SELECTOR_SEPARATOR)[0]
+
+
 def format_subject(subject: str) -> str:
     """Return a path subject as it is shown to users."""
     return subject.removeprefix(NOTEBOOK_ROOT + "/") or NOTEBOOK_ROOT

@@ -6,12 +6,12 @@ from collections.abc import Sequence
 
 import msgspec
 
-from recell.formats.digest import Buffer, hash_parts
+from recell.formats.digest import Buffer
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
-from recell.tracing.identity import observe_identity
+from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.paths import (
     NOTEBOOK_ROOT,
     PathMapper,
@@ -19,6 +19,7 @@ from recell.tracing.paths import (
     iterate_ancestors,
     make_listing_subject,
     split_listing_subject,
+    strip_selector,
 )
 from recell.tracing.programs import find_program, find_variable_subjects, uses_location
 from recell.tracing.scope import suspend_tracing
@@ -60,7 +61,7 @@ def resolve_trace(
 
 
 def observe_location(view: View) -> Observation:
-    return Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, hash_parts(os.fsencode(view.directory)))
+    return Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, hash_location(view))
 
 
 class _Resolver:
@@ -160,7 +161,7 @@ class _Resolver:
             return True
         if uses_location(self._log.commands):
             paths = [item.subject for item in self._log.inputs] + [item.path for item in self._log.writes]
-            if any(self._to_subject(path.partition("//")[0]).startswith("/") for path in paths):
+            if any(self._to_subject(strip_selector(path)).startswith("/") for path in paths):
                 return True
         names = [note.subject for note in self._log.notes if note.kind == NoteKind.ABSOLUTE_PATH]
         if not names:

@@ -5,7 +5,6 @@ import time
 from collections.abc import Iterable, Sequence
 
 from recell.formats.batches import split_by_length
-from recell.formats.digest import hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment_variables import get_variable_state
@@ -20,7 +19,7 @@ from recell.tracing.file_states import (
     pack_signature,
     read_link,
 )
-from recell.tracing.identity import observe_identity
+from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.paths import PathMapper, format_subject, split_listing_subject
 from recell.tracing.programs import find_program
 from recell.tracing.scope import suspend_tracing
@@ -157,7 +156,7 @@ class Validator:
                 case ObservationKind.IDENTITY:
                     return observe_identity(subject, self._view).state
                 case ObservationKind.LOCATION:
-                    return hash_parts(os.fsencode(self._view.directory))
+                    return hash_location(self._view)
                 case ObservationKind.DISTRIBUTION:
                     from recell.fingerprint.environment import get_version
 

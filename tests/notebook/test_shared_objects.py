@@ -65,10 +65,45 @@ def test_rebinding_without_mutation_ignores_aliases(project):
         ["class A: level = 0", "B = A\ndel A\nitem = B()", "B.level = 2", "print(item.level)"],
         ["class A: pass", "pass", "class B2(A): pass", "print(A.__subclasses__())"],
         ["class A: level = 0\nitem = A()", "A.level = 2", "class A: pass", "print(item.level)"],
+        ["class A: level = 0", "item = A()", "A.level = 2\ndel A", "print(item.level)"],
     ],
-    ids=["function_attribute", "renamed_class", "subclasses", "redefined_class"],
+    ids=["function_attribute", "renamed_class", "subclasses", "redefined_class", "deleted_class"],
 )
 def test_changed_definition_reaches_its_holders(project, cells):
     project.run(cells[:3])
     project.check(cells)
     project.check([cell.replace("2", "3") for cell in cells])
+
+
+# A value, an expression that shares its index, a change to that index, and what shows the change.
+SHARED_INDEXES = {
+    "pandas": (
+        "import pandas as pd\nbase = pd.Series([1], [5])",
+        "[base.index]",
+        "base.index.name = '{}'",
+        "derived[0].name",
+    ),
+    "xarray_item": (
+        DATASET,
+        "base.t.drop_vars('height') * 2",
+        "base.x.attrs['units'] = '{}'",
+        "derived.x.attrs",
+    ),
+    "xarray_assignment": (
+        DATASET,
+        "base.t.drop_vars('height') * 2",
+        "derived.x.attrs = dict(units='{}')",
+        "base.x.attrs",
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", SHARED_INDEXES)
+def test_change_to_a_shared_index_reaches_every_holder(project, kind):
+    base, derivation, change, expression = SHARED_INDEXES[kind]
+    start, show = [base, f"derived = {derivation}"], f"print({expression})"
+    project.run([base, f"import copy\nderived = copy.deepcopy({derivation})", change.format("km")])
+    project.run(start)
+    assert "km" in project.check([*start, change.format("km"), show], executed=[3, 4]).texts[3]
+    project.check([*start, change.format("km"), show + ";"], executed=[4])
+    project.check([*start, f"{change.format('m')}\n{show}"], executed=[3])

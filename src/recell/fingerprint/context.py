@@ -47,6 +47,7 @@ class Findings(msgspec.Struct):
     objects: dict[int, object] = {}
     borrowed: dict[int, object] = {}
     arrays: list[Any] = []
+    indexes: list[Any] = []
     attribute_dict_ids: set[int] = set()
     repeated_dict_ids: set[int] = set()
     # ids of mutable library defaults, which unrelated values share.

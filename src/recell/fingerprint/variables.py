@@ -23,7 +23,8 @@ class SerializedVariables(msgspec.Struct):
     `objects` has, by id, the mutable objects and owners of array memory that the group reaches, and
     `borrowed` the owners of its copy-on-write memory. Two groups are aliases if the `objects` of one
     meet the `objects` or `borrowed` of the other. `global_names` are the variables that its notebook
-    functions use, and those that hold its notebook classes.
+    functions use, and those that hold its notebook classes. `indexes` has its pandas indexes and xarray
+    index coordinates in the order of the payload; they are not part of `objects`.
     """
 
     payload: Payload
@@ -36,6 +37,7 @@ class SerializedVariables(msgspec.Struct):
     modules: set[str]
     local_modules: set[str]
     files: set[str]
+    indexes: list[Any]
 
 
 def serialize_variables(variables: Mapping[str, object], namespace: dict[str, Any]) -> SerializedVariables:
@@ -64,6 +66,7 @@ def serialize_variables(variables: Mapping[str, object], namespace: dict[str, An
         findings.modules - local_modules,
         local_modules,
         findings.files,
+        findings.indexes,
     )
 
 

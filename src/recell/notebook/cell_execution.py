@@ -106,10 +106,22 @@ class CellExecution:
 
         uses_plots = "matplotlib" in get_environment(modules)
         variables = self._capture_variables(read_names, local_modules, uses_plots)
-        if self._mark_definition_holders(variables):
+        if (
+            holders := (self._find_definition_holders(variables) | self._find_index_holders())
+            - tracker.writes
+        ):
+            # Each holder was saved with a copy of what the cell changed.
+            tracker.read_variables(holders)
+            tracker.writes |= {name for name in holders if not get_owner_module(name)}
             variables = self._capture_variables(
                 set(filter(is_tracked_name, tracker.reads)), local_modules, uses_plots
             )
+        runtime.variables.indexes.link_groups(
+            variables.groups,
+            variables.indexes,
+            self._state,
+            tracker.reads | variables.values.keys() - tracker.writes,
+        )
         for group in variables.groups:
             modules.update(*(variable.modules for variable in group.variables.values()))
         environment = get_environment(modules)
@@ -153,27 +165,33 @@ class CellExecution:
                 reasons.append(f"left the thread {thread.name} running")
         return reasons
 
-    def _mark_definition_holders(self, changes: VariableChanges) -> bool:
-        """Count the variables that hold a mutated class or function as written. Return if any do.
+    def _find_index_holders(self) -> set[str]:
+        """Return the variables that hold an index whose name or attributes the cell changed."""
+        holders: set[str] = set()
+        for name, position, _ in self._runtime.variables.indexes.find_mutated_indexes(
+            self._state, self.tracker.reads
+        ):
+            self._reads.add(Read(ReadKind.INDEX_HOLDERS, f"{name} {position}"))
+            holders.update(holder for holder, _ in self._state.list_index_holders(name, position))
+        return holders
 
-        Each was saved with a copy of the definition's attributes, which is now out of date.
-        """
+    def _find_definition_holders(self, changes: VariableChanges) -> set[str]:
+        """Return the variables that may hold a class or function that the cell mutated."""
         variables, namespace = self._state.get_variables(), self._runtime.shell.namespace
         holders: set[str] = set()
         for name in sorted(changes.mutated_names & variables.keys()):
-            value = changes.values[name]
+            value = self._runtime.variables.get_loaded_values()[name]
             if not variables[name].is_definition:
                 continue
-            if isinstance(value, type) and namespace.get(value.__qualname__) is value:
+            if isinstance(value, type) and (
+                value.__qualname__ == name or namespace.get(value.__qualname__) is value
+            ):
                 self._reads.add(Read(ReadKind.HOLDERS, value.__qualname__))
                 holders.update(self._state.list_holders(value.__qualname__))
             else:
                 self._setup.record_unrestorable_change(f"set an attribute of {name}")
                 holders.update(other for other, item in variables.items() if item.has_notebook_code)
-        holders -= self.tracker.reads | self.tracker.writes
-        self.tracker.read_variables(holders)
-        self.tracker.writes |= holders
-        return bool(holders)
+        return holders
 
     def _find_used_modules(self, read_names: set[str]) -> tuple[set[str], set[str]]:
         """Return the modules that the cell could use, and the local modules that it could have imported."""

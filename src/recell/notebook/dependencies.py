@@ -53,6 +53,9 @@ def _resolve_read(state: State, read: Read) -> Dependency:
             return Dependency(read, hash_parts(*sorted(map(str.encode, state.list_names(read.name)))))
         case ReadKind.HOLDERS:
             return Dependency(read, hash_parts(*map(str.encode, state.list_holders(read.name))))
+        case ReadKind.INDEX_HOLDERS:
+            name, position = read.name.rsplit(" ", 1)
+            return Dependency(read, hash_parts(repr(state.list_index_holders(name, int(position))).encode()))
         case ReadKind.SETTING:
             value = state.settings.get(read.name)
             return Dependency(read, hash_parts(value) if value else b"")
@@ -81,6 +84,8 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
             return f"state of module {name} changed" if name else "the set of variables changed"
         case ReadKind.HOLDERS:
             return f"the instances of {name} changed"
+        case ReadKind.INDEX_HOLDERS:
+            return f"the variables that share an index with {name.split()[0]} changed"
         case ReadKind.SETTING:
             return f"{name} changed"
         case ReadKind.IMPORT:

@@ -224,7 +224,6 @@ class Executor:
             step = self._engine.adopt_cell(index, source.text, self._engine.index.publish_cell(record, entry))
         except (ContentMissingError, SerializationError):
             return miss
-        self._keep_live_values(step, changes, [])
         return step
 
     def _import_while_waiting(self, tasks: TaskLog, sources: Iterable[CellSource]) -> None:
@@ -243,6 +242,9 @@ class Executor:
             if binding.origin is step.origin
             and (binding.group.content, *binding.group.variables) in own_groups
         }
+        for binding in values:
+            for name in binding.group.variables:
+                self.runtime.variables.indexes.add_variable(binding, name, changes.indexes[name])
         self.runtime.variables.discard_values(changes.mutated_bindings)
         self.runtime.adopt_values(step.state, values, setup)
 

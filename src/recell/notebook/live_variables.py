@@ -12,6 +12,7 @@ from recell.notebook.external_variables import install_external_values
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.namespace import Namespace
 from recell.notebook.records import get_owner_module
+from recell.notebook.shared_indexes import SharedIndexes
 from recell.notebook.state import Binding, State
 from recell.notebook.value_description import hash_live_values
 from recell.tracing.scope import suspend_tracing
@@ -48,6 +49,7 @@ class LiveVariables:
     ) -> None:
         self.namespace = namespace
         self.imports = imports
+        self.indexes = SharedIndexes()
         self.state = State()
         self._shell_values = shell_values
         self._store = store
@@ -66,6 +68,7 @@ class LiveVariables:
                 if names and all(name in members for name in names):
                     self._values[binding] = {name: members[name] for name in names}
             self._digests = {key: value for key, value in self._digests.items() if key in self._values}
+            self.indexes.retain_variables(self._values)
             self.state = state
             loaded = self.get_loaded_values()
             for name in self.collect_namespace_values().keys() - loaded.keys():
@@ -128,6 +131,8 @@ class LiveVariables:
             return
         values = install_external_values({name: values[name] for name in self.state.list_members(binding)})
         self._values[binding] = values
+        for name, value in values.items():
+            self.indexes.attach_loaded_value(binding, name, value, self.namespace.globals)
         if all(
             item.size <= MAX_REHASHED_SIZE and not item.error for item in binding.group.variables.values()
         ):

@@ -18,7 +18,7 @@ from recell.formats.merkle import build_tree
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.group_values import deserialize_group, serialize_group
 from recell.notebook.live_variables import LiveVariables
-from recell.notebook.records import CellRecord, Group, ReadKind, get_owner_module
+from recell.notebook.records import CellRecord, Group, IndexLink, ReadKind, get_owner_module
 from recell.notebook.value_description import describe_values
 from recell.notebook.variable_capture import VariableChanges
 
@@ -62,6 +62,11 @@ def rebase_record(
         members |= {name: value for name, value in present.items() if name not in own_names}
         changes.values |= members
         changes.add_group(describe_values(dict(sorted(members.items())), namespace), namespace)
+        for name, variable in changes.groups[-1].variables.items():
+            unchanged_links = {
+                item: IndexLink(name, item, True) for item in range(len(changes.indexes[name]))
+            }
+            variable.index_links = group.variables[name].index_links if name in derived else unchanged_links
     rebased = msgspec.structs.replace(
         record,
         groups=kept_groups + changes.groups,

@@ -11,12 +11,21 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.records import encode_record
 
 
+class IndexLink(NamedTuple):
+    """The index at `position` of the variable `name`, as it was before the cell or as the cell left it."""
+
+    name: str
+    position: int
+    is_earlier: bool
+
+
 class Variable(msgspec.Struct, omit_defaults=True):
     """The description of one value.
 
     `error` says why the value is not serializable; `digest` is then random.
     `global_names` are the globals that its notebook functions use, and `modules` the modules it references.
     `is_definition` marks a notebook class or function that other variables can hold outside its group.
+    `index_links` has, by position, the indexes that it shares (see shared_indexes.py).
     """
 
     digest: Digest
@@ -28,6 +37,7 @@ class Variable(msgspec.Struct, omit_defaults=True):
     modules: list[str] = []
     has_notebook_code: bool = False
     is_definition: bool = False
+    index_links: dict[int, IndexLink] = {}
 
 
 class Group(msgspec.Struct, omit_defaults=True):
@@ -63,6 +73,7 @@ class ReadKind(enum.IntEnum):
     LOCAL_MODULE = 7  # The source of the local module `name`.
     IMPORT = 8  # Whether an earlier cell imported the module `name`.
     HOLDERS = 9  # The set of variables that reference the class `name`.
+    INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
 
 
 class Read(NamedTuple):

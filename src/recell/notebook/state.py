@@ -4,7 +4,7 @@ from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 
 from recell.formats.digest import hash_parts
-from recell.notebook.records import CellRecord, Group, SetupAction, Variable, get_owner_module
+from recell.notebook.records import CellRecord, Group, IndexLink, SetupAction, Variable, get_owner_module
 
 
 @dataclass(eq=False)
@@ -18,12 +18,34 @@ class Origin:
     wait_until_saved: Callable[[], None] | None = None
 
 
+# Identifies an index by the cell, the variable and the position at which it first appeared.
+IndexToken = tuple[Origin, str, int]
+
+
 @dataclass(eq=False)
 class Binding:
     """One version of a group, compared by identity. Its members may be rebound one at a time."""
 
     group: Group
     origin: Origin
+
+    def __post_init__(self) -> None:
+        self.linked_tokens = {
+            (name, position): self._resolve_link(link)
+            for name, variable in self.group.variables.items()
+            for position, link in variable.index_links.items()
+        }
+
+    def get_index_token(self, name: str, position: int) -> IndexToken:
+        return self.linked_tokens.get((name, position), (self.origin, name, position))
+
+    def _resolve_link(self, link: IndexLink) -> IndexToken:
+        source = self.origin.state.bindings.get(link.name) if link.is_earlier else None
+        return (
+            source.get_index_token(link.name, link.position)
+            if source
+            else (self.origin, link.name, link.position)
+        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -82,6 +104,21 @@ class State:
         """Return the saved variables whose contents may include the attributes of the class `class_name`."""
         variables = self.get_variables().items()
         return sorted(name for name, item in variables if class_name in item.global_names and not item.error)
+
+    def list_index_holders(self, name: str, position: int) -> list[tuple[str, int]]:
+        """Return each variable and position that has the same index as `name` has at `position`."""
+        if name not in self.bindings:
+            return []
+        token = self.bindings[name].get_index_token(name, position)
+        candidates = {
+            token[1:],
+            *(key for binding in self.bindings.values() for key in binding.linked_tokens),
+        }
+        return sorted(
+            key
+            for key in candidates
+            if key[0] in self.bindings and self.bindings[key[0]].get_index_token(*key) == token
+        )
 
     def hash_aliases(self, name: str) -> bytes:
         """Return the identity of the group of `name`, or b"" if it shares no object with another variable."""

@@ -18,6 +18,7 @@ from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.notebook.group_values import serialize_group
 from recell.notebook.records import Variable
+from recell.notebook.shared_indexes import can_hold_indexes
 
 MAX_PREVIEW_LENGTH = 60
 # Bounds of the search through the references of an unserializable value.
@@ -44,6 +45,7 @@ class ValueDescription:
     tree: ContentTree | None = None
     sidecar: bytes = b""
     pickle: Buffer = b""
+    indexes: list[Any] = field(default_factory=list)
 
 
 def describe_values(values: dict[str, Any], namespace: dict[str, Any]) -> dict[str, ValueDescription]:
@@ -110,8 +112,9 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
         if variable.is_definition:
             # Loading a variable that is the definition itself resets its attributes.
             objects[id(values[0])] = values[0]
+    indexes = serialized.indexes if can_hold_indexes(variable) else []
     pickle = serialized.payload.frames[0]
-    return ValueDescription(variable, objects, serialized.borrowed, tree, serialized.sidecar, pickle)
+    return ValueDescription(variable, objects, serialized.borrowed, tree, serialized.sidecar, pickle, indexes)
 
 
 def _find_figure(value: Any) -> object:

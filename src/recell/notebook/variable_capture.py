@@ -20,12 +20,13 @@ class VariableChanges:
     """`values` has the live objects of `groups`, whose contents are `trees`. The trees alias the objects.
 
     `mutated_bindings` are the earlier groups whose objects the cell changed or made part of new values.
-    `mutated_names` are the variables that changed without being rebound.
+    `mutated_names` are the variables whose earlier values it changed.
     `inherited_names` is as in CellRecord.
     """
 
     groups: list[Group] = field(default_factory=list)
     values: dict[str, Any] = field(default_factory=dict)
+    indexes: dict[str, list[Any]] = field(default_factory=dict)
     trees: list[ContentTree] = field(default_factory=list)
     pickles: list[Buffer] = field(default_factory=list)
     deleted_names: list[str] = field(default_factory=list)
@@ -42,6 +43,7 @@ class VariableChanges:
             tree, sidecar = build_tree(serialized.payload), serialized.sidecar
         variables = {name: description.variable for name, description in members.items()}
         self.groups.append(Group(variables, tree.content if tree else NO_CONTENT, sidecar))
+        self.indexes |= {name: description.indexes for name, description in members.items()}
         self.pickles += [description.pickle for description in members.values()]
         if tree is not None:
             self.trees.append(tree)
@@ -94,12 +96,20 @@ def capture_variables(
             changes.mutated_bindings |= bindings
             changes.values |= {name: present[name] for name in names}
             changes.add_group({name: descriptions[name] for name in names}, namespace)
+    former = {
+        name: describe_value(previous[name], namespace)
+        for name in (rebound | unbound) & previous.keys() & read_names
+    }
     changes.mutated_names = set(filter(is_modified, inherited & descriptions.keys()))
-    released_names = (rebound | unbound) & previous.keys() & read_names
+    changes.mutated_names |= {
+        name for name in former if former[name].variable.digest != variables.get_live_digest(name)
+    }
+    # Unless a replaced value was mutated or lives on in a new one, its aliases make no difference.
     escaped_names = {
         name
-        for name in released_names
-        if _has_escaped(variables, name, previous[name], descriptions, rebound)
+        for name in former
+        if name in changes.mutated_names
+        or any(_are_aliases(former[name], descriptions[other]) for other in rebound)
     }
     changes.mutated_bindings |= {state.bindings[name] for name in escaped_names}
     if not (
@@ -112,21 +122,8 @@ def capture_variables(
     return changes
 
 
-def _has_escaped(
-    variables: LiveVariables,
-    name: str,
-    value: object,
-    descriptions: dict[str, ValueDescription],
-    rebound: set[str],
-) -> bool:
-    """Return whether the former `value` of `name` was mutated or is part of a `rebound` variable.
-
-    Otherwise the cell's effect is the same whatever other variables share objects with that value.
-    """
-    former = describe_value(value, variables.namespace.globals)
-    return former.variable.digest != variables.get_live_digest(name) or any(
-        len(_partition_by_sharing({"": former, other: descriptions[other]})) == 1 for other in rebound
-    )
+def _are_aliases(first: ValueDescription, second: ValueDescription) -> bool:
+    return len(_partition_by_sharing({"first": first, "second": second})) == 1
 
 
 def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> None:

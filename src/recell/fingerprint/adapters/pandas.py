@@ -77,6 +77,7 @@ def _reduce_extension_array(array: Any, encoder: Encoder) -> Reduction | Referen
 
 @register_reducer(pandas.Index, subclasses=True)
 def _reduce_index(index: Any, encoder: Encoder) -> Reduction | Reference:
+    encoder.findings.indexes.append(index)
     return _reduce_parts(index, lambda part: Unaliased(_borrow_values(part)), Sharing.IGNORED)
 
 

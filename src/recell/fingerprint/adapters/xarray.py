@@ -39,6 +39,8 @@ def _get_fields(value: object) -> dict[str, Any]:
 def _reduce_container(value: object, encoder: Encoder) -> Reduction:
     """Every derived array shares its index coordinates and attribute values, so they are not aliases."""
     fields, is_index = _get_fields(value), isinstance(value, xarray.IndexVariable)
+    if is_index:
+        encoder.findings.indexes.append(value)
     fields.pop("_cache", None)
     if fields.get("_close") and _is_in_memory(value):
         fields["_close"] = None  # It leads to the file, which a loaded dataset no longer needs.

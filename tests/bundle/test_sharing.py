@@ -81,6 +81,12 @@ def test_export_does_not_overwrite_other_files(author, bundle_path):
     assert author.name not in author.run_command("export", "--list").stdout
 
 
+def test_finished_export_with_exclusions_can_be_repeated(author, bundle_path):
+    author.run(["token = 'abcdefgh'", "x = len(token)"])
+    command = ("export", author.name, bundle_path, "--exclude-variable", "token")
+    assert run_json(author, *command)["digest"] == run_json(author, *command)["digest"]
+
+
 def test_r17_lazy_dataset_is_remapped_to_the_partners_data_root(author, partner, bundle_path, tmp_path):
     import xarray
 

@@ -20,7 +20,7 @@ from recell.cluster.catalog_messages import Pin, PinKind, Run
 from recell.cluster.imports import ImportDetails
 from recell.cluster.store_client import StoreClient
 from recell.formats.blob import Node
-from recell.formats.content import get_digest, make_stored_content
+from recell.formats.content import Content, get_digest, make_stored_content
 from recell.formats.digest import hash_parts
 from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.merkle import StreamTree
@@ -111,8 +111,8 @@ class Exporter:
         """Write the bundle of the pinned `run`, then release the pin."""
         selection = Selection(self._store, run, self._options)
         try:
-            await asyncio.to_thread(self._check_location, run)
             await selection.load_checkpoint()
+            await asyncio.to_thread(self._check_location, {run.checkpoint, selection.checkpoint})
             writer = await asyncio.to_thread(BundleWriter, self._location, self._export_id)
         except (InvalidInputError, BundleAccessError, ContentMissingError):
             if self._is_first_attempt:
@@ -152,13 +152,13 @@ class Exporter:
             selection.list_warnings(),
         )
 
-    def _check_location(self, run: Run) -> None:
-        """Refuse to overwrite anything but an attempt of this export, or a bundle of the same checkpoint."""
+    def _check_location(self, checkpoints: set[Content]) -> None:
+        """Refuse to overwrite anything but an attempt of this export, or a bundle of one of `checkpoints`."""
         location = self._location
         names = [name for name in location.list_files() if not name.startswith(f"{MARKER_NAME}.")]
         if not names or location.read_file(MARKER_NAME, MAX_MARKER_SIZE) == self._export_id.encode():
             return
-        if MANIFEST_NAME not in names or read_manifest(location)[0].checkpoint != run.checkpoint:
+        if MANIFEST_NAME not in names or read_manifest(location)[0].checkpoint not in checkpoints:
             raise InvalidInputError(f"{location.url} is not empty; export to a new location")
 
     async def _list_new_inputs(self, selection: Selection) -> list[Observation]:

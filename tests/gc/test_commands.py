@@ -112,3 +112,12 @@ def test_c16_runs_lose_nothing_to_continuous_gc_and_a_killed_node(private_cluste
         runs.result()
     assert run_json(project, "fsck")["problems"] == []
     assert not project.check([*make_cells(4), "print(sum(map(len, data.result())))"]).counts
+
+
+def test_prune_and_delete_accept_a_short_name(private_cluster, project):
+    name = f"{private_cluster.config.credential.user}/short"
+    project.run(["x = 1"], "--name", name)
+    assert f"Pruned {name}." in project.run_command("prune", "short", "--keep", "1").stdout
+    result = project.run_command("--cluster", private_cluster.cluster_file, "delete", "short")
+    assert f"Deleted {name}." in result.stdout
+    assert "no notebook named 'short'" in project.run_command("delete", "short", exit_code=2).stderr

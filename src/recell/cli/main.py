@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 from recell.cli import commands
+from recell.cli.options import cluster_option
 from recell.formats.errors import InvalidInputError, RecellError
 
 
@@ -37,6 +38,7 @@ def _find_command_modules() -> dict[str, str]:
 
 
 @click.group(cls=LazyGroup, name="recell")
+@cluster_option
 @click.version_option(package_name="recell")
 def main() -> None:
     """Run notebooks, rerunning only the cells and tasks that an edit affects."""

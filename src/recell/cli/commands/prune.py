@@ -3,8 +3,7 @@
 import click
 
 from recell.cli.options import cluster_option
-from recell.cli.store_access import run_with_store
-from recell.cluster.catalog_client import CatalogClient
+from recell.cli.pruning import prune_notebook
 
 
 @click.command("prune")
@@ -15,5 +14,5 @@ from recell.cluster.catalog_client import CatalogClient
 @cluster_option
 def command(name: str, keep_count: int) -> None:
     """Drop the checkpoints of NAME, except those of its last N runs."""
-    dropped_count = run_with_store(lambda store: CatalogClient(store).prune(name, keep_count))
+    name, dropped_count = prune_notebook(name, keep_count)
     click.echo(f"Pruned {name}. Runs dropped: {dropped_count}. `recell gc` reclaims their data.")

@@ -79,3 +79,10 @@ The aims were 2 times Dask cold and 10 times on an edit, and each large workload
 costly step to reuse: its edit rereads the files, and about half of the wait is xarray opening files and building
 the graph. The filtered cold run is mostly the median filter, which both tools have to run. The same edit as a
 whole `recell run` command, with imports and checkpointing, takes 5.6 s (5.2 to 5.9) and 5.3 s (5.0 to 5.4).
+
+## A test count that meant little
+
+The first runs of Dask's own suites passed over 5,700 tests in under two minutes. `assert_eq` defaults to the
+synchronous scheduler, so most of them never reached recell. With that default replaced, 3,692 failed, nearly all
+because the helper reads a persisted graph's entries and expects a `result` method. docs/dask.md has the count
+with that method added.

@@ -1,0 +1,1 @@
+"""Runs Dask graphs and `distributed` calls as memoized tasks."""

@@ -6,7 +6,6 @@ from recell.cluster.catalog_client import CatalogClient, CatalogTransport
 from recell.cluster.content_client import ContentClient
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
-from recell.formats.records import decode_record
 from recell.formats.trace import FileEffect, Observation
 from recell.rpc.method import Method
 
@@ -31,7 +30,7 @@ async def load_assumed_inputs(
 ) -> list[Observation]:
     for record in await catalog.list_imports():
         if record.namespace == namespace and record.details:
-            return decode_record((await contents.get([record.details]))[0], ImportDetails).assumed_inputs
+            return (await contents.load_records([record.details], ImportDetails))[0].assumed_inputs
     return []
 
 

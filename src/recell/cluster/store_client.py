@@ -9,6 +9,7 @@ from recell.cluster.concurrency import run_concurrently
 from recell.cluster.config import ClusterConfig
 from recell.cluster.placement import NodeId, ObjectName, Placement
 from recell.cluster.store_router import DISCOVERY_TIMEOUT, StoreRouter
+from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
@@ -86,9 +87,8 @@ class StoreClient(StoreRouter):
         digests = [blob.digest for blob in blobs]
 
         async def send_batch(address: str, batch: list[Blob]) -> list[None]:
-            await self._call_pipelined(
-                address, messages.PUT_BLOBS, messages.PutBlobsRequest, messages.split_blobs(batch)
-            )
+            parts = list(split_by_size(batch, messages.measure_blob, messages.BLOB_BATCH_BYTES))
+            await self._call_pipelined(address, messages.PUT_BLOBS, messages.PutBlobsRequest, parts)
             return [None] * len(batch)
 
         await self.route_items(digests, blobs, send_batch)
@@ -130,7 +130,7 @@ class StoreClient(StoreRouter):
         items: Sequence[Item],
     ) -> list[Result]:
         async def send_batch(address: str, batch: list[Item]) -> list[Result]:
-            parts = [batch[start : start + MAX_BATCH_SIZE] for start in range(0, len(batch), MAX_BATCH_SIZE)]
+            parts = split_by_length(batch, MAX_BATCH_SIZE)
             responses = await self._call_pipelined(address, method, create_request, parts)
             return [result for response in responses for result in response]
 

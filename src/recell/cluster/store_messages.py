@@ -65,19 +65,6 @@ GET_PLACEMENT = Method("store.get_placement", None, Placement)
 CHANGE_MEMBER = Method("store.change_member", MemberRequest, None)
 
 
-def split_blobs(blobs: list[Blob]) -> list[list[Blob]]:
-    """Split `blobs`, in order, into batches of about BLOB_BATCH_BYTES."""
-    batches: list[list[Blob]] = []
-    byte_count = BLOB_BATCH_BYTES
-    for blob in blobs:
-        if byte_count >= BLOB_BATCH_BYTES:
-            batches.append([])
-            byte_count = 0
-        batches[-1].append(blob)
-        byte_count += measure_blob(blob)
-    return batches
-
-
 def measure_blob(blob: Blob) -> int:
     """Return the approximate encoded size of `blob` in bytes."""
     return len(blob.digest) + len(blob.children) + len(blob.data)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import cast
 
 import msgspec
@@ -24,12 +24,12 @@ from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.planner import plan_member_change
 from recell.cluster.replication.primary import Primary
 from recell.cluster.replication.reconciler import Reconciler
-from recell.cluster.replication.records import decode_joined_records, decode_records
+from recell.cluster.replication.records import decode_joined_records
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_client import MAX_BATCH_SIZE, StoreClient
 from recell.formats.digest import Digest
-from recell.formats.entry import Entry, EntryKind, Key
+from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
@@ -134,7 +134,8 @@ class StoreService:
             "store_placement_version": self.placement.version,
             "store_primary_partitions": len(self._tracker.primary_indexes),
             "store_unavailable_partitions": unavailable_count,
-            "store_recovering_partitions": sum(not p.is_clean for p in partitions) - unavailable_count,
+            "store_recovering_partitions": sum(not partition.is_clean for partition in partitions)
+            - unavailable_count,
             "store_lookups_total": self._lookup_count,
             "store_publishes_total": self._publish_count,
             "store_received_blob_bytes_total": self._received_blob_bytes,
@@ -160,18 +161,6 @@ class StoreService:
     async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]:
         self._publish_count += len(items)
         return await self._primary.publish(items, gc_epoch)
-
-    def scan_entries(
-        self, index: int, after: Key = b"", kinds: Iterable[EntryKind] = EntryKind
-    ) -> list[tuple[Key, list[Entry]]]:
-        """Return the next page of a partition's local records, committed or not. [] marks the end.
-
-        An empty entry list is a tombstone.
-        """
-        rows = self.storage.engine.scan_records(self.placement.get_prefixes(index), after, kinds=kinds)
-        return list(
-            zip([key for key, _ in rows], decode_records([record for _, record in rows]), strict=True)
-        )
 
     async def delete(self, keys: Sequence[Key], digests: Sequence[Digest]) -> None:
         """Delete locally before the first suspension. Return once that and all earlier writes are committed.

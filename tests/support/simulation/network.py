@@ -134,10 +134,6 @@ class SimulatedConnection:
         else:
             self._close_callbacks.append(callback)
 
-    def remove_close_callback(self, callback) -> None:
-        if callback in self._close_callbacks:
-            self._close_callbacks.remove(callback)
-
     def raise_if_closed(self) -> None:
         if self.is_closed:
             raise ConnectionLostError(f"{self.address}: connection closed")

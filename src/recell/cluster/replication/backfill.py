@@ -47,7 +47,9 @@ class Backfill:
         while True:
             partitions = self._tracker.placement.partitions
             epochs = {
-                i: partitions[i].epoch for i in self._tracker.primary_indexes if not partitions[i].is_clean
+                index: partitions[index].epoch
+                for index in self._tracker.primary_indexes
+                if not partitions[index].is_clean
             }
             self.recovered_epochs = dict(self.recovered_epochs.items() & epochs.items())
             if len(self.recovered_epochs) == len(epochs):

@@ -56,7 +56,9 @@ class Holdings:
             for index, partition in enumerate(placement.partitions)
             if is_member and self._node_id in partition.holders
         }
-        rejoined = [i for i, epoch in join_epochs.items() if self._join_epochs.get(i, epoch) != epoch]
+        rejoined = [
+            index for index, epoch in join_epochs.items() if self._join_epochs.get(index, epoch) != epoch
+        ]
         for index in rejoined:
             for _ in self._erase_record_pages(index):
                 await asyncio.sleep(0)
@@ -81,7 +83,9 @@ class Holdings:
         pages, join_epoch = self._erase_record_pages(index), self._join_epochs[index]
         while not self._is_held(index) and self._join_epochs[index] == join_epoch:
             if not next(pages, 0):
-                self._save_join_epochs({i: epoch for i, epoch in self._join_epochs.items() if i != index})
+                self._save_join_epochs(
+                    {other: epoch for other, epoch in self._join_epochs.items() if other != index}
+                )
                 return
             await asyncio.sleep(_RELEASE_DELAY)
 

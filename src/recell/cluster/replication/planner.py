@@ -32,7 +32,9 @@ def plan_placement(
     if members != placement.members or placement.is_restored:
         planner = _EpochPlanner(placement, members, lost_disks, version)
         assignable = {node_id: member for node_id, member in members.items() if not member.is_draining}
-        targets = assign_targets([p.target for p in partitions], assignable, placement.replica_count)
+        targets = assign_targets(
+            [partition.target for partition in partitions], assignable, placement.replica_count
+        )
         partitions = [
             planner.plan_partition(replace(partition, target=targets[index]), index)
             for index, partition in enumerate(partitions)
@@ -51,7 +53,9 @@ def plan_member_change(placement: Placement, node_id: NodeId, action: MemberActi
             return placement
         raise InvalidInputError(f"There is no store node {node_id!r}; the nodes are {', '.join(members)}")
     if action == "remove":
-        is_drained = member.is_draining and not any(node_id in p.holders for p in placement.partitions)
+        is_drained = member.is_draining and not any(
+            node_id in partition.holders for partition in placement.partitions
+        )
         if member.is_up and not is_drained:
             raise InvalidInputError(f"Store node {node_id} is up; drain it before removing it")
         del members[node_id]

@@ -154,7 +154,9 @@ class Replicator:
     def _apply_placement(self) -> None:
         """Close the streams that carry only writes of ended epochs."""
         placement, primary_indexes = self._tracker.placement, self._tracker.primary_indexes
-        continuing = {i for i in primary_indexes if placement.partitions[i].epoch <= self._placement_version}
+        continuing = {
+            index for index in primary_indexes if placement.partitions[index].epoch <= self._placement_version
+        }
         backups = self._list_backups(continuing)
         for stream_key in [stream_key for stream_key in self._streams if stream_key[0] not in backups]:
             self._streams.pop(stream_key).close()

@@ -121,14 +121,17 @@ class PlacementTracker:
         """Raise NotPrimaryError unless this node has led these partitions in one epoch since `version`."""
         placement = self.placement
         if not self.primary_indexes.issuperset(indexes) or (
-            version != placement.version and any(placement.partitions[i].epoch > version for i in indexes)
+            version != placement.version
+            and any(placement.partitions[index].epoch > version for index in indexes)
         ):
             raise NotPrimaryError(f"{self.node_id} is not the primary under placement {placement.version}")
 
     def check_holder(self, indexes: Collection[int], version: int) -> None:
         """Raise NotPrimaryError unless this node has held these partitions in one epoch since `version`."""
         partitions = [self.placement.partitions[index] for index in indexes]
-        if not self.is_member or any(p.epoch > version or self.node_id not in p.holders for p in partitions):
+        if not self.is_member or any(
+            partition.epoch > version or self.node_id not in partition.holders for partition in partitions
+        ):
             raise NotPrimaryError(f"placement {version} is outdated at {self.node_id}")
 
     async def _adopt_snapshot(self) -> None:

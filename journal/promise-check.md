@@ -73,6 +73,18 @@ reclaimed 27,378 entries. A fault schedule needs gaps of 30 s or so to test GC, 
    not finished after 240 s, against 14 s for the main cluster. Marks now carry their namespace.
 3. **A command that starts while every store node is restarting fails** with "The cluster is unreachable", whereas running commands
    wait. 19 operations failed with that message. P5 allows it, and it is unchanged.
-4. **On one machine, a paused node can hold the SQLite coordinator's write lock.** The fence scenario once saw no failover for 300 s after
-   it paused the controller, and its script waited without an error. Pausing the controller inside a transaction reproduces that. It costs
-   only time and is listed as a limit. The scenario needs a failover, so it now holds the lock itself while it pauses the nodes.
+4. **On one machine, a paused node could hold the SQLite coordinator's write lock.** The fence scenario once saw no failover for 300 s
+   after it paused the controller, and its script waited without an error. Commit ff2fc37 made the scenario avoid such pauses, which hid
+   the defect and is reverted. Transactions now run in a child process that uses its pipes only between transactions.
+
+   | Three alternating runs at load average 41 on 32 cores | In the node | In a child process |
+   | --- | --- | --- |
+   | Failover within 15 s of pausing the controller while the lock was held (one run) | No | Yes |
+   | `test_paused_writer_does_not_block_other_writers` (one run) | Fails | Passes |
+   | Create and open, ms | 5, 14, 23 | 34, 71, 28 |
+   | Median write, ms | 0.79, 0.75, 0.78 | 0.93, 0.87, 1.06 |
+   | Median read, ms | 0.13, 0.15, 0.16 | 0.20, 0.13, 0.30 |
+   | Additional resident memory, MiB | 0 | 12 |
+
+   A shorter lock timeout was not tried, because SQLite cannot take a lock from a live process. For the same reason, stopping the child
+   itself, by its pid or with a cgroup freezer, can still block writes. It has its own session, so job control does not reach it.

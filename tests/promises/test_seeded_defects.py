@@ -2,7 +2,6 @@
 
 import contextlib
 import signal
-import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -99,13 +98,10 @@ def test_former_primary_publishes_after_a_failover(start_run, defect):
         )
         marker = cluster.path / ISOLATION_MARKER.format(node_id=primary)
         marker.touch()
-        with contextlib.closing(sqlite3.connect(cluster.config.coordinator.path, timeout=60)) as database:
-            # A node that is paused while it holds the coordinator's write lock prevents the failover.
-            database.execute("BEGIN IMMEDIATE")
-            for node_id in store_ids:
-                cluster.pause_node(node_id)
-            barrier.unlink()
-            time.sleep(DELIVERY_DELAY)
+        for node_id in store_ids:
+            cluster.pause_node(node_id)
+        barrier.unlink()
+        time.sleep(DELIVERY_DELAY)
         cluster.pause_node("worker-0")
         for node_id in set(store_ids) - {primary}:
             cluster.resume_node(node_id)

@@ -1,73 +1,77 @@
-"""The coordinator of a single-machine cluster: one SQLite database, shared by its store nodes."""
+"""The coordinator of a single-machine cluster: one SQLite database, shared by its store nodes.
+
+Transactions run in a child process. A node that held the database's write lock itself while it was paused
+would block the other nodes' commits, including the one that fails it over.
+"""
 
 import asyncio
-import sqlite3
+import contextlib
+import pickle
+import subprocess
+import sys
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from recell.cluster import coordinator_sqlite_child
 from recell.cluster.coordinator import Coordinator, Record, Snapshot
+from recell.cluster.coordinator_sqlite_child import Request, Response
 from recell.formats.errors import ClusterUnavailableError
-
-_LOCK_TIMEOUT = 5.0
-_SCHEMA = """
-PRAGMA journal_mode = WAL;
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL);
-CREATE TABLE IF NOT EXISTS state AS SELECT 1 AS revision;
-COMMIT;
-"""
 
 
 class SqliteCoordinator(Coordinator):
-    """`path` may be `:memory:`."""
+    """Creates the database at `path` if it is absent. A child process that dies is replaced."""
 
     def __init__(self, path: str) -> None:
-        self._path = path
+        self._path = Path(path).absolute()
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="coordinator")
+        self._child: subprocess.Popen[bytes] | None = None
         try:
-            self._database = sqlite3.connect(
-                path, timeout=_LOCK_TIMEOUT, isolation_level=None, check_same_thread=False
-            )
-            self._database.execute("PRAGMA synchronous = FULL")
-            if not self._database.execute("SELECT 1 FROM sqlite_master WHERE name = 'state'").fetchall():
-                self._database.executescript(_SCHEMA)
-        except sqlite3.Error as error:
-            raise ClusterUnavailableError(f"cannot open coordinator database {path}: {error}") from None
+            self._send_request(({}, {}, ()), open_mode="rwc")
+        except ClusterUnavailableError:
+            self.close()
+            raise
 
     def close(self) -> None:
         self._executor.shutdown()
-        self._database.close()
+        self._stop_child()
 
     async def _execute_transaction(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
     ) -> Snapshot | None:
-        try:
-            return await asyncio.get_running_loop().run_in_executor(
-                self._executor, self._run_statements, conditions, writes, read_prefixes
-            )
-        except sqlite3.Error as error:
-            raise ClusterUnavailableError(f"coordinator database {self._path}: {error}") from None
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executor, self._send_request, (conditions, writes, read_prefixes)
+        )
 
-    def _run_statements(
-        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
-    ) -> Snapshot | None:
-        execute = self._database.execute
-        with self._database:
-            execute("BEGIN IMMEDIATE" if writes else "BEGIN")
-            for key, expected_revision in conditions.items():
-                row = execute("SELECT revision FROM records WHERE key = ?", (key.encode(),)).fetchone()
-                if (row[0] if row else 0) != expected_revision:
-                    return None
-            if writes:
-                execute("UPDATE state SET revision = revision + 1")
-            (revision,) = execute("SELECT revision FROM state").fetchone()
-            for key, value in writes.items():
-                if value is None:
-                    execute("DELETE FROM records WHERE key = ?", (key.encode(),))
-                else:
-                    execute("REPLACE INTO records VALUES (?, ?, ?)", (key.encode(), value, revision))
-            rows = []
-            for prefix in read_prefixes:
-                bounds = (prefix.encode(), prefix.encode() + b"\xff")  # UTF-8 never contains 0xff.
-                rows += execute("SELECT * FROM records WHERE key >= ? AND key < ?", bounds).fetchall()
-        return Snapshot(revision, {key.decode(): Record(*fields) for key, *fields in sorted(rows)})
+    def _send_request(self, request: Request, open_mode: str = "rw") -> Snapshot | None:
+        """With `open_mode` "rw", a new child does not replace a deleted database with an empty one."""
+        try:
+            child = self._child = self._child or self._start_child(open_mode)
+            assert child.stdin is not None and child.stdout is not None
+            child.stdin.write(pickle.dumps(request))
+            child.stdin.flush()
+            response: Response | Exception = pickle.load(child.stdout)
+        except (OSError, EOFError, pickle.UnpicklingError) as error:
+            self._stop_child()
+            raise ClusterUnavailableError(f"coordinator process for {self._path} failed: {error}") from None
+        if isinstance(response, Exception):
+            raise ClusterUnavailableError(f"coordinator database {self._path}: {response}")
+        if response is None:
+            return None
+        revision, rows = response
+        return Snapshot(revision, {row[0].decode(): Record(*row[1:]) for row in rows})
+
+    def _start_child(self, open_mode: str) -> "subprocess.Popen[bytes]":
+        uri = f"{self._path.as_uri()}?mode={open_mode}"
+        return subprocess.Popen(
+            [sys.executable, "-P", "-S", coordinator_sqlite_child.__file__, uri],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            start_new_session=True,  # Job control signals the node's whole process group.
+        )
+
+    def _stop_child(self) -> None:
+        child, self._child = self._child, None
+        if child is not None:
+            with contextlib.suppress(BrokenPipeError), child:
+                child.communicate(pickle.dumps(None))

@@ -87,6 +87,16 @@ def test_finished_export_with_exclusions_can_be_repeated(author, bundle_path):
     assert run_json(author, *command)["digest"] == run_json(author, *command)["digest"]
 
 
+def test_bundle_has_no_value_of_an_earlier_run(author, partner, bundle_path):
+    for token in ("earlier-secret", ""):
+        cells = [f"token = {token!r}", "is_set = bool(token)"]
+        author.run(cells)
+    author.run_command("export", author.name, bundle_path)
+    assert b"earlier-secret" not in read_uncompressed(bundle_path)
+    partner.run_command("import", bundle_path, "--name", partner.name)
+    partner.check(cells, executed=[])
+
+
 def test_r17_lazy_dataset_is_remapped_to_the_partners_data_root(author, partner, bundle_path, tmp_path):
     import xarray
 

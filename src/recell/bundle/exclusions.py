@@ -1,4 +1,4 @@
-"""Rewriting records so that excluded variables and files do not leave the site."""
+"""Rewriting records so that exclusions and the values of earlier runs do not leave the site."""
 
 import fnmatch
 from collections.abc import Iterable, Sequence
@@ -10,6 +10,7 @@ from recell.bundle.records import CheckpointRecords, load_record, load_records
 from recell.cluster.content_client import ContentClient
 from recell.formats.checkpoint import IndexedEntry, encode_checkpoint
 from recell.formats.content import Content
+from recell.formats.digest import Digest
 from recell.formats.entry import Entry, EntryKind
 from recell.formats.errors import InvalidInputError
 from recell.formats.records import encode_record
@@ -53,7 +54,7 @@ class Exclusions:
             )
 
     async def rewrite_checkpoint(self, records: CheckpointRecords) -> Content | None:
-        """Return the checkpoint to export, or None if nothing is excluded."""
+        """Return the checkpoint to export, or None if it needs no change."""
         checkpoint, source = records.checkpoint, records.source
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
         cells = list(map(self._remove_copies, cells))
@@ -68,8 +69,8 @@ class Exclusions:
         if modules != source.modules:
             (content,) = await self._client.put([encode_record(replace(source, modules=modules))])
             checkpoint = replace(checkpoint, source=content)
-        if entries != checkpoint.cells:
-            index_entries = await self._rewrite_index_entries(records, cells, entries)
+        index_entries = await self._rewrite_index_entries(records, cells, entries)
+        if (entries, index_entries) != (checkpoint.cells, checkpoint.index_entries):
             checkpoint = replace(checkpoint, cells=entries, index_entries=index_entries)
         if checkpoint is records.checkpoint:
             return None
@@ -131,13 +132,14 @@ class Exclusions:
     ) -> list[IndexedEntry]:
         reusable = [index for index, cell in enumerate(cells) if not cell.volatile_reasons]
         rewritten = {records.checkpoint.cells[index]: entries[index] for index in reusable}
+        examples = {_identify_reads(cell.code, cell.dependencies): cell.dependencies for cell in cells}
         result = []
         for item in records.checkpoint.index_entries:
             if item.kind is EntryKind.CELL_READS:
-                # The example comes from the first execution of this source, and has previews too.
-                example = await load_record(self._client, item.entry.result, list[Dependency])
-                cleared = self._remove_copies(CellRecord(b"", example)).dependencies
-                (content,) = await self._client.put([encode_record(cleared)])
+                # The stored example is from the first execution of this source, and previews its values.
+                stored = await load_record(self._client, item.entry.result, list[Dependency])
+                example = examples[_identify_reads(item.fingerprint, stored)]
+                (content,) = await self._client.put([encode_record(example)])
                 result.append(replace(item, entry=replace(item.entry, result=content)))
             elif item.entry in rewritten:
                 result.append(replace(item, entry=rewritten[item.entry]))
@@ -147,3 +149,7 @@ class Exclusions:
         matched = {pattern for pattern in patterns for name in names if fnmatch.fnmatchcase(name, pattern)}
         self._unused_patterns -= matched
         return bool(matched)
+
+
+def _identify_reads(code: Digest, dependencies: list[Dependency]) -> tuple[object, ...]:
+    return (code, *(item.read for item in dependencies))

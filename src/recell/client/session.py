@@ -86,7 +86,7 @@ class Session:
         from recell.tracing.effects import install_effects
 
         for path in install_effects(effects, view or self.get_view(), self.store, self.digests):
-            self.notify(f"replaced a file whose content was not in the store; its backup is {path}")
+            self.notify(f"replaced or deleted {os.path.basename(path)}; its previous content is in {path}")
 
     def use_namespace(self, namespace: str) -> None:
         """Consult the entries and assumed inputs of an import before the shared index."""

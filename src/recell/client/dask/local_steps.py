@@ -11,6 +11,7 @@ from recell.client.dask.expressions import compile_code
 from recell.client.dask.futures import gather_futures
 from recell.client.dask.graph import Graph, Node
 from recell.client.refs import Ref, RefList
+from recell.formats.batches import split_by_size
 from recell.formats.content import get_size
 
 MAX_PREFETCH_SIZE = 64 * 2**20
@@ -46,15 +47,11 @@ class _PrefetchingValues(dict[Node, Any]):
 
     def __init__(self, results: dict[Node, Ref]) -> None:
         self._results = results
-        sizes = map(get_size, RefList(results.values()).get_contents())
-        self._unfetched = deque(zip(results, sizes, strict=True))
+        sizes = dict(zip(results, map(get_size, RefList(results.values()).get_contents()), strict=True))
+        self._unfetched = split_by_size(sizes, sizes.__getitem__, MAX_PREFETCH_SIZE)
 
     def __missing__(self, node: Node) -> Any:
-        batch, batch_size = [], 0
-        while self._unfetched and batch_size < MAX_PREFETCH_SIZE:
-            next_node, size = self._unfetched.popleft()
-            batch.append(next_node)
-            batch_size += size
+        batch = next(self._unfetched, [])
         fetched = dict(zip(batch, RefList(map(self._results.__getitem__, batch)).result(), strict=True))
         self.update(fetched)
         return fetched[node]

@@ -3,9 +3,10 @@
 from collections.abc import Iterable
 
 from recell.formats.content import ContentStore
+from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import Effects, Observation, ObservationKind
-from recell.notebook.cell_index import SavedCell, load_record
+from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import ReadKind
 from recell.notebook.report import format_duration

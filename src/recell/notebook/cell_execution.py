@@ -8,9 +8,14 @@ from dataclasses import dataclass, field
 
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
-from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
-from recell.formats.trace import FileEffect, Observation, ObservationKind, View
+from recell.formats.trace import (
+    FileEffect,
+    Observation,
+    ObservationKind,
+    View,
+    observe_versions,
+)
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import resolve_reads
@@ -29,8 +34,7 @@ from recell.notebook.variable_capture import VariableChanges, capture_variables
 from recell.tracing.access_log import AccessLog
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
-from recell.tracing.paths import NOTEBOOK_ROOT
-from recell.tracing.resolution import Trace, resolve_trace
+from recell.tracing.resolution import Trace, observe_location, resolve_trace
 
 # Methods through which pandas and xarray use matplotlib without a variable that references it.
 _PLOT_ATTRIBUTES = frozenset({"plot", "hist", "boxplot", "savefig"})
@@ -273,11 +277,8 @@ class CellExecution:
         observations = [
             Observation(ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ))
         ]
-        observations += [
-            Observation(ObservationKind.DISTRIBUTION, name, version.encode())
-            for name, version in environment.items()
-        ]
+        observations += observe_versions(environment.items())
         directory = os.fsencode(view.directory)
         if view.directory not in self._source.text and any(directory in output for output in outputs):
-            observations.append(Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, hash_parts(directory)))
+            observations.append(observe_location(view))
         return observations

@@ -7,18 +7,16 @@ The cost of a lookup is therefore independent of how many values an upstream var
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
 
 import msgspec
 
 from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
-from recell.formats.content import Content, ContentStore
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
-from recell.formats.records import decode_record, encode_record
+from recell.formats.records import encode_record, load_record, load_records
 from recell.formats.trace import Observation
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import (
@@ -28,8 +26,6 @@ from recell.notebook.records import (
     compute_rebase_fingerprint,
 )
 from recell.notebook.state import State
-
-T = TypeVar("T")
 
 
 @dataclass
@@ -71,15 +67,6 @@ def create_unindexed_cell(record: CellRecord) -> SavedCell:
 def build_reads_tree(record: CellRecord) -> ContentTree:
     """Return the result of the CELL_READS entry that finds `record`."""
     return build_tree(encode_record(record.dependencies))
-
-
-def load_records(store: ContentStore, contents: Sequence[Content], record_type: type[T]) -> list[T]:
-    return [decode_record(frames, record_type) for frames in store.get(contents)]
-
-
-def load_record(store: ContentStore, content: Content, record_type: type[T]) -> T:
-    """Return the record in `content`, or an empty one if there is no content."""
-    return load_records(store, [content], record_type)[0] if content else record_type()
 
 
 class CellIndex:

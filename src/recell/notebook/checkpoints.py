@@ -10,7 +10,8 @@ from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import ContentStore, get_digest
 from recell.formats.entry import EntryKind
 from recell.formats.errors import InvalidInputError
-from recell.notebook.cell_index import SavedCell, load_record, load_records
+from recell.formats.records import load_record, load_records
+from recell.notebook.cell_index import SavedCell
 from recell.notebook.records import CellRecord, NotebookSource
 from recell.notebook.state import Origin, State
 

@@ -6,8 +6,8 @@ import itertools
 import msgspec
 
 from recell.formats.content import ContentStore
+from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
-from recell.notebook.cell_index import load_record
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.tracing.paths import format_subject
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from recell.formats.errors import InvalidInputError
+from recell.storage.durability import stage_replacement
 
 _PARAMETERS_TAG = "parameters"
 _INJECTED_TAG = "injected-parameters"
@@ -102,16 +103,12 @@ def write_file_atomically(path: str, data: bytes) -> None:
             file.write(data)
         return
     path = os.path.realpath(path)
-    temporary_path = f"{path}.{os.getpid()}.tmp"
     try:
-        with open(temporary_path, "wb") as file:
+        with stage_replacement(path) as temporary_path, open(temporary_path, "wb") as file:
             file.write(data)
-        if os.path.exists(path):
-            os.chmod(temporary_path, os.stat(path).st_mode)
-        os.replace(temporary_path, path)
+            if os.path.exists(path):
+                os.chmod(temporary_path, os.stat(path).st_mode)
     except OSError as error:
-        if os.path.exists(temporary_path):
-            os.unlink(temporary_path)
         raise InvalidInputError(f"Cannot write {path}: {error.strerror}") from error
 
 

@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from recell.client.session import Session
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
+from recell.formats.records import load_record
 from recell.formats.trace import Effects
-from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Miss, SavedCell, load_record
+from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases

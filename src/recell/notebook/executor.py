@@ -16,7 +16,13 @@ from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
-from recell.formats.trace import Effects, FileEffect, ObservationKind, View, compute_variant
+from recell.formats.trace import (
+    Effects,
+    ObservationKind,
+    View,
+    compute_variant,
+    encode_effects,
+)
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
@@ -148,7 +154,7 @@ class Executor:
         entry = Entry(
             variant=compute_variant(observations),
             observations=_add_tree(trees, encode_record(sorted(observations))),
-            effects=_add_tree(trees, _encode_effects(effects)) if effects else NO_CONTENT,
+            effects=_add_tree(trees, encode_effects(Effects(effects))) if effects else NO_CONTENT,
             result=_add_tree(trees, record.encode()),
             duration=time.monotonic() - cell.start_time if cell else 0.0,
             tasks=task_tree,
@@ -274,7 +280,3 @@ class Executor:
 def _add_tree(trees: list[ContentTree], payload: Payload) -> Content:
     trees.append(build_tree(payload))
     return trees[-1].content
-
-
-def _encode_effects(effects: list[FileEffect]) -> Payload:
-    return encode_record(Effects(effects), (effect.content for effect in effects))

@@ -5,8 +5,9 @@ from typing import Literal
 
 import msgspec
 
+from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation
-from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell, load_record
+from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.engine import Engine

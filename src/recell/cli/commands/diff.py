@@ -2,7 +2,8 @@
 
 import click
 
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json
 from recell.client.session import get_session
 from recell.notebook.checkpoints import find_checkpoint
 from recell.notebook.comparison import CellDifference, compare_checkpoints

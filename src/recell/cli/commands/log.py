@@ -2,12 +2,12 @@
 
 import click
 
-from recell.cli.cluster_options import print_table
 from recell.cli.notebook_options import describe_runs, format_checkpoint
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json, print_table
 from recell.client.session import get_session
 from recell.formats.checkpoint import Checkpoint
-from recell.notebook.cell_index import load_records
+from recell.formats.records import load_records
 from recell.notebook.checkpoints import find_checkpoint
 
 

@@ -3,7 +3,8 @@
 import click
 
 from recell.cli.notebook_options import name_option, open_notebook, parameters_option
-from recell.cli.options import cluster_option, json_option, print_json
+from recell.cli.options import cluster_option, json_option
+from recell.cli.output import print_json
 from recell.notebook.engine import Engine
 from recell.notebook.planner import plan_cells
 

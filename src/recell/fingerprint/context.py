@@ -56,13 +56,11 @@ class Findings(msgspec.Struct):
     modules: set[str] = set()
     module_objects: set[str] = set()
     complete_scope_ids: set[int] = set()
-    files: set[str] = set()
     classes: list[type] = []
     code_objects: list[types.CodeType] = []
     global_names: set[str] = set()
     global_values: dict[str, object] = {}
     unfamiliar_types: set[type] = set()
-    reads_all_globals: bool = False
     has_mutable_code_state: bool = False
 
     def copy(self) -> "Findings":

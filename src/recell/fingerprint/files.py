@@ -63,7 +63,6 @@ def reduce_path(path: object) -> object:
 
 def reduce_file(path: str, encoder: Encoder) -> Reduction:
     """As `reduce_path`, but the file's content is part of the encoding and is checked on decoding."""
-    encoder.findings.files.add(path)
     state = None if encoder.context.omits_file_states else _resolver.get_file_state(path)
     return make_call(restore_file, _resolver.get_logical_path(path), state)
 

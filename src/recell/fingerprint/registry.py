@@ -56,17 +56,17 @@ ReducerT = TypeVar("ReducerT", bound=Reducer)
 NEW_OBJECT = copyreg.__newobj__  # type: ignore[attr-defined]
 
 # Top-level module of a class -> the module under adapters/ that registers its reducers.
-_ADAPTERS = {
-    "cftime": "cftime",
-    "matplotlib": "matplotlib",
-    "numba": "numba",
-    "numpy": "numpy",
-    "pandas": "pandas",
-    "pint": "pint",
-    "pyarrow": "pyarrow",
-    "scipy": "scipy",
-    "xarray": "xarray",
-    "zarr": "zarr",
+_ADAPTED_PACKAGES = {
+    "cftime",
+    "matplotlib",
+    "numba",
+    "numpy",
+    "pandas",
+    "pint",
+    "pyarrow",
+    "scipy",
+    "xarray",
+    "zarr",
 }
 _reducers: dict[type | str, tuple[Reducer, bool]] = {}
 _overrides: dict[str, tuple[Reducer, bool]] = {}
@@ -125,8 +125,8 @@ def find_reducer(cls: type) -> Reducer | None:
     except KeyError:
         pass
     for base in cls.__mro__:
-        if adapter := _ADAPTERS.get(str(base.__module__).partition(".")[0]):
-            importlib.import_module(f"recell.fingerprint.adapters.{adapter}")
+        if (package := str(base.__module__).partition(".")[0]) in _ADAPTED_PACKAGES:
+            importlib.import_module(f"recell.fingerprint.adapters.{package}")
     reducer = None
     for base in cls.__mro__:
         name = f"{base.__module__}.{base.__qualname__}"

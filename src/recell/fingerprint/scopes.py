@@ -37,6 +37,7 @@ _SHELL_NAMES = re.compile(r"In|Out|exit|quit|get_ipython|_+|_i+|_i?\d+|_[iod]h|_
 _IMPORT_SYSTEM_NAMES = re.compile(r"__(builtins?|cached|file|loader|name|path|spec|warningregistry)__")
 _ACCESSOR_OWNERS = [
     Reference("pandas", "DataFrame"),
+    Reference("pandas", "Index"),
     Reference("pandas", "Series"),
     Reference("xarray", "DataArray"),
     Reference("xarray", "Dataset"),
@@ -67,7 +68,6 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     references = analyze_code(function.__code__)
     if is_notebook_function:
         findings.global_names |= references.global_names
-        findings.reads_all_globals |= references.reads_all_globals
         findings.modules.update(item.module_name for item in references.imports if not item.level)
         return
     findings.has_mutable_code_state |= references.writes_outer_state or references.reads_all_globals

@@ -32,11 +32,9 @@ class SerializedVariables(msgspec.Struct):
     objects: dict[int, object]
     borrowed: dict[int, object]
     global_names: set[str]
-    reads_all_globals: bool
     has_code: bool
     modules: set[str]
     local_modules: set[str]
-    files: set[str]
     indexes: list[Any]
 
 
@@ -61,11 +59,9 @@ def serialize_variables(variables: Mapping[str, object], namespace: dict[str, An
         findings.objects,
         findings.borrowed,
         findings.global_names,
-        findings.reads_all_globals,
         bool(findings.code_objects or findings.classes),
         findings.modules - local_modules,
         local_modules,
-        findings.files,
         findings.indexes,
     )
 

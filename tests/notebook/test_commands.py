@@ -137,3 +137,19 @@ def test_traceback_has_no_frames_of_the_engine(project):
 @pytest.mark.parametrize("command", ["log", "show"])
 def test_unknown_name_is_bad_input(project, command):
     assert "no notebook named 'absent'" in project.run_command(command, "absent", exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    "options", [["--report", "analysis.ipynb"], ["-o", "a", "--report", "a"], ["--name", "a~1"]]
+)
+def test_conflicting_option_is_refused_before_the_run(project, options):
+    project.write_notebook(["x = 1"])
+    original = project.notebook_path.read_bytes()
+    project.run_command("run", project.notebook_path, *options, exit_code=2)
+    assert project.notebook_path.read_bytes() == original
+
+
+def test_interrupt_ends_the_run_and_keeps_earlier_cells(project):
+    result = project.run(["x = 1", "import signal; signal.raise_signal(signal.SIGINT)"], exit_code=1)
+    assert "stay saved" in result.process.stderr
+    project.check(["x = 1", "x"], executed=[2])

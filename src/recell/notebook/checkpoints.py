@@ -78,6 +78,21 @@ def get_default_name(session: Session, notebook_path: str) -> str:
     return f"{session.user}/{os.path.splitext(os.path.basename(notebook_path))[0]}"
 
 
+def check_plain_name(name: str) -> None:
+    if _REVISION.fullmatch(name):
+        raise InvalidInputError(
+            f"The name {name!r} ends like a revision (~N or @DIGEST); pass another --name"
+        )
+
+
+def find_previous_run(session: Session, name: str, namespace: str) -> Run | None:
+    """Return the last run of `name`, or else that of the import whose namespace the notebook carries."""
+    head = session.store.run(session.catalog.get_head(name))
+    imports = session.store.run(session.catalog.list_imports()) if namespace and not head else []
+    import_name = next((record.name for record in imports if record.namespace == namespace), None)
+    return session.store.run(session.catalog.get_head(import_name)) if import_name else head
+
+
 def find_checkpoint(session: Session, revision: str) -> StoredCheckpoint:
     """Return the checkpoint `NAME`, `NAME~N` (N runs before the last) or `NAME@DIGEST_PREFIX`.
 

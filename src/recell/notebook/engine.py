@@ -15,7 +15,7 @@ from recell.formats.records import load_record
 from recell.formats.trace import Effects
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.checkpoints import StoredCheckpoint
+from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.invalidation import invalidate_cell
 from recell.notebook.process_settings import ProcessSettings
@@ -49,7 +49,7 @@ class Engine:
         self.index = CellIndex(session)
         self.steps: list[Step] = []
         self.unrebuildable_origins: set[Origin] = set()
-        head = session.store.run(session.catalog.get_head(name))
+        head = find_previous_run(session, name, namespace)
         self._previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := namespace or (head.namespace if head else ""):
             session.use_namespace(namespace)

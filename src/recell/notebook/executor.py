@@ -26,7 +26,6 @@ from recell.formats.trace import (
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.collector import pause_collector
 from recell.notebook.engine import Engine, Step
 from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
@@ -118,7 +117,6 @@ class Executor:
         self._shell.flush_outputs()
         return is_finished
 
-    @pause_collector()
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:
         """Describe the stopped `cell`, which raised `error` if one is given, and save its written files."""
         messages = self._shell.output_recorder.get_messages()

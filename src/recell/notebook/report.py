@@ -81,6 +81,6 @@ def describe_progress(tasks: "TaskLog", elapsed: float) -> str:
     bar = ("█" * (BAR_WIDTH * finished_count // counts.submitted)).ljust(BAR_WIDTH, "░")
     failures = f", {counts.failed:,} failed" if counts.failed else ""
     return (
-        f"{bar} {counts.reused:,} tasks reused, {counts.executed:,} executed{failures}, "
-        f"{counts.running:,} running, {counts.submitted - finished_count:,} left, {format_duration(elapsed)}"
+        f"{bar} {counts.submitted - finished_count:,} tasks left, {counts.running:,} running, "
+        f"{counts.reused:,} reused, {counts.executed:,} executed{failures}, {format_duration(elapsed)}"
     )

@@ -4,6 +4,7 @@ import collections
 import functools
 import gc
 import os
+import re
 import time
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -13,6 +14,7 @@ from recell.formats.errors import ContentMissingError
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoint_writer import CheckpointWriter
+from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import Document, has_tag
 from recell.notebook.engine import Engine, describe_volatility
@@ -51,6 +53,7 @@ class NotebookRunner:
     def __init__(
         self, session: Session, document: Document, path: str, name: str, observer: RunObserver
     ) -> None:
+        check_plain_name(name)
         session.store.run(session.catalog.check_writable(name))
         document.clear_outputs()
         self.report = RunReport(name, cells=[CellReport(index + 1) for index in range(len(document.sources))])
@@ -80,7 +83,9 @@ class NotebookRunner:
                 self._cells[index - 1].update(
                     outputs=converter.convert_messages(messages, index), execution_count=index
                 )
-        if subjects := sorted({format_subject(item.subject) for item in engine.index.used_assumptions}):
+        if subjects := sorted(
+            {format_subject(re.sub("(?<!:)//", "/", item.subject)) for item in engine.index.used_assumptions}
+        ):
             self._handle_notice(
                 f"Absent inputs were taken at their imported digests: {join_phrases(subjects)}"
             )

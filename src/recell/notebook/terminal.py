@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import threading
 import time
 from typing import TYPE_CHECKING, TextIO
@@ -48,9 +49,12 @@ class TerminalObserver:
         self.write_line(f"Note: {text}")
 
     def handle_finish(self, cell: CellReport) -> None:
-        self._is_finished.set()
+        self.stop_progress()
         if cell.status != "skipped":
             self.write_line(f"{self._format_position(cell.index)} {cell.describe()}")
+
+    def stop_progress(self) -> None:
+        self._is_finished.set()
 
     def write_line(self, text: str) -> None:
         self._write_text(self._stderr, "\n" * self._has_partial_line + text + "\n")
@@ -67,6 +71,7 @@ class TerminalObserver:
                     continue
                 if is_terminal:
                     width = os.get_terminal_size(self._stderr.fileno()).columns or 120
+                    line = line if len(line) < width else re.sub("[█░]+ ", "", line)
                     self._write_text(self._stderr, line[: width - 1])
                     self._has_progress_line, self._has_partial_line = True, False
                 else:

@@ -29,6 +29,10 @@ def _resolve_output_path(context: click.Context, parameter: click.Parameter, pat
     return path
 
 
+def _is_same_file(first: str, second: str) -> bool:
+    return os.path.realpath(first) == os.path.realpath(second)
+
+
 @click.command()
 @click.argument("notebook")
 @click.option(
@@ -55,11 +59,19 @@ def command(
 ) -> None:
     """Bring every cell of NOTEBOOK up to date and commit a checkpoint."""
     start_time = time.monotonic()
+    if report and any(_is_same_file(report, path) for path in (notebook, output) if path):
+        raise InvalidInputError(f"--report {report} would overwrite a notebook; choose another file")
     session, document, name = open_notebook(notebook, name, parameters)
     observer = TerminalObserver(len(document.code_cells), shows_outputs=not quiet)
     runner = NotebookRunner(session, document, notebook, name, observer)
     try:
         runner.run_cells()
+    except KeyboardInterrupt:
+        observer.stop_progress()
+        observer.write_line(
+            "Interrupted. Finished cells and tasks stay saved, and the next run continues from them."
+        )
+        raise click.exceptions.Exit(1) from None
     finally:
         runner.close()
         runner.report.wall_s = time.monotonic() - start_time

@@ -146,7 +146,14 @@ class Engine:
         if miss.examples:
             phrases = min((describe_changes(self.state, example) for example in miss.examples), key=len)
             return join_phrases(phrases) or "saved results were discarded"
-        return "new or edited source" if self.list_previous_cells() else "first run of this source"
+        if not (self._previous_checkpoint and self.list_previous_cells()):
+            return "first run of this source"
+        # The digest of unchanged text differs only by the Python version.
+        return (
+            "Python version changed"
+            if source.text in self._previous_checkpoint.sources
+            else "new or edited source"
+        )
 
     def suggest_import(self, source: CellSource) -> None:
         """Tell the user if an imported bundle, whose results this run does not use, has `source`."""

@@ -6,12 +6,19 @@ import sys
 
 def main() -> None:
     # Restored and executed cells must iterate over a set of strings in the same order.
-    if sys.argv[1:2] in (["run"], ["plan"]) and os.environ.get("PYTHONHASHSEED") != "0":
+    if _find_subcommand(sys.argv[1:]) in ("run", "plan") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
 
     from recell.cli.main import main as run_command
 
     run_command()
+
+
+def _find_subcommand(arguments: list[str]) -> str:
+    """Skip --cluster and its value, without importing click."""
+    while arguments and arguments[0].startswith("--cluster"):
+        arguments = arguments[1 if "=" in arguments[0] else 2 :]
+    return arguments[0] if arguments else ""
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from recell.cluster.config import save_config
 from recell.cluster.credentials import create_authority
+from recell.notebook.document import Document
 from tests.support.cluster import run_recell, wait_until
 
 
@@ -77,3 +78,9 @@ def test_cluster_file_may_be_relative_to_the_home_directory(cluster):
     home = {"HOME": cluster.cluster_file.parent}
     run_recell("list", "--cluster=~/cluster.toml", env=home)
     run_recell("list", env={**home, "RECELL_CLUSTER": "~/cluster.toml"})
+
+
+def test_cluster_option_before_run_keeps_the_hash_seed(cluster, tmp_path):
+    path = tmp_path / "hash_seed.ipynb"
+    path.write_bytes(Document.from_sources(["import sys\nassert not sys.flags.hash_randomization"]).encode())
+    run_recell("--cluster", cluster.cluster_file, "run", path, env={"PYTHONHASHSEED": None})

@@ -4,6 +4,8 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from recell.client.dask.scheduler import dask_get as dask_get
+    from recell.client.executor import Executor as Executor
     from recell.client.failures import TaskError as TaskError
     from recell.client.file import File as File
     from recell.client.refs import Ref as Ref
@@ -14,6 +16,7 @@ if TYPE_CHECKING:
     from recell.client.task import task as task
     from recell.fingerprint.custom_serializers import register_serializer as register_serializer
     from recell.formats.errors import RecellError as RecellError
+    from recell.notebook.checkpoint_mapping import load_checkpoint as load_checkpoint
 
 # Each name is imported on first use, because start-up is part of every wait.
 _MODULES = {

@@ -4,7 +4,6 @@ import os
 
 import click
 
-from recell.cli.output import print_table as print_table
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.embedded import find_cluster_directory
 

@@ -4,8 +4,6 @@ import os
 
 import click
 
-from recell.cli.output import print_json as print_json
-
 
 def _select_cluster(context: click.Context, parameter: click.Parameter, path: str | None) -> None:
     if path is not None:

@@ -56,7 +56,8 @@ loop iteration. Seconds to publish 2.4 million entries from 60 client processes:
 
 Killing one of the three nodes during that saturating load gave right answers, in 17 to 27 s. Looking up all entries
 right afterwards took 20 to 29 s instead of 3 s, because each hit is copied on demand. Those runs still had one false
-failover each, from stalls of up to 3.3 s in which a scan sorted a large backlog of unflushed keys.
+failover each, from stalls of up to 3.3 s in which a scan sorted a large backlog of unflushed keys. After the storage
+engine capped that sort, three more runs had none: publishing took 26 to 27 s and the lookups 16 to 17 s.
 
 Python's cycle collector took 4 µs of each publish: 14.4, 15.1 and 14.4 µs of store CPU at the default thresholds,
 against 10.0, 10.3 and 20.6 (one of the two slow runs above) at 100,000 allocations.
@@ -68,3 +69,25 @@ of 79. An idle node used 1.5% of a core and 57 MB, and the busiest 9%. After the
 round took 5.6 s, all clients learned the new table, and all answers were right. Six live nodes were briefly declared
 down. The likely cause is TLS handshakes: every node connects to the new controller, and a node that waited too long
 polled all 98 others. A new controller now allows 20 ms more per member, and a poll asks four nodes.
+That change was not measured again at this size.
+
+## Final figures
+
+An otherwise idle 32-core AMD EPYC virtual machine, loopback, three runs, every answer checked.
+
+| Work | Median | Range |
+| --- | --- | --- |
+| 2.4 million misses from 60 client processes, 3 stores | 1.44 s | 1.42–1.77 |
+| The same as hits, directly after publishing them | 4.5 s | 3.9–5.2 |
+| Publishing them, two fsynced copies | 187,000/s | 184,000–249,000 |
+| One publish; one lookup (medians of 2,000) | 1.9 ms; 0.54 ms | 1.7–4.0; 0.51–0.97 |
+| Writing 2 GiB of 1 MiB blobs, two copies on one disk | 615 MB/s | 607–695 |
+| `dd` with fdatasync on that disk, one copy | 1,900 MB/s | 1,800–2,000 |
+| Reading those blobs, verified by store and client | 1,417 MB/s | 1,215–1,774 |
+| Writing; reading 16 KiB blobs | 30,900/s; 57,800/s | 30,400–32,600; 46,200–60,600 |
+| Slowest round under load, 8 stores, a member killed | 0.67 s | 0.61–0.85 |
+| The controller killed | 2.13 s | 2.02–2.23 |
+| The controller paused | 2.21 s | 2.14–3.68 |
+
+Blob writes reach 65% of half the `dd` rate. The index is bound by one Python thread per node: 1.7 µs of store CPU
+for a miss, 5.8 µs for a hit and 17 µs for a publish on both replicas.

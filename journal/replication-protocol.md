@@ -57,13 +57,15 @@ loop. That puts retries, timeouts, the election and the client under test too.
 
 ## What the simulation found
 
-No safety violation, and three other bugs:
+No safety violation, and two liveness bugs:
 
 - A node that reached the controller but not the coordinator received partitions that it could never learn about.
   It now reports itself down while its refresh fails.
 - A drained node was forgotten when it stopped, so it rejoined as a new node at its next start (13 of the first 400
   seeds hit the resulting exit). It now stays a member until removed.
-- An abandoned heartbeat task leaked an exception (1 of 400).
+
+An unretrieved task exception (1 of 400 seeds) was first blamed on an abandoned heartbeat. It recurred, and its traceback
+showed the workload itself: cancelled at the end of a run, it left a deletion's expected error unread.
 
 The first checker looked only at histories and final state, and was weak. Adding clients that share a node's
 network partition or never update their routes, and counting durable copies at every answer, sharpened it. First
@@ -77,3 +79,5 @@ seed that detects each seeded defect:
 | Uncommitted reads | not recorded | 30 | 0 |
 | Empty disks trusted | not recorded | 6 | 2 |
 | One copy, last write wins, stale records merged | 0 | 0 | 0 |
+
+Seeds 200 to 425 on the final code: 214,796 completed index operations and no violation.

@@ -146,10 +146,12 @@ class StoreWorkload:
         await asyncio.sleep(self._random.uniform(0, 10))
         for node in self._cluster.get_replicas(key)[:1]:
             if node.process.is_alive:
-                (deletion,), _ = await asyncio.wait([node.process.spawn(node.store.delete([key], []))])
-                if not deletion.cancelled():
-                    deletion.result()
-                    self._deleted_keys.append(key)
+                await asyncio.wait([node.process.spawn(self._delete_on_primary(node.store, key))])
+
+    async def _delete_on_primary(self, store, key: bytes) -> None:
+        with contextlib.suppress(ClusterUnavailableError):
+            await store.delete([key], [])
+            self._deleted_keys.append(key)
 
 
 async def simulate_faults(seed: int) -> StoreWorkload:

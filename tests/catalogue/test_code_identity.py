@@ -201,3 +201,23 @@ def test_s11_m35_r20_only_used_libraries_count(tmp_path, create_cluster, monkeyp
     result = project.check(cells)
     assert result.counts["task"] == 1
     assert "regrid 1.0 -> 2.0" in result.get_reason(1)
+
+
+def test_s11_optional_dependency_counts_once_it_is_used(tmp_path, create_cluster, monkeypatch):
+    site_directory = tmp_path / "site-packages"
+    install_library(
+        site_directory, "regrid", "1.0", "def get_weight():\n    import solver\n    return solver.k"
+    )
+    (metadata_directory,) = site_directory.glob("regrid-*.dist-info")
+    (metadata_directory / "METADATA").write_text('Name: regrid\nRequires-Dist: solver; extra == "fast"\n')
+    monkeypatch.setenv("PYTHONPATH", str(site_directory))
+    private_cluster = create_cluster(stores=1, workers=1)
+    monkeypatch.setenv("RECELL_CLUSTER", str(private_cluster.cluster_file))
+    project = Project(tmp_path)
+    cells = ["import regrid", define_task("x * regrid.get_weight()"), SUBMIT, "print(regrid.get_weight())"]
+
+    for version, source in (("1.0", "k = 1"), ("2.0", "k = 20")):
+        install_library(site_directory, "solver", version, source)
+        private_cluster.stop()
+        private_cluster.start()
+        assert project.check(cells).counts["task"] == 1

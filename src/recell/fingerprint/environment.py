@@ -16,6 +16,7 @@ PYTHON = "python"
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
 _SITE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
+_DEVELOPMENT_EXTRA = re.compile(r"bench|build|dev|doc|lint|test|typ")
 _METADATA_SUFFIXES = (".dist-info", ".egg-info")
 
 
@@ -52,6 +53,12 @@ def get_environment(module_names: Iterable[str]) -> dict[str, str]:
     """
     packages = frozenset(name.partition(".")[0] for name in module_names)
     return dict(_compute_environment(packages - sys.stdlib_module_names - {"recell", "__main__"}))
+
+
+def find_optional_packages(distribution_names: Iterable[str]) -> set[str]:
+    """Return the loaded packages that `distribution_names` may use through their extras."""
+    packages = {package for name in distribution_names for package in _read_optional_packages(name)}
+    return packages & sys.modules.keys()
 
 
 def get_providers(package: str) -> list[str]:
@@ -103,6 +110,7 @@ def refresh_environment() -> None:
     _index_packages.cache_clear()
     _compute_environment.cache_clear()
     _read_requirements.cache_clear()
+    _read_optional_packages.cache_clear()
 
 
 @functools.cache
@@ -145,12 +153,28 @@ def _index_packages() -> dict[str, list[str]]:
 @functools.cache
 def _read_requirements(distribution_name: str) -> list[str]:
     """Return the installed distributions that `distribution_name` requires without extras."""
+    return [name for name, marker in _parse_requirements(distribution_name) if _evaluate_marker(marker)]
+
+
+@functools.cache
+def _read_optional_packages(distribution_name: str) -> list[str]:
+    names = {
+        name
+        for name, marker in _parse_requirements(distribution_name)
+        if "extra" in marker and not _DEVELOPMENT_EXTRA.search(marker)
+    }
+    return [package for package, providers in _index_packages().items() if not names.isdisjoint(providers)]
+
+
+def _parse_requirements(distribution_name: str) -> list[tuple[str, str]]:
+    """Return the name and marker of each requirement that is installed."""
     distributions = _scan_distributions()
-    metadata = _read_metadata(distributions[distribution_name], "METADATA")
+    distribution = distributions.get(distribution_name)
+    metadata = _read_metadata(distribution, "METADATA") if distribution else ""
     return [
-        _normalize_name(name)
+        (_normalize_name(name), marker)
         for name, marker in re.findall(r"\nRequires-Dist: *([\w.-]+)[^;\n]*;?(.*)", metadata)
-        if _normalize_name(name) in distributions and name != "recell" and _evaluate_marker(marker)
+        if _normalize_name(name) in distributions and name != "recell"
     ]
 
 

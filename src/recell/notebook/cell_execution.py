@@ -6,7 +6,7 @@ import sys
 import threading
 from dataclasses import dataclass, field
 
-from recell.fingerprint.environment import get_environment
+from recell.fingerprint.environment import find_optional_packages, get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.errors import SerializationError
 from recell.formats.trace import (
@@ -277,7 +277,9 @@ class CellExecution:
         observations = [
             Observation(ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ))
         ]
-        observations += observe_versions(environment.items())
+        # The use of matplotlib and of the shell is detected directly.
+        optional_packages = find_optional_packages(environment) - {"IPython", "matplotlib", "mpl_toolkits"}
+        observations += observe_versions((environment | get_environment(optional_packages)).items())
         directory = os.fsencode(view.directory)
         if view.directory not in self._source.text and any(directory in output for output in outputs):
             observations.append(observe_location(view))

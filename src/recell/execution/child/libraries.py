@@ -51,7 +51,10 @@ def _record_backend(original: Function, engine: object) -> object:
 
 
 def take_used_packages() -> set[str]:
-    """Return the libraries that user code or the serializer imported since the last call."""
+    """Return the libraries that user code or the serializer imported since the last call.
+
+    An optional dependency counts if a function of the library that declares it imported it.
+    """
     packages = set()
     while _imports:
         importer, name, is_module_body = _imports.pop()
@@ -59,6 +62,10 @@ def take_used_packages() -> set[str]:
         is_serializer = str(importer).startswith(_SERIALIZER_PREFIX) and importer != environment.__name__
         if is_user_module(importer) or (is_serializer and not is_module_body):
             packages.add(package)
+        elif not is_module_body and package not in sys.stdlib_module_names:
+            library = str(importer).partition(".")[0]
+            if library not in (package, "recell"):
+                packages |= {package} & environment.find_optional_packages(environment.get_providers(library))
     return {package for package in packages if package in sys.modules and not is_user_module(package)}
 
 

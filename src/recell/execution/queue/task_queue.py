@@ -29,6 +29,8 @@ from recell.formats.entry import DIGEST_ONLY, Entry
 
 MAX_CALL_COUNT = 500_000
 MAX_INLINE_GROUP_SIZE = 32 * 1024
+# A short backlog is spread over the workers, but not in leases that cost more to send than to run.
+MIN_LEASE_FRACTION = 0.125
 MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
@@ -183,7 +185,8 @@ class TaskQueue:
         leases: list[Lease] = []
         while (lane := self.lanes.find_lane(worker)) and len(leases) < request.lease_count:
             even_share = -(-len(lane.queued) * request.queue_count // max(self.workers.slot_count, 1))
-            size = min(request.lease_sizes.get(lane.group.id, 1), even_share, MAX_LEASE_SIZE)
+            full_size = min(request.lease_sizes.get(lane.group.id, 1), MAX_LEASE_SIZE)
+            size = min(full_size, max(even_share, int(full_size * MIN_LEASE_FRACTION)))
             leases.append(self._create_lease(lane, worker, max(size, 1)))
         if lane is None:
             self.workers.park_worker(worker)

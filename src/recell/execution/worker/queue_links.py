@@ -139,7 +139,11 @@ class QueueLinks:
         await self._store.route_items(keys, attempts, send_batch)
 
     def _handle_wake(self, request: None, connection: Connection) -> None:
-        self._with_work = {connection: None, **self._with_work}
+        # Workers receive wake-ups in the same order. If they kept it, all would pull from the same queue at
+        # once, and the other queues would wait for a whole rotation.
+        connections = list(self._with_work | {connection: None})
+        self._generator.shuffle(connections)
+        self._with_work = dict.fromkeys(connections)
         self._listener.on_change()
         if connection in self._with_work:
             connection.notify(protocol.PULL, protocol.PullRequest(lease_count=0))

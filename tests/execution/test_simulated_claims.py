@@ -27,9 +27,12 @@ TASK_DURATION = 1.0
 class Workload:
     """Tasks return random bytes, so that a second result for one key is visible."""
 
-    def __init__(self, seed, **queue_options):
+    def __init__(self, seed, store_count=3, **queue_options):
         self.cluster = SimulatedCluster(
-            seed, add_services=lambda node: [QueueService(node.store, random.Random(seed), **queue_options)]
+            seed,
+            store_count,
+            partition_count=2 * store_count,
+            add_services=lambda node: [QueueService(node.store, random.Random(seed), **queue_options)],
         )
         self.execution_counts = Counter()
         self.results = {}
@@ -131,6 +134,21 @@ async def test_store_failover_repeats_no_running_task(node_id, is_silent):
         await workload.wait_for_outcomes()
         assert set(workload.execution_counts.values()) == {1}
         assert get_time() - start_time < 10 * TASK_DURATION + 5
+
+
+@simulated
+async def test_workers_spread_over_the_queues():
+    workload = Workload(seed=0, store_count=6)
+    async with workload.cluster as cluster:
+        for index in range(60):
+            await workload.start_worker(f"worker-{index}")
+        await asyncio.sleep(1)
+        await workload.submit_tasks("alice", 2000)
+        await asyncio.sleep(2.5)
+        claim_counts = [
+            node.services[-1].get_metrics()["queue_claimed_tasks"] for node in cluster.nodes.values()
+        ]
+        assert min(claim_counts) >= 3, claim_counts
 
 
 @simulated

@@ -88,7 +88,7 @@ def test_task_of_a_killed_worker_runs_elsewhere(create_client):
     assert len(read_output(script)) == 16
 
 
-def test_append_repeated_after_a_lost_worker_is_reported(create_client):
+def test_append_repeated_after_a_lost_worker_fails_the_call(create_client):
     cluster, client = create_client(stores=1, workers=1)
     (client.directory / "series.txt").write_text("0")
     source = """
@@ -106,6 +106,7 @@ def test_append_repeated_after_a_lost_worker_is_reported(create_client):
     client.open_gate()
     cluster.start_nodes("worker-0")
     assert "may have been applied twice" in script.communicate(timeout=120)[1]
+    assert script.returncode == 1
 
 
 def test_c27_paused_worker_cannot_replace_the_first_committed_result(create_client):

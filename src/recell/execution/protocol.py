@@ -72,8 +72,8 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
 
     `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
     package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
-    `has_modified_in_place` says that a volatile task appended to or updated a file, and `has_lost_attempt`
-    that an earlier attempt of it was lost with its worker.
+    `modified_in_place` has the index of each volatile call that appended to or updated a file, and whether
+    an earlier attempt of it was lost with its worker.
     """
 
     batch_id: int
@@ -82,8 +82,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     blocked_reason: str = ""
     has_environment_mismatch: bool = False
     error: bytes = b""
-    has_modified_in_place: bool = False
-    has_lost_attempt: bool = False
+    modified_in_place: dict[int, bool] = {}
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)

@@ -329,6 +329,7 @@ class TaskQueue:
         waiters, task.waiters = task.waiters, ()
         for waiter in waiters:
             waiter.task = Task(self._create_unique_id(waiter.call.key), (waiter,))
+            waiter.task.lost_worker_count = task.lost_worker_count
             self.tasks[waiter.task.id] = waiter.task
             self._outbox.lookups.append(waiter.task)
 
@@ -372,8 +373,7 @@ class TaskQueue:
     def _deliver_volatile(self, owner: Waiter, result: VolatileResult) -> None:
         if result.has_modified_in_place:
             update = self._outbox.get_update(owner.batch)
-            update.has_modified_in_place = True
-            update.has_lost_attempt |= owner.task.lost_worker_count > 0
+            update.modified_in_place[owner.index] = owner.task.lost_worker_count > 0
         self._answer(owner).volatile.append(Volatile(owner.index, result.entry, result.reasons))
 
     def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:

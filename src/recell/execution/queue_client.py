@@ -4,13 +4,12 @@ import asyncio
 import itertools
 from collections.abc import Callable, Iterable, Sequence
 
-from recell.cluster.pipeline import split_by_size
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
-from recell.execution.background import BackgroundTasks
 from recell.execution.messages import Call, Outcomes, TaskGroup
 from recell.execution.submission import REFILL_SIZE, RoutedBatch, Submission, Window, encode_group
 from recell.execution.task_context import get_task_context
+from recell.formats.batches import split_by_size
 from recell.formats.errors import (
     ClusterError,
     ClusterUnavailableError,
@@ -18,6 +17,7 @@ from recell.formats.errors import (
     RecellError,
     SessionExpiredError,
 )
+from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.rpc.errors import ConnectionLostError, decode_error
 
@@ -120,7 +120,7 @@ class QueueClient:
                 group, calls, indexes = batch.submission.group, batch.submission.calls, sorted(batch.indexes)
                 batch.connection, groups[group.id] = connection, group
                 request.batches.append(
-                    protocol.CallBatch(batch.id, group.id, indexes, [calls[i] for i in indexes])
+                    protocol.CallBatch(batch.id, group.id, indexes, [calls[index] for index in indexes])
                 )
             request.groups = list(groups.values())
             await connection.call(protocol.SUBMIT, request)

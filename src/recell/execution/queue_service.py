@@ -7,12 +7,12 @@ from collections.abc import Sequence
 from typing import Protocol, cast
 
 from recell.execution import protocol
-from recell.execution.background import BackgroundTasks
 from recell.execution.blob_tracker import BlobTracker
 from recell.execution.queue.records import Task
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.rpc.errors import ProtocolError, encode_error
 from recell.rpc.handlers import HandlerTable

@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from recell.execution.child import channel
+from recell.formats.batches import split_by_size
 from recell.formats.blob import Node, encode_blob
 from recell.formats.content import Content, Payload
 from recell.formats.digest import Buffer
@@ -67,14 +68,10 @@ class WorkerStore:
 
     def upload_nodes(self, nodes: Sequence[Node], *, wait_until_durable: bool) -> None:
         """Stream `nodes` to the worker, which in any case makes them durable before the task's entry."""
-        blobs, size = [], 0
-        for position, node in enumerate(nodes, 1):
-            blobs.append(encode_blob(node))
-            size += len(node.body)
-            is_last = position == len(nodes)
-            if size >= UPLOAD_MESSAGE_SIZE or is_last:
-                self._send_request(channel.UploadBlobs(blobs, wait_until_durable and is_last), NoneType)
-                blobs, size = [], 0
+        batches = list(split_by_size(nodes, lambda node: len(node.body), UPLOAD_MESSAGE_SIZE))
+        for batch in batches:
+            should_wait = wait_until_durable and batch is batches[-1]
+            self._send_request(channel.UploadBlobs(list(map(encode_blob, batch)), should_wait), NoneType)
 
     def send_message(self, message: channel.ProcessMessage) -> None:
         with self._lock:

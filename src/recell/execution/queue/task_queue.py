@@ -243,7 +243,9 @@ class TaskQueue:
         for missing in completion.missing_inputs:
             if task := self._get_claim(peer, missing.task_id):
                 if owner := task.owner:
-                    self._answer(owner).input_missing.append(InputMissing(owner.index, missing.digests))
+                    self._answer_waiter(owner).input_missing.append(
+                        InputMissing(owner.index, missing.digests)
+                    )
                 self._restart_task(task)
 
     # Time
@@ -357,7 +359,7 @@ class TaskQueue:
         variants = {entry.variant for entry in entries if not entry.flags & DIGEST_ONLY}
         for waiter in task.waiters:
             if task.id == waiter.call.key and not variants.issubset(waiter.call.rejected_variants):
-                self._answer(waiter).saved.append(Saved(waiter.index, entries))
+                self._answer_waiter(waiter).saved.append(Saved(waiter.index, entries))
         if not task.waiters:
             self._finish_task(task)
         return bool(task.waiters)
@@ -367,24 +369,24 @@ class TaskQueue:
         for waiter in task.waiters:
             executed = not is_attributed and waiter.batch.lane.group.id == group_id
             is_attributed |= executed
-            self._answer(waiter).saved.append(Saved(waiter.index, entries, executed))
+            self._answer_waiter(waiter).saved.append(Saved(waiter.index, entries, executed))
         self._finish_task(task)
 
     def _deliver_volatile(self, owner: Waiter, result: VolatileResult) -> None:
         if result.has_modified_in_place:
             update = self._outbox.get_update(owner.batch)
             update.modified_in_place[owner.index] = owner.task.lost_worker_count > 0
-        self._answer(owner).volatile.append(Volatile(owner.index, result.entry, result.reasons))
+        self._answer_waiter(owner).volatile.append(Volatile(owner.index, result.entry, result.reasons))
 
     def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:
         """Fail the calls that share the group of `owner`. In another view the task may succeed."""
         task = owner.task
         for waiter in task.waiters:
             if waiter.batch.lane.group.id == owner.batch.lane.group.id:
-                self._answer(waiter).failed.append(Failed(waiter.index, failure))
+                self._answer_waiter(waiter).failed.append(Failed(waiter.index, failure))
         task.failure_count = task.crash_count = 0
 
-    def _answer(self, waiter: Waiter) -> Outcomes:
+    def _answer_waiter(self, waiter: Waiter) -> Outcomes:
         """Remove `waiter`, and return the batch of outcomes to which the caller adds its outcome."""
         self._remove_waiter(waiter)
         return self._outbox.get_update(waiter.batch).outcomes

@@ -5,7 +5,7 @@ import os
 from collections.abc import Collection, Mapping
 
 from recell.fingerprint.environment import get_environment, get_library_directories, refresh_environment
-from recell.formats.trace import Observation, ObservationKind
+from recell.formats.trace import Observation, observe_versions
 
 
 class EnvironmentWatcher:
@@ -25,11 +25,7 @@ class EnvironmentWatcher:
 def observe_packages(packages: Collection[str], known: Mapping[str, str]) -> list[Observation]:
     """Return the versions of the distributions that `packages` need, except the `known` ones."""
     versions = get_environment(packages) if packages else {}
-    return [
-        Observation(ObservationKind.DISTRIBUTION, name, version.encode())
-        for name, version in versions.items()
-        if name not in known
-    ]
+    return observe_versions((name, version) for name, version in versions.items() if name not in known)
 
 
 def _read_modification_times() -> list[int]:

@@ -16,7 +16,7 @@ import msgspec
 from recell.execution.child import channel
 
 # Each slot is one core, so numerical libraries default to one thread.
-_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS")
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS")
 
 
 class ForkClient:
@@ -38,7 +38,7 @@ class ForkClient:
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-m", "recell.execution.child.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
-                env={**dict.fromkeys(_THREAD_VARIABLES, "1"), **environ, "PYTHONHASHSEED": "0"},
+                env={**dict.fromkeys(THREAD_VARIABLES, "1"), **environ, "PYTHONHASHSEED": "0"},
                 pass_fds=[remote.fileno()],
                 start_new_session=True,
             )

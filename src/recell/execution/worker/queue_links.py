@@ -11,9 +11,9 @@ import msgspec
 from recell.cluster.node_connections import NodeConnections
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
-from recell.execution.background import BackgroundTasks
 from recell.execution.protocol import Attempt, GroupId, Lease, TaskId
 from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.rpc.pool import ConnectionPool
 

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from recell.execution.background import BackgroundTasks
 from recell.execution.child.channel import TaskRecord
 from recell.execution.messages import Failure, TaskGroup
 from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId
@@ -15,6 +14,7 @@ from recell.execution.worker.queue_links import QueueLinks
 from recell.execution.worker.results import ResultWriter
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError
+from recell.rpc.background import BackgroundTasks
 
 _logger = logging.getLogger(__name__)
 

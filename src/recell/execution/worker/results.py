@@ -26,8 +26,14 @@ from recell.formats.digest import Buffer
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import build_tree
-from recell.formats.records import decode_record, encode_record
-from recell.formats.trace import Effects, FileEffect, Observation, compute_variant
+from recell.formats.records import encode_record, load_records
+from recell.formats.trace import (
+    Effects,
+    FileEffect,
+    Observation,
+    compute_variant,
+    encode_effects,
+)
 from recell.tracing.access_log import Write
 from recell.tracing.effects import discard_staged, install_staged, save_effects
 from recell.tracing.file_digests import FileDigests
@@ -102,14 +108,11 @@ class ResultWriter:
         versions = observe_packages(details.packages, group.environment)
         observations = sorted({*trace.observations, *details.observations, *versions})
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
-        file_contents = [effect.content for effect in effects.files]
         entry = Entry(
             compute_variant(observations),
             record.result,
             _attach_payload(record, encode_record(observations)) if observations else NO_CONTENT,
-            _attach_payload(record, encode_record(effects, file_contents))
-            if effects != Effects()
-            else NO_CONTENT,
+            _attach_payload(record, encode_effects(effects)) if effects != Effects() else NO_CONTENT,
             record.duration,
             record.flags,
         )
@@ -145,8 +148,7 @@ class ResultWriter:
         validator = Validator(group.view, self._digests)
         with contextlib.suppress(ContentMissingError):
             return all(older) and all(
-                validator.find_changes(decode_record(frames, list[Observation]))
-                for frames in self._store.get(older)
+                map(validator.find_changes, load_records(self._store, older, list[Observation]))
             )
         return False
 

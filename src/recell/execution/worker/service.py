@@ -11,7 +11,6 @@ import msgspec
 from recell.cluster.concurrency import Notifier
 from recell.cluster.config import save_config
 from recell.cluster.store_client import StoreClient
-from recell.execution.background import BackgroundTasks
 from recell.execution.protocol import GET_PEER_BLOBS, Lease, TaskId, WorkerInfo
 from recell.execution.worker.environment import EnvironmentWatcher
 from recell.execution.worker.groups import GroupCache
@@ -23,6 +22,7 @@ from recell.execution.worker.reporter import Reporter
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import StoreAccess
 from recell.fingerprint.environment import get_installed_versions
+from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool

@@ -1,13 +1,11 @@
 """The worker's store, as its task processes and its threads use it."""
 
 import asyncio
-import functools
 
 import msgspec
 
-from recell.cluster.blocking_store import BlockingStore
-from recell.cluster.content_client import BlobStore, ContentClient
-from recell.cluster.imports import get_attached_blobs
+from recell.cluster.blocking_store import EventLoopStore
+from recell.cluster.content_client import BlobStore
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.execution.child import channel
@@ -16,17 +14,12 @@ from recell.execution.worker.uploads import Uploader
 from recell.formats.errors import ContentMissingError, RecellError
 
 
-class StoreAccess(BlockingStore):
-    """A BlockingStore on the running event loop, instead of on an I/O thread of its own."""
+class StoreAccess(EventLoopStore):
+    """Uses the running event loop."""
 
     def __init__(self, client: StoreClient, peers: BlobStore, scratch_directory: str) -> None:
-        self.loop = asyncio.get_running_loop()  # type: ignore[assignment]
-        self.client = client
-        self.contents = ContentClient(client)
-        shared_contents = ContentClient(peers)
-        for contents in (self.contents, shared_contents):
-            contents.fallbacks.append(functools.partial(get_attached_blobs, client))
-        self.inputs = InputCache(self.contents, shared_contents, scratch_directory)
+        super().__init__(client, asyncio.get_running_loop())
+        self.inputs = InputCache(self.contents, self.create_content_client(peers), scratch_directory)
         self.uploader = Uploader(client)
 
     async def serve_request(

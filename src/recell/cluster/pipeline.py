@@ -5,8 +5,6 @@ import collections
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from typing import TypeVar
 
-from recell.formats.batches import split_by_size as split_by_size
-
 T = TypeVar("T")
 R = TypeVar("R")
 

@@ -10,6 +10,7 @@ import msgspec
 
 from recell.cluster.config import ClusterConfig
 from recell.cluster.store_client import StoreClient
+from recell.execution.worker.fork_client import THREAD_VARIABLES
 from recell.fingerprint.environment import find_differences, refresh_environment
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
@@ -19,7 +20,6 @@ from recell.server.queue_status import fetch_queue_status
 
 MAX_FAILED_JOBS = 5
 _WORKER_ID_PREFIX = "job-"
-_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS")
 
 
 class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,7 +54,7 @@ def render_worker_script(scheduler: Scheduler, resources: JobResources, settings
     ]
     commands = [
         *settings.setup_commands,
-        *(f"export {name}={settings.thread_count}" for name in _THREAD_VARIABLES),
+        *(f"export {name}={settings.thread_count}" for name in THREAD_VARIABLES),
         f'exec {shlex.join(command)} --name="{_WORKER_ID_PREFIX}${scheduler.job_id_variable}"',
     ]
     return scheduler.render_script(resources, commands)

@@ -94,6 +94,10 @@ def test_bundle_has_no_value_of_an_earlier_run(author, partner, bundle_path):
     author.run_command("export", author.name, bundle_path)
     assert b"earlier-secret" not in read_uncompressed(bundle_path)
     partner.run_command("import", bundle_path, "--name", partner.name)
+    assert (
+        run_json(partner, "show", partner.name)["checkpoint"]
+        == run_json(author, "show", author.name)["checkpoint"]
+    )
     partner.check(cells, executed=[])
 
 

@@ -107,10 +107,9 @@ class CellIndex:
                     EntryKind.CELL, compute_rebase_fingerprint(record.code, record.dependencies), entry
                 )
             )
-        read_sets, entries, *_ = store.publish(
+        _, entries, *_ = store.publish(
             [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in items]
         )
-        reads_entry = next(item for item in read_sets if item.variant == reads_variant)
         for winner in entries:
             index_entries = _list_index_entries(record.code, reads_entry, fingerprint, winner)
             if winner == entry:
@@ -118,7 +117,7 @@ class CellIndex:
             try:
                 if winner.variant == entry.variant or not self.find_changed_inputs(winner):
                     self._require_current_tasks(winner)
-                    return SavedCell(load_record(store, winner.result, CellRecord), winner, index_entries)
+                    return self._load_cell(*index_entries)
             except ContentMissingError:
                 self.discard_entries(index_entries[1:])
                 break
@@ -165,11 +164,18 @@ class CellIndex:
                 miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
                 return None
             self._require_current_tasks(entry)
-            return SavedCell(load_record(self._session.store, entry.result, CellRecord), entry, index_entries)
+            return self._load_cell(*index_entries)
         except ContentMissingError:
             self.discard_entries(index_entries[1:])
             miss.reason = LOST_RESULTS
             return None
+
+    def _load_cell(self, reads: IndexedEntry, cell: IndexedEntry) -> SavedCell:
+        record = load_record(self._session.store, cell.entry.result, CellRecord)
+        # The indexed example previews the values of another execution, which a checkpoint must not hold.
+        tree = build_reads_tree(record)
+        own_reads = IndexedEntry(reads.kind, reads.fingerprint, Entry(reads.entry.variant, tree.content))
+        return SavedCell(record, cell.entry, [own_reads, cell], [tree] if own_reads != reads else [])
 
     def _require_current_tasks(self, entry: Entry) -> None:
         if self._session.is_superseded(entry.tasks):

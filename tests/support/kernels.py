@@ -63,7 +63,10 @@ class Kernel:
             if message["parent_header"].get("msg_id") != request_id:
                 continue
             if content.get("execution_state") == "idle":
-                execution.reply = self.client.get_shell_msg(timeout=TIMEOUT)["content"]
+                # A slow start leaves replies to repeated kernel_info requests in the channel.
+                replies = iter(lambda: self.client.get_shell_msg(timeout=TIMEOUT), None)
+                reply = next(item for item in replies if item["parent_header"]["msg_id"] == request_id)
+                execution.reply = reply["content"]
                 return execution
             if "recell" in content.get("metadata", {}):
                 execution.status_lines.append(content)

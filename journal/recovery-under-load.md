@@ -91,3 +91,11 @@ An otherwise idle 32-core AMD EPYC virtual machine, loopback, three runs, every 
 
 Blob writes reach 65% of half the `dd` rate. The index is bound by one Python thread per node: 1.7 µs of store CPU
 for a miss, 5.8 µs for a hit and 17 µs for a publish on both replicas.
+
+## A clean placement map is not proof of recovery
+
+The seeded-defect test replaced one disk, and sometimes missed the defect because that node held no entry that was read
+again. Replacing each of the three disks in turn, waiting for recovery in between, then lost data with no defect seeded in
+7 of 8 runs. The wait trusted one node's placement map, which stays clean until the controller notices the restart, so
+the second disk was wiped before the first had been refilled. The wait now asks every member whether its present boot
+is in the map and whether its own map is clean. Both variants then passed 12 of 12 runs.

@@ -80,4 +80,4 @@ class FaultInjector:
         if target == "etcd-leader" and "etcd" in node.roles:
             status = call_gateway(self._config, node, "maintenance/status", {})
             return status is not None and status.get("leader") == status["header"]["member_id"]
-        return target in node.roles
+        return target in (node.id, *node.roles)

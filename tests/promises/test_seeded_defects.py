@@ -65,7 +65,9 @@ def block_first_attempt(run):
 def test_replaced_disk(start_run, defect):
     run = start_run(defect)
     save_results(run)
-    run.injector.inject_fault("replace-disk", "store", 0)
+    # Fingerprints differ between runs, so no single node is certain to hold a given entry.
+    for node in run.cluster.config.store_nodes:
+        run.injector.inject_fault("replace-disk", node.id, 0)
     check_rules(run, defect, {"one-result", "no-rerun", "explained-failure"})
 
 

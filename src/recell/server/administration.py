@@ -8,8 +8,11 @@ from collections.abc import Callable
 from recell.cluster.config import ClusterConfig
 from recell.cluster.placement import Partition
 from recell.cluster.store_client import StoreClient
+from recell.cluster.store_messages import GET_PLACEMENT
+from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
+from recell.server.status import LIST_STATUSES
 
 _TIMEOUT = 10.0
 _POLL_INTERVAL = 0.2
@@ -36,7 +39,24 @@ def call_all_stores(
 async def wait_for_recovery(config: ClusterConfig, report: Callable[[str], None]) -> None:
     """Wait until every replica holds all of its data, which takes as long as the copying does."""
     with contextlib.closing(await StoreClient.connect(config)) as store:
-        await _wait_for_partitions(store, lambda partition: partition.is_clean, report)
+        while not await _is_recovery_confirmed(store):
+            await asyncio.sleep(_POLL_INTERVAL)
+            await _wait_for_partitions(store, lambda partition: partition.is_clean, report)
+
+
+async def _is_recovery_confirmed(store: StoreClient) -> bool:
+    """Ask every member: the placement map stays clean until the controller notices a death or a restart."""
+
+    async def is_member_recovered(node_id: str, address: str) -> bool:
+        with contextlib.suppress(ClusterUnavailableError):
+            statuses = await store.pool.call(address, LIST_STATUSES, None, _TIMEOUT)
+            if any(status.id == node_id and status.state == "up" for status in statuses):
+                return (await store.pool.call(address, GET_PLACEMENT, None, _TIMEOUT)).is_clean
+        return False
+
+    members = (await store.fetch_placement()).members
+    checks = [is_member_recovered(node_id, item.address) for node_id, item in members.items() if item.is_up]
+    return bool(checks) and all(await asyncio.gather(*checks))
 
 
 async def evacuate_store(

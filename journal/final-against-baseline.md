@@ -1,0 +1,53 @@
+# The final version against the baseline
+
+`baseline` (3437137) and main ran alternately, three times each, on an idle 32-core AMD EPYC machine with 3 stores and
+12 workers. Both used main's benchmark code, with new data and a new cluster for each run, and every answer was checked.
+Main was be5bb67 for T1 to T5 and 2305b12 for the heatwave example. Later commits were not timed.
+
+Seconds, median (range). `python -m benchmarks.one_machine --suites state fanout --repeats 1`:
+
+| Work | Baseline | Main | Change |
+| --- | --- | --- | --- |
+| T1, cold no-op tasks | 1.74 (1.71–1.84) | 2.43 (2.39–2.73) | **40% slower** |
+| T2, cold, whole time | 37.3 (36.7–37.5) | 38.0 (37.8–38.3) | **0.7 s slower** |
+| T3, no-op, unchanged | 0.26 (0.23–0.27) | 0.25 (0.22–0.27) | None |
+| T3, no-op, 1% changed | 0.28 (0.28–0.29) | 0.29 (0.28–0.32) | None |
+| T3, 16 KiB, unchanged | 2.43 (2.29–2.43) | 2.07 (1.81–2.13) | 15% less |
+| T3, 16 KiB, 1% changed | 2.32 (2.31–2.54) | 2.13 (1.92–2.21) | 8% less, about the baseline's spread |
+| T4, unchanged notebook | 0.34 (0.33–0.35) | 0.37 (0.35–0.38) | 0.03 s slower; the ranges overlap |
+| T5, checkpoint of 1 GB | 2.48 (2.35–2.63) | 2.21 (2.09–2.26) | 11% less, about the baseline's spread |
+
+`python -m benchmarks.edit_overhead --edits 5`, whole command unless stated:
+
+| Scenario | Baseline | Main | Change |
+| --- | --- | --- | --- |
+| Cold, 84,000 tasks | 79.5 (76.8–85.0) | 29.0 (28.9–29.8) | 2.7 times as fast |
+| Cell 9 edit, overhead, 15 edits | 4.60 (3.95–5.08) | 3.45 (3.30–3.77) | 25% less |
+| Two users make the same edit | 4.89 (4.29–5.07) | 3.84 (3.58–3.98) | 21% less |
+| 1% of the files rewritten | 9.34 (9.01–10.67) | 8.62 (8.58–9.52) | The ranges overlap |
+| Unchanged | 0.59 (0.58–0.60) | 0.62 (0.61–0.68) | 0.02 s slower |
+| Revert | 0.64 (0.59–0.64) | 0.64 (0.64–0.78) | None |
+| A comment in every cell | 0.60 (0.55–0.64) | 0.64 (0.60–0.72) | None |
+
+In two baseline runs the virtual CPUs waited 87 s in all for the host, against 1 to 2 s in the other runs. Against the
+undisturbed baseline run alone (edit 4.09 s, cold 76.8 s), the edit gains 16% and the cold run 2.6 times.
+
+## Each change by itself
+
+These were measured separately, some on a loaded machine, so they do not add up to the tables above.
+
+| Change | Its own gain | Journal |
+| --- | --- | --- |
+| Reusing a task process after it reads files | 52.1 to 8.5 ms per netCDF task | [task-processes.md](task-processes.md) |
+| Restored imports without the seccomp filter | 4.59 to 4.16 s per edit | [edit-latency.md](edit-latency.md) |
+| Pipelined fetches; then no trimming by glibc | 4.3–4.6 to 3.9 s; then to 2.3 s | [client-speed.md](client-speed.md) |
+
+## What got worse, and wrong guesses
+
+- T1 and T2 both lost 0.7 s, or 17 µs per task. The cause was not found. Checks per task that were added against stale
+  answers are a guess; the commits were not bisected. Each task opens a log file, so it is not a pure no-op.
+- The targets assumed slower peers: joblib at 12.1 s for T1, dill at 5.4 s and nbclient at 1.9 s. On the idle machine
+  they took 3.70, 1.24 and 0.89 s. T1 and T5 would pass against the old figures, and miss against the same run's.
+- T5 looked bound by the disk, from a rate of about 1 GB/s that matches `cp`. Writing 1 GB from memory with fsync took
+  0.39 to 0.51 s in these runs, so two copies need about 1 s, and T5 is about twice its limit.
+- Dask ran once, in the first run, because it added over 100 s to each.

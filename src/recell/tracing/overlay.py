@@ -64,8 +64,10 @@ class Overlay:
             self._check_parent(path)
         return os.open(self._stage_path(path), flags, mode)
 
-    def make_directory(self, path: str, mode: int) -> None:
-        _require(not os.path.lexists(self.locate(path)), errno.EEXIST)
+    def make_directory(self, path: str, mode: int, was_absent: bool = False) -> None:
+        """If the work found that `path` `was_absent`, a directory that another task installed is no error."""
+        is_concurrent = was_absent and path not in self and os.path.isdir(path)
+        _require(is_concurrent or not os.path.lexists(self.locate(path)), errno.EEXIST)
         self._check_parent(path)
         os.mkdir(self._stage_path(path), mode)
 

@@ -146,6 +146,10 @@ class Recorder:
     def has_probed(self, path: str) -> bool:
         return (ObservationKind.PROBE, path) in self._inputs
 
+    def has_found_absent(self, path: str) -> bool:
+        probe = self._inputs.get((ObservationKind.PROBE, path))
+        return probe is not None and probe.state == ABSENT and not self.outputs.is_determined(path)
+
     def discard_input(self, kind: ObservationKind, path: str) -> None:
         self._inputs.pop((kind, path), None)
 

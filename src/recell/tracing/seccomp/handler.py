@@ -152,9 +152,12 @@ class SyscallHandler:
             return None
         if self._lacks_parent(path):
             return -errno.ENOENT
+        was_absent = self.recorder.has_found_absent(path)
         self.recorder.record_directory_creation(path)
         mode = call.options[0] & 0o7777
-        return self._stage_change(lambda: self._overlay.make_directory(self._resolve_parents(path), mode))
+        return self._stage_change(
+            lambda: self._overlay.make_directory(self._resolve_parents(path), mode, was_absent)
+        )
 
     def _handle_unlink(self, call: Call) -> int | None:
         if not (path := self._read_path(call)):

@@ -18,6 +18,7 @@ from recell.formats.digest import Digest
 _first_tokens: "weakref.WeakKeyDictionary[Any, Digest]" = weakref.WeakKeyDictionary()
 # (id of the namespace, token) -> definition
 _definitions: "weakref.WeakValueDictionary[tuple[int, Digest], Any]" = weakref.WeakValueDictionary()
+_outdated_definitions: "weakref.WeakSet[Any]" = weakref.WeakSet()
 _variable_resolver: Callable[[str], Any] | None = None
 
 
@@ -63,10 +64,17 @@ def resolve_token(token: Digest, replaces_attributes: bool, create: Callable[[],
         definition = _definitions[key] = create()
         if context.namespace is not None:
             _first_tokens[definition] = token
+    elif context.namespace is not None and definition in _outdated_definitions:
+        _outdated_definitions.remove(definition)
     elif not replaces_attributes:
         context.reused_ids.add(id(definition))
     context.resolved_tokens.add(token)
     return definition
+
+
+def mark_outdated(definition: object) -> None:
+    """Make the next variable that is loaded with a copy of `definition` replace its attributes."""
+    _outdated_definitions.add(definition)
 
 
 def clear_definitions() -> None:

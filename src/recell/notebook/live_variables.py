@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from recell.fingerprint.definitions import mark_outdated
 from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
 from recell.notebook.deferred_imports import DeferredImports
@@ -71,6 +72,12 @@ class LiveVariables:
             self.indexes.retain_variables(self._values)
             self.state = state
             loaded = self.get_loaded_values()
+            # Restored cells may have mutated a class and rebound its name, so that only instances reload it.
+            loaded_ids = set(map(id, loaded.values()))
+            for members in candidates.values():
+                for value in members.values():
+                    if issubclass(type(value), type) and id(value) not in loaded_ids:
+                        mark_outdated(value)
             for name in self.collect_namespace_values().keys() - loaded.keys():
                 self.namespace.discard(name)
             self.namespace.update(

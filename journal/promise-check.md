@@ -42,17 +42,17 @@ It must stay cut off from the controller while it reaches its peers. Random kill
 
 ## Runs
 
-| | One machine | Rehearsal | Full (4464707) |
-| --- | --- | --- | --- |
-| Machines, users | 1, 9 | 9, 8 | 24, 60 |
-| Seconds under faults | 240 | 35 | 690 |
-| Operations | 2,064 | 317 | 23,723 |
-| Values read | 65,275 | 9,260 | 797,659 |
-| Computations, distinct values, executions | 14,050, 15,904, 15,951 | 1,347, 1,441, 1,451 | 46,215, 46,215, 47,457 |
-| Entries reclaimed under faults | 5,580 | 139 | 0 |
-| Exports with a deletion and a finished cycle meanwhile | 36 | 4 | 3 |
-| Replaced disks: store, etcd | 5, 5 | 1, 0 | 6, 0 |
-| Violations of P1 to P5 | 0 | 0 | 0 |
+| | One machine | Rehearsal | Full (4464707) | Final (d1b78ac) |
+| --- | --- | --- | --- | --- |
+| Machines, users | 1, 9 | 9, 8 | 24, 60 | 24, 60 |
+| Seconds under faults | 240 | 35 | 690 | 620 |
+| Operations | 2,064 | 317 | 23,723 | 25,613 |
+| Values read | 65,275 | 9,260 | 797,659 | 849,802 |
+| Computations, distinct values, executions | 14,050, 15,904, 15,951 | 1,347, 1,441, 1,451 | 46,215, 46,215, 47,457 | 46,980, 50,632, 51,583 |
+| Entries reclaimed under faults | 5,580 | 139 | 0 | 5,788 |
+| Exports with a deletion and a finished cycle meanwhile | 36 | 4 | 3 | 12 |
+| Replaced disks: store, etcd | 5, 5 | 1, 0 | 6, 0 | 5, 1 |
+| Violations of P1 to P5 | 0 | 0 | 0 | 0 |
 
 The full run had 8 store machines (3 with etcd), 10 worker machines (3 with the partner cluster) and 6 user machines, 72 cores in all.
 Across both clusters it had 91 node kills and 80 pauses, of which 18 were aimed at the controller and 22 at etcd's leader; 8 two-way and
@@ -63,6 +63,16 @@ pauses of clients. After power loss on all 24, all 3,494 remaining checkpoints l
 That run says little about GC. A cycle took about 9 s at 52,000 entries, needs every partition clean, and aborts on any placement
 change, while a fault began every few seconds. Only 18 of 212 cycles finished, and none reclaimed anything; the first cycle afterwards
 reclaimed 27,378 entries. A fault schedule needs gaps of 30 s or so to test GC, and the short run now continues until a cycle has reclaimed data.
+
+The final run used the same layout and an unchanged checker, ran once, and cost about 18.5 core-hours. Its first 200 s had one fault every
+15 to 30 s. All 21 cycles that reclaimed entries ended in that period, so reclamation under overlapping faults remains untested on real
+machines. So does reclamation from an expired session: the 6 pauses past the session timeout began after 220 s. The run had 41 node kills
+and 44 pauses, of which 5 were aimed at the controller and 8 at etcd's leader; pauses of one store machine, one user machine and all worker
+machines; 6 two-way and 5 one-way partitions; 33 clock steps; 5 power losses of one machine and one of all store machines; and 71 kills and
+296 pauses of clients. One of six planned store disk replacements was skipped by its guard. After power loss on all 24, the final reading
+took 153 s and all 3,777 checkpoints loaded. Six concurrent `fsck` commands on each cluster found nothing, in at most 42 s on the main cluster
+and 80 s on the partner with 802 imports. The checker reported no violation, and no node log has a traceback. Both clusters used etcd, so the
+run says nothing about finding 4. It also predates 8457a8f (finding 5).
 
 ## Findings
 
@@ -88,3 +98,7 @@ reclaimed 27,378 entries. A fault schedule needs gaps of 30 s or so to test GC, 
 
    A shorter lock timeout was not tried, because SQLite cannot take a lock from a live process. For the same reason, stopping the child
    itself, by its pid or with a cgroup freezer, can still block writes. It has its own session, so job control does not reach it.
+5. **`test_replaced_disk` did not always trigger `one-result`.** With one copy acknowledged and one disk replaced, the other two rules always
+   failed, but `one-result` was missing in 7 of 12 runs on Python 3.13 and 0 of 12 on 3.11. Commit 8457a8f replaces every disk in turn, which also
+   exposed [an early return from the recovery wait](recovery-under-load.md). A separate check found the new test at least as strict: its
+   assertions are the same, and the product must survive three replacements. It caught the defect in 12 of 12 runs on each version.

@@ -1,6 +1,7 @@
 """Detects the process-wide changes that one task would pass on to the next."""
 
 import _thread
+import ctypes
 import posix
 import random
 import sys
@@ -8,6 +9,8 @@ import threading
 import warnings
 from collections.abc import Callable
 from typing import Any
+
+from recell.tracing.seccomp.syscalls import AT_EMPTY_PATH, AT_FDCWD
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
@@ -24,6 +27,9 @@ _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
 }
 
 _entropy_read_count = 0
+_statx = getattr(ctypes.PyDLL(None), "statx", None)
+_statx_buffer = ctypes.create_string_buffer(256)
+_STATX_INO = 0x100
 
 
 class ProcessState:
@@ -61,7 +67,7 @@ class ProcessState:
             return True
 
     def _read_settings(self) -> list[object]:
-        settings = [posix.getcwd(), sys.path, sys.stdout, sys.stderr, _count_threads()]
+        settings = [_identify_working_directory(), sys.path, sys.stdout, sys.stderr, _count_threads()]
         for read_settings, module in self._readers:
             settings.append(read_settings(module))
         return settings
@@ -93,6 +99,13 @@ def reseed_generators() -> None:
     random.seed()
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed([random.getrandbits(32) for _ in range(4)])
+
+
+def _identify_working_directory() -> object:
+    """Unlike `getcwd`, a `statx` with AT_EMPTY_PATH needs no round trip to the tracing supervisor."""
+    if _statx is None or _statx(AT_FDCWD, b"", AT_EMPTY_PATH, _STATX_INO, _statx_buffer):
+        return posix.getcwd()
+    return _statx_buffer[32:40], _statx_buffer[136:144]  # stx_ino, stx_dev_major and stx_dev_minor
 
 
 def _count_threads() -> int:

@@ -13,8 +13,10 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 
-VARIABLE_NAME = re.compile(r"\b(?:[nldagpfor][012]|extra|index)\b")
+PRELOADED_LIBRARIES = ["dask.array", "dask.bag", "matplotlib.pyplot", "netCDF4", "pandas", "xarray"]
+VARIABLE_NAME = re.compile(r"\b(?:[nldagpforxzsc][012]|extra|index)\b")
 DEFINITION_NAME = re.compile(r"\b(?:work|Box)\b")
 
 
@@ -35,6 +37,16 @@ class SerialTask:
         return types.SimpleNamespace(result=lambda: value)
 
 
+def describe_xarray(value):
+    """A copy is described, because loading a lazy value changes which arrays share its memory."""
+    return value.copy(deep=True).compute().to_dict(), value.encoding.get("level")
+
+
+def describe_axes(axes):
+    lines = [(list(line.get_ydata()), line.get_linewidth(), line.get_color()) for line in axes.lines]
+    return lines, axes.get_title()
+
+
 def describe_variable(name, value):
     describers = {
         "a": lambda: value.tolist(),
@@ -43,6 +55,8 @@ def describe_variable(name, value):
         "f": lambda: value(1),
         "o": lambda: (vars(value), value.scale, value.total()),
         "r": lambda: value.result(),
+        "c": lambda: describe_axes(value),
+        **dict.fromkeys("xzs", lambda: describe_xarray(value)),
     }
     return repr(describers.get(name[0], lambda: value)())
 
@@ -84,25 +98,30 @@ def describe_inputs(source, namespace):
                 aliases = sorted(other for other in identities if identities[other] & identities[name])
                 text += f" {describe_variable(name, namespace[name])} {aliases}"
     outside_state = {
-        "data/": sorted((path.name, path.read_text()) for path in Path("data").iterdir()),
+        "data/": sorted((path.name, hash(path.read_bytes())) for path in Path("data").iterdir()),
         "helpers": (Path("helpers.py").read_text(), getattr(sys.modules.get("helpers"), "CONFIG", None)),
         "FUZZ_MODE": os.environ.get("FUZZ_MODE"),
         "randrange": hash(random.getstate()[1]),
         "randint": np.random.get_state()[2],
-        " / 7": np.get_printoptions()["precision"],
+        " / 7": (np.get_printoptions()["precision"], pd.get_option("display.precision")),
+        " / 0": np.geterr(),
+        "sensors": "sensors" in sys.modules and [sys.modules["sensors"].measure(x) for x in range(2)],
     }
     return text + repr([state for marker, state in outside_state.items() if marker in text])
 
 
 def execute_cells(cells):
     sys.modules["recell"] = types.SimpleNamespace(task=SerialTask)
-    namespace, texts, inputs = {"__name__": "__main__"}, [], []
-    for source in cells:
+    namespace, texts, inputs, errors = {"__name__": "__main__"}, [], [], {}
+    for index, source in enumerate(cells, 1):
         inputs.append(describe_inputs(source, namespace))
         with contextlib.redirect_stdout(io.StringIO()) as output:
-            exec(source, namespace)
+            try:
+                exec(source, namespace)
+            except Exception as error:
+                errors[index] = type(error).__name__
         texts.append(output.getvalue())
-    return {"variables": describe_variables(namespace), "texts": texts, "inputs": inputs}
+    return {"variables": describe_variables(namespace), "texts": texts, "inputs": inputs, "errors": errors}
 
 
 def describe_checkpoint(name):
@@ -112,9 +131,9 @@ def describe_checkpoint(name):
 
 
 def call_in_new_process(function, argument, directory, environment):
-    """The process is forked from a server that has imported pandas, which halves the cost of an edit."""
+    """The process is forked from a server with the libraries imported, which halves the cost of an edit."""
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload(["pandas", "recell.notebook.checkpoint_mapping"])
+    context.set_forkserver_preload([*PRELOADED_LIBRARIES, "recell.notebook.checkpoint_mapping"])
     with ProcessPoolExecutor(1, context, enter_directory, (directory, {**os.environ, **environment})) as pool:
         return pool.submit(function, argument).result()
 
@@ -122,4 +141,4 @@ def call_in_new_process(function, argument, directory, environment):
 def enter_directory(directory, environment):
     os.chdir(directory)
     os.environ.update(environment)
-    sys.path.insert(0, str(directory))
+    sys.path[:0] = [str(directory), environment["PYTHONPATH"].partition(os.pathsep)[0]]

@@ -3,6 +3,8 @@
 import random
 import re
 
+from tests.fuzzing import library_statements
+
 # A placeholder such as `$n` becomes one of n0, n1 and n2. `#` becomes a small integer.
 PREAMBLE = [
     "import collections, copy, dataclasses, functools, glob, os, pathlib, random, subprocess\n"
@@ -104,19 +106,26 @@ HELPERS_TEMPLATE = "LIMIT = #\nCONFIG = {'offset': #}\n\ndef shift(x):\n    retu
 
 
 class Program:
-    """`files` maps relative paths to text, or to None for an absent file."""
+    """`files` maps relative paths to text, or to None for an absent file. Odd seeds also use libraries."""
 
     def __init__(self, seed):
         self._random = random.Random(seed)
+        self.preamble, self._statements, self._suffixes = PREAMBLE, STATEMENTS, ["txt"]
+        if seed % 2:
+            self.preamble = PREAMBLE + library_statements.PREAMBLE
+            self._statements = STATEMENTS + 3 * library_statements.STATEMENTS
+            self._suffixes = ["txt", "nc"]
         self._body = [self._generate_cell() for _ in range(self._random.randint(6, 12))]
         self._earlier_bodies = []
-        self.files = {f"data/i{index}.txt": str(index) for index in range(3)}
+        self.files = {
+            f"data/i{index}.{suffix}": str(index) for index in range(3) for suffix in self._suffixes
+        }
         self.files["helpers.py"] = self._fill_template(HELPERS_TEMPLATE)
         self.environment = {}
 
     @property
     def cells(self):
-        return PREAMBLE + self._body
+        return self.preamble + self._body
 
     def apply_edit(self):
         """Make one random edit and return its kind."""
@@ -141,7 +150,7 @@ class Program:
         elif kind == "revert":
             body[:] = choose(self._earlier_bodies)
         elif kind == "file":
-            self.files[self._fill_template("data/$i.txt")] = self._fill_template("#")
+            self.files[self._fill_template(f"data/$i.{choose(self._suffixes)}")] = self._fill_template("#")
             self.files["data/optional.txt"] = choose([None, "1"])
         elif kind == "module":
             position = choose(list(re.finditer(r"\d", source := self.files["helpers.py"]))).start()
@@ -152,7 +161,7 @@ class Program:
 
     def _generate_cell(self):
         return "\n".join(
-            map(self._fill_template, self._random.choices(STATEMENTS, k=self._random.randint(1, 3)))
+            map(self._fill_template, self._random.choices(self._statements, k=self._random.randint(1, 3)))
         )
 
     def _fill_template(self, template):

@@ -69,6 +69,7 @@ async def test_only_the_owner_or_an_admin_changes_a_name_and_it_is_audited():
             bob.commit("alice/notebook", b"3", "third"),
             bob.prune("alice/notebook", 0),
             bob.unpin("export"),
+            bob.pin("export", PinKind.KERNEL, "alice/notebook"),
         ):
             with pytest.raises(PermissionDeniedError, match="belongs to alice"):
                 await request

@@ -145,7 +145,9 @@ class CatalogService:
     async def _add_pin(self, request: messages.PinRequest, peer: Connection) -> Pin:
         pin_key = PINS.make_key(request.pin_id)
         while True:
-            snapshot = await self._coordinator.read(RUNS.make_key(request.name))
+            snapshot = await self._coordinator.read(pin_key, RUNS.make_key(request.name))
+            if replaced_pin := PINS.get_record(snapshot, pin_key):
+                _authorize_pin_change(replaced_pin, peer)
             runs = RUNS.get_records(snapshot)
             run_keys = [
                 key for key, run in runs.items() if request.checkpoint in (NO_CONTENT, run.checkpoint)
@@ -167,7 +169,7 @@ class CatalogService:
             writes: dict[str, bytes | None] = {pin_key: encode(pin)}
             if pin.kind is PinKind.EXPORT:
                 writes |= self._make_audit_write(peer, "export started", request.name, pin.location)
-            if await self._write_if_unchanged(snapshot, run_keys[-1:], writes):
+            if await self._write_if_unchanged(snapshot, [pin_key, run_keys[-1]], writes):
                 return pin
 
     async def _remove_pin(self, request: messages.UnpinRequest, peer: Connection) -> None:
@@ -176,10 +178,7 @@ class CatalogService:
         pin = PINS.get_record(snapshot, key)
         if pin is None:
             return
-        if pin.user != peer.identity.user and not peer.identity.is_admin:
-            raise PermissionDeniedError(
-                f"The {pin.kind.value} of {pin.run.name!r} belongs to {pin.user}; use an admin credential"
-            )
+        _authorize_pin_change(pin, peer)
         writes: dict[str, bytes | None] = {key: None}
         if pin.kind is PinKind.EXPORT:
             writes |= self._make_audit_write(peer, f"export {request.outcome}", pin.run.name, pin.location)
@@ -209,6 +208,13 @@ def _check_session(snapshot: Snapshot, session: SessionToken) -> None:
     record = SESSIONS.get_record(snapshot, SESSIONS.make_key(session.session_id))
     if record is None or record.epoch != session.epoch:
         raise SessionExpiredError(f"Session {session.session_id} of GC epoch {session.epoch} has expired")
+
+
+def _authorize_pin_change(pin: Pin, peer: Connection) -> None:
+    if pin.user != peer.identity.user and not peer.identity.is_admin:
+        raise PermissionDeniedError(
+            f"The {pin.kind.value} of {pin.run.name!r} belongs to {pin.user}; use an admin credential"
+        )
 
 
 def _authorize_change(snapshot: Snapshot, name: str, peer: Connection) -> str:

@@ -1,7 +1,6 @@
 """Starting, restarting, resizing and restoring real clusters."""
 
 import json
-import shlex
 import shutil
 import sys
 
@@ -11,6 +10,7 @@ from recell.cluster.deployment.ports import choose_loopback_address
 from recell.rpc.address import split_address
 from tests.support.cluster import LocalCluster, run_recell, wait_until
 from tests.support.notebooks import Project
+from tests.support.ssh import configure_ssh
 from tests.support.task_load import run_task_load
 
 requires_etcd = pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not installed")
@@ -98,14 +98,14 @@ def test_lost_coordinator_is_detected_and_restored(create_cluster, tmp_path, opt
 
 @requires_etcd
 @pytest.mark.skipif(sys.platform != "linux", reason="needs all of 127.0.0.0/8")
-def test_host_list_starts_nodes_through_the_remote_shell(tmp_path):
-    remote_shell, host_log, hosts = tmp_path / "shell", tmp_path / "hosts.log", tmp_path / "hosts.txt"
-    remote_shell.write_text(f'echo "$1" >> {shlex.quote(str(host_log))}\nexec sh -c "$2"\n')
+@pytest.mark.skipif(shutil.which("sshd") is None, reason="sshd is not installed")
+def test_host_list_starts_nodes_through_ssh(tmp_path):
+    remote_shell, hosts = configure_ssh(tmp_path), tmp_path / "hosts.txt"
     hosts.write_text("127.0.0.2\n127.0.0.3\n127.0.0.4 store worker=2\n")
     cluster = LocalCluster(tmp_path / "cluster directory")
     base_port = split_address(choose_loopback_address())[1]
     try:
-        cluster.start("--hosts", hosts, "--base-port", base_port, "--remote-shell", f"sh '{remote_shell}'")
+        cluster.start("--hosts", hosts, "--base-port", base_port, "--remote-shell", remote_shell)
         assert len(cluster.config.etcd_nodes) == 3 and not cluster.config.is_single_machine
         with run_task_load(cluster, tmp_path):
             hosts.write_text(f"{hosts.read_text()}127.0.0.5 store data={tmp_path}/disk\n")
@@ -115,7 +115,8 @@ def test_host_list_starts_nodes_through_the_remote_shell(tmp_path):
         assert not any(cluster.get_pid(node.id) for node in cluster.config.nodes)
     finally:
         cluster.destroy()
-    assert set(host_log.read_text().split()) == {f"127.0.0.{index}" for index in range(2, 6)}
+    contacted_hosts = {line.split()[0] for line in (tmp_path / "known_hosts").read_text().splitlines()}
+    assert contacted_hosts == {f"127.0.0.{index}" for index in range(2, 6)}
 
 
 def test_invalid_requests_create_no_cluster(tmp_path):

@@ -1,5 +1,6 @@
 """The traced process's side of seccomp tracing."""
 
+import _signal  # type: ignore[import-not-found]
 import contextlib
 import gc
 import os
@@ -122,15 +123,16 @@ def _send_descriptors(connection: socket.socket, descriptors: list[int]) -> None
 
 @contextlib.contextmanager
 def _defer_interrupt() -> Iterator[None]:
-    handler = signal.getsignal(signal.SIGINT)
+    # The wrappers in `signal` raise and catch a ValueError per call, converting the handler to an enum.
+    handler = _signal.getsignal(signal.SIGINT)
     if not callable(handler) or threading.current_thread() is not threading.main_thread():
         yield
         return
     frames: list[FrameType | None] = []
-    signal.signal(signal.SIGINT, lambda _, frame: frames.append(frame))
+    _signal.signal(signal.SIGINT, lambda _, frame: frames.append(frame))
     try:
         yield
     finally:
-        signal.signal(signal.SIGINT, handler)
+        _signal.signal(signal.SIGINT, handler)
     if frames:
         handler(signal.SIGINT, frames[0])

@@ -13,6 +13,7 @@ import ssl
 import struct
 from typing import Any
 
+from recell.formats.digest import Buffer
 from recell.formats.errors import AuthenticationError, FormatVersionError
 from recell.rpc.credential import Credential, Identity, create_tls_context, parse_identity
 from recell.rpc.errors import ConnectionLostError, ProtocolError
@@ -49,7 +50,7 @@ class SecureChannel:
         self._is_hello_sent = False
         self._handshake_bytes = 0
 
-    def decrypt_data(self, data: bytes) -> bytes:
+    def decrypt_data(self, data: Buffer) -> Buffer:
         """Consume socket bytes and return the application bytes in them.
 
         During the handshake, send `take_output()` after each call, also after one that raises. A client

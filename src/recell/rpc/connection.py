@@ -3,11 +3,13 @@
 import asyncio
 import logging
 import socket
+import threading
 from collections.abc import Awaitable, Callable
 from typing import Any, cast
 
 import msgspec
 
+from recell.formats.digest import Buffer
 from recell.formats.errors import AuthenticationError, RecellError
 from recell.rpc import frames
 from recell.rpc.address import join_address
@@ -31,6 +33,7 @@ MAX_ACTIVE_REQUEST_BYTES = 256 << 20
 """A server stops reading from a peer whose unanswered requests exceed this size."""
 
 _REQUEST_OVERHEAD_BYTES = 16 << 10
+_RECEIVE_BUFFER_BYTES = 128 << 10
 _WRITE_BUFFER_BYTES = 4 << 20
 _COALESCE_BYTES = 16 << 10
 _CONNECTION_ERROR_ID = 0
@@ -42,7 +45,17 @@ _encode = msgspec.msgpack.encode
 _handler_tasks = BackgroundTasks()
 
 
-class Connection(asyncio.Protocol):
+class _ReceiveBuffer(threading.local):
+    """The connections of one thread share this buffer: each read is consumed before the next begins."""
+
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))
+
+
+_receive_buffer = _ReceiveBuffer()
+
+
+class Connection(asyncio.BufferedProtocol):
     """A connection from `ConnectionPool.get`, or the `peer` that a handler receives.
 
     Messages arrive in the order in which they were sent. Use it only on its event loop's thread.
@@ -68,6 +81,7 @@ class Connection(asyncio.Protocol):
         self._server_side = server_side
         self._loop = asyncio.get_running_loop()
         self._parser = frames.FrameParser()
+        self._is_receiving_in_place = False
         self._last_request_id = 0
         self._pending_calls: dict[int, asyncio.Future[memoryview]] = {}
         self._close_callbacks: list[Callable[[], object]] = []
@@ -136,7 +150,7 @@ class Connection(asyncio.Protocol):
         self._send_frame(frames.ERROR, _CONNECTION_ERROR_ID, b"", encode_error(error))
         self._close_with_error(error)
 
-    # asyncio.Protocol
+    # asyncio.BufferedProtocol
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -150,12 +164,16 @@ class Connection(asyncio.Protocol):
         binding = compute_binding(remote, local) if self._server_side else compute_binding(local, remote)
         self._channel = SecureChannel(self._credential, self._server_side, binding)
         if not self._server_side:
-            self.data_received(b"")
+            self.buffer_updated(0)
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        free_space = self._parser.get_free_space()
+        self._is_receiving_in_place = bool(free_space) and not self._channel.is_encrypted
+        return free_space if self._is_receiving_in_place else _receive_buffer.view
+
+    def buffer_updated(self, nbytes: int) -> None:
         try:
-            data = self._channel.decrypt_data(data) if self._channel.identity else self._run_handshake(data)
-            for frame in self._parser.parse_frames(data):
+            for frame in self._parse_received_bytes(nbytes):
                 if self._close_error is None:
                     self._dispatch_frame(frame)
         except RecellError as error:
@@ -179,7 +197,13 @@ class Connection(asyncio.Protocol):
 
     # Internals
 
-    def _run_handshake(self, data: bytes) -> bytes:
+    def _parse_received_bytes(self, size: int) -> list[frames.Frame]:
+        if self._is_receiving_in_place:
+            return self._parser.add_received_size(size)
+        decrypt_data = self._channel.decrypt_data if self._channel.identity else self._run_handshake
+        return self._parser.parse_frames(decrypt_data(_receive_buffer.view[:size]))
+
+    def _run_handshake(self, data: Buffer) -> Buffer:
         try:
             data = self._channel.decrypt_data(data)
         finally:

@@ -3,11 +3,15 @@
 import struct
 from typing import NamedTuple
 
+from recell.formats.digest import Buffer
 from recell.formats.errors import LimitExceededError
 from recell.rpc.errors import ProtocolError
 
 MAX_BODY_BYTES = 128 << 20
 """Limit on one message. Batch bulk data into messages of a few MiB: a connection sends one at a time."""
+
+MAX_PREALLOCATED_BYTES = 12 << 20
+"""Beyond this size, a frame's memory grows with the bytes received, not with its declared size."""
 
 REQUEST, RESPONSE, ERROR, NOTIFICATION = range(4)
 
@@ -31,20 +35,36 @@ def encode_header(kind: int, request_id: int, method_name: bytes, body_size: int
 
 
 class FrameParser:
-    """Splits a byte stream into frames. Memory grows with the bytes received, never with a declared size."""
+    """Splits a byte stream into frames. Both ways of adding bytes raise `ProtocolError` on a bad header."""
 
     def __init__(self) -> None:
-        self._parts: list[bytes] = []
-        self._missing_bytes = _HEADER.size
+        self._incomplete_frame = bytearray()
+        self._received_size = 0
+        self._required_size = 0
 
-    def parse_frames(self, data: bytes) -> list[Frame]:
-        """Consume `data` and return the frames it completes. Raises `ProtocolError` on an invalid header."""
-        self._parts.append(data)
-        self._missing_bytes -= len(data)
-        if self._missing_bytes > 0:
+    def parse_frames(self, data: Buffer) -> list[Frame]:
+        """Copy `data` and return the frames that it completes."""
+        if not self._received_size:
+            return self._split_frames(bytes(data))
+        if len(data) <= len(self._incomplete_frame) - self._received_size:
+            self.get_free_space()[: len(data)] = data
+        else:
+            self._incomplete_frame[self._received_size :] = data
+        return self.add_received_size(len(data))
+
+    def get_free_space(self) -> memoryview:
+        """Return the possibly empty buffer into which the next bytes can be received without a copy."""
+        return memoryview(self._incomplete_frame)[self._received_size :]
+
+    def add_received_size(self, size: int) -> list[Frame]:
+        """Return the frames completed by the `size` bytes that the caller wrote to `get_free_space()`."""
+        self._received_size += size
+        if self._received_size < self._required_size:
             return []
-        buffer = b"".join(self._parts)
-        view = memoryview(buffer)
+        return self._split_frames(self._incomplete_frame)
+
+    def _split_frames(self, buffer: bytes | bytearray) -> list[Frame]:
+        view = memoryview(buffer).toreadonly()
         frames = []
         offset = 0
         while (end := offset + _HEADER.size) <= len(buffer):
@@ -57,8 +77,10 @@ class FrameParser:
             end = body_start + body_size
             if end > len(buffer):
                 break
-            frames.append(Frame(kind, request_id, buffer[name_start:body_start], view[body_start:end]))
+            frames.append(Frame(kind, request_id, bytes(buffer[name_start:body_start]), view[body_start:end]))
             offset = end
-        self._parts = [buffer[offset:]] if offset < len(buffer) else []
-        self._missing_bytes = end - len(buffer)
+        self._received_size, self._required_size = len(buffer) - offset, end - offset
+        capacity = min(self._required_size, MAX_PREALLOCATED_BYTES) if self._received_size else 0
+        self._incomplete_frame = bytearray(capacity)
+        self._incomplete_frame[: self._received_size] = view[offset:]
         return frames

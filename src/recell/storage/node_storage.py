@@ -15,6 +15,7 @@ from typing import TypeVar
 from recell.formats.blob import Blob
 from recell.formats.digest import Buffer, Digest
 from recell.formats.errors import CorruptDataError, StorageFullError
+from recell.formats.memory import retain_freed_buffers
 from recell.formats.pack import RECORD_HEADER_SIZE, parse_record_header
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
@@ -201,6 +202,7 @@ class NodeStorage(AsyncStorage):
             self._resources = resources.pop_all()
         self._executor = ThreadPoolExecutor(DISK_THREAD_COUNT, "recell-disk")
         sys.setswitchinterval(GIL_SWITCH_INTERVAL)
+        retain_freed_buffers()
 
     async def run_blocking(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)

@@ -1,0 +1,143 @@
+"""Reading and writing any mutable object as a dictionary, without running code of its class."""
+
+import collections
+import contextlib
+import contextvars
+import functools
+import gc
+import types
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from recell.formats.errors import SerializationError
+
+Items = dict[Any, Any]
+
+# The key under which a container of a subclass lists its attribute dictionary.
+ATTRIBUTES_KEY = "\0__dict__"
+
+_SEQUENCE_TYPES = (list, tuple, set, collections.deque)
+_FIELD_NAMES: dict[type, tuple[str, ...]] = {
+    types.FunctionType: ("__defaults__", "__kwdefaults__", "__closure__", "__dict__", "__code__"),
+    types.CellType: ("cell_contents",),
+    types.MethodType: ("__self__", "__func__"),
+}
+
+
+class Accessor(NamedTuple):
+    """`write(value, removed_keys, assigned_items)` is None if the object can only be compared.
+
+    Unless `is_computed`, the items can change only if the object's direct references do.
+    If `is_positional`, a change is written by removing and assigning all items.
+    """
+
+    read: Callable[[Any], Items]
+    write: Callable[[Any, list[Any], Items], object] | None = None
+    is_computed: bool = False
+    is_positional: bool = False
+
+
+def get_attribute_dict(value: object) -> Items:
+    """Return the writable dictionary of a module, class or instance."""
+    if issubclass(type(value), type):
+        return gc.get_referents(vars(type)["__dict__"].__get__(value))[0]  # type: ignore[no-any-return]
+    return object.__getattribute__(value, "__dict__")  # type: ignore[no-any-return]
+
+
+def _read_fields(value: object) -> Items:
+    fields = {}
+    for name in _list_field_names(type(value)):  # type: ignore[arg-type]
+        try:
+            fields[name] = object.__getattribute__(value, name)
+        except (AttributeError, ValueError):  # An empty slot or cell.
+            continue
+    return fields
+
+
+@functools.cache
+def _list_field_names(cls: type) -> tuple[str, ...]:
+    attributes = {name: item for base in reversed(cls.__mro__) for name, item in vars(base).items()}
+    return _FIELD_NAMES.get(cls) or tuple(
+        name
+        for name, item in attributes.items()
+        if (type(item) is types.MemberDescriptorType and name != "__vectorcalloffset__")
+        or (name == "__dict__" and type(item) is types.GetSetDescriptorType)
+    )
+
+
+def _write_fields(value: Any, removed_keys: list[Any], items: Items) -> None:
+    base: Any = type if issubclass(type(value), type) else object
+    for name in removed_keys:
+        with contextlib.suppress(AttributeError):
+            base.__delattr__(value, name)
+    for name, item in items.items():
+        base.__setattr__(value, name, item)
+
+
+def _add_attributes(value: object, items: Items) -> Items:
+    if type(value).__dictoffset__ and "__dict__" in (fields := _read_fields(value)):
+        items[ATTRIBUTES_KEY] = fields["__dict__"]
+    return items
+
+
+def _write_mapping(value: Any, removed_keys: list[Any], items: Items) -> None:
+    base: Any = collections.OrderedDict if isinstance(value, collections.OrderedDict) else dict
+    for key in removed_keys:
+        if dict.__contains__(value, key):
+            base.__delitem__(value, key)
+    for key, item in items.items():
+        base.__setitem__(value, key, item)
+
+
+def _get_sequence_type(value: object) -> Any:
+    return next(base for base in _SEQUENCE_TYPES if issubclass(type(value), base))
+
+
+def _read_sequence(value: object) -> Items:
+    return _add_attributes(value, dict(enumerate(_get_sequence_type(value).__iter__(value))))
+
+
+def _write_sequence(value: Any, removed_keys: list[Any], items: Items) -> None:
+    base = _get_sequence_type(value)
+    base.clear(value)
+    (set.update if base is set else base.extend)(value, items.values())
+
+
+def _read_digest(value: object) -> Items:
+    from recell.fingerprint.values import hash_value
+
+    try:
+        return {"digest": hash_value(value)}
+    except SerializationError:
+        return {}
+
+
+def _read_context_variable(variable: contextvars.ContextVar[Any]) -> Items:
+    try:
+        return {"value": variable.get()}
+    except LookupError:
+        return {}
+
+
+def _read_logger(logger: Any) -> Items:
+    return {
+        name: vars(logger).get(name) for name in ("level", "disabled", "propagate", "handlers", "filters")
+    }
+
+
+def _write_logger(logger: Any, removed_keys: list[Any], items: Items) -> None:
+    vars(logger).update(items)
+    logger.setLevel(logger.level)  # Clears the caches of effective levels.
+
+
+NAMESPACE = Accessor(lambda value: get_attribute_dict(value).copy(), _write_fields)
+FIELDS = Accessor(_read_fields, _write_fields)
+MAPPING = Accessor(lambda value: _add_attributes(value, dict(dict.items(value))), _write_mapping)
+SEQUENCE = Accessor(_read_sequence, _write_sequence, is_positional=True)
+DIGEST = Accessor(_read_digest, is_computed=True)
+COUNTER = Accessor(lambda counter: {"text": repr(counter)}, is_computed=True)
+CONTEXT_VARIABLE = Accessor(
+    _read_context_variable, lambda variable, _, items: variable.set(items["value"]), is_computed=True
+)
+THREAD_LOCAL = Accessor(lambda local: {"__dict__": local.__dict__})
+LOGGER = Accessor(_read_logger, _write_logger, is_computed=True)

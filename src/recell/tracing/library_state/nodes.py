@@ -1,0 +1,205 @@
+"""The graph of mutable objects below a library's modules, and which of their changes are state."""
+
+import collections
+import enum
+import functools
+import operator
+import sys
+import types
+from typing import Any, NamedTuple
+
+from recell.tracing.library_state import containers
+from recell.tracing.library_state.containers import ATTRIBUTES_KEY, NAMESPACE, Accessor, Items
+from recell.tracing.library_state.packages import IGNORED_DATA, PRIVATE_SETTINGS, get_package, is_audited
+
+ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
+
+_IMMUTABLE_TYPE_FLAG = 1 << 8
+_MISSING = object()
+# The interpreter and the standard library add these to modules and classes as they are used.
+_BOOKKEEPING_NAMES = frozenset(
+    {"__all__", "__annotations__", "__builtins__", "__loader__", "__path__", "__slotnames__", "__spec__"}
+    | {"__dataclass_fields__", "__pyx_capi__", "__test__", "__warningregistry__"}
+)
+_DEFINITION_TYPES = (type, types.FunctionType, types.BuiltinFunctionType, classmethod, staticmethod, property)
+# How to access the instances of audited classes that hold data, by module or by class.
+_AUDITED_ACCESSORS = {
+    **dict.fromkeys(
+        """
+        argparse.Namespace builtins.cell builtins.classmethod builtins.method builtins.property
+        builtins.staticmethod collections configparser donfig functools.partial queue types.SimpleNamespace
+        """.split(),
+        containers.FIELDS,
+    ),
+    **dict.fromkeys(
+        """
+        _io.BytesIO _io.StringIO array.array builtins.bytearray builtins.list_iterator builtins.range_iterator
+        numpy.Generator numpy.MaskedArray numpy.RandomState numpy.ndarray pandas.DataFrame pandas.Series
+        random.Random xarray.DataArray xarray.Dataset
+        """.split(),
+        containers.DIGEST,
+    ),
+    "_contextvars.ContextVar": containers.CONTEXT_VARIABLE,
+    "_thread._local": containers.THREAD_LOCAL,
+    "itertools.count": containers.COUNTER,
+    "logging.Logger": containers.LOGGER,
+}
+
+
+class Node:
+    """A mutable `value` of `package`, with the `items` that it had at the last commit.
+
+    `parent` had it under `key` after the commit `epoch`. A module has no parent, and its name as `key`.
+    """
+
+    __slots__ = ("accessor", "epoch", "items", "key", "package", "parent", "value")
+
+    def __init__(
+        self, value: Any, accessor: Accessor, package: str, parent: "Node | None", key: Any, epoch: bytes
+    ) -> None:
+        self.value, self.accessor, self.package = value, accessor, package
+        self.parent, self.key, self.epoch = parent, key, epoch
+        self.items = accessor.read(value)
+
+    def format_location(self, key: object) -> str:
+        """Return `module:name` or `module:Class.name` for an attribute of this namespace."""
+        return f"{self.parent.format_location(self.key)}.{key}" if self.parent else f"{self.key}:{key}"
+
+
+class Difference(NamedTuple):
+    """`removed_keys` is None if all items are removed."""
+
+    removed_keys: list[Any] | None
+    assigned_items: Items
+
+    def apply_to(self, node: Node) -> None:
+        if node.accessor.write is not None:
+            keys = list(node.accessor.read(node.value)) if self.removed_keys is None else self.removed_keys
+            node.accessor.write(node.value, keys, self.assigned_items)
+
+
+def compute_difference(node: Node, old: Items, new: Items) -> Difference | None:
+    """Return what turns the items `old` of `node` into `new`, or None if that changes no state."""
+    removed_keys = [key for key in old if key not in new]
+    assigned = {key: item for key, item in new.items() if not _is_same(old.get(key, _MISSING), item)}
+    if node.accessor is NAMESPACE:
+        removed_keys = [key for key in removed_keys if _is_state(node, key, old[key], _MISSING)]
+        assigned = {
+            key: item for key, item in assigned.items() if _is_state(node, key, old.get(key, _MISSING), item)
+        }
+    old_keys, new_keys = ([key for key in items if key is not ATTRIBUTES_KEY] for items in (old, new))
+    is_reordered = node.accessor is containers.MAPPING and not all(
+        map(_is_same, filter(new.__contains__, old_keys), new_keys)
+    )
+    if is_reordered or (node.accessor.is_positional and (removed_keys or assigned)):
+        return Difference(None, {key: new[key] for key in new_keys})
+    return Difference(removed_keys, assigned) if removed_keys or assigned else None
+
+
+def has_identical_items(old: Items, new: Items) -> bool:
+    return (
+        len(old) == len(new)
+        and all(map(operator.is_, old.values(), new.values()))
+        and all(map(_is_same, old, new))
+    )
+
+
+def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
+    """Return how to watch `value`, which `parent` holds under `key`, or None if it holds no state."""
+    cls, is_package_audited = type(value), is_audited(parent.package)
+    if issubclass(cls, type):
+        is_constant = value.__flags__ & _IMMUTABLE_TYPE_FLAG or issubclass(cls, enum.EnumType)
+        return NAMESPACE if not is_constant and find_defining_package(value) == parent.package else None
+    if parent.accessor is NAMESPACE:
+        if key in _BOOKKEEPING_NAMES:
+            return None
+        if is_package_audited and parent.format_location(key) in PRIVATE_SETTINGS:
+            return _find_accessor(cls) or containers.FIELDS
+        if is_package_audited and _is_private(key):
+            return None
+    if is_package_audited:
+        return _find_accessor(cls) if cls in (dict, list, set) else None
+    if cls is types.FunctionType:
+        return containers.FIELDS if find_defining_package(value) == parent.package else None
+    if (cls is tuple and ATOM_TYPES.issuperset(map(type, value))) or (
+        issubclass(cls, dict) and dict.__contains__(value, "__builtins__")
+    ):
+        return None
+    return _find_accessor(cls)
+
+
+def find_defining_package(value: Any) -> str:
+    """Return the package of a module, class or function, or else of the class of `value`."""
+    cls = type(value)
+    if cls is types.FunctionType or cls is types.BuiltinFunctionType:
+        return get_package(value.__module__ or "builtins")
+    if issubclass(cls, types.ModuleType):
+        return get_package(containers.get_attribute_dict(value).get("__name__"))
+    return _get_class_package(value if issubclass(cls, type) else cls)
+
+
+def _get_class_package(cls: type) -> str:
+    try:
+        module_name = vars(type)["__module__"].__get__(cls)
+    except AttributeError:
+        return "builtins"
+    return get_package(module_name) if type(module_name) is str else "builtins"
+
+
+@functools.cache
+def _find_accessor(cls: type) -> Accessor | None:
+    package = _get_class_package(cls)
+    if issubclass(cls, enum.Enum | types.ModuleType | BaseException):
+        return None
+    if not is_audited(package) or package in ("builtins", "collections"):
+        if issubclass(cls, dict):
+            return containers.MAPPING
+        if issubclass(cls, list | tuple | set | collections.deque):
+            return containers.SEQUENCE
+    for base in cls.__mro__:
+        if accessor := _AUDITED_ACCESSORS.get(f"{_get_class_package(base)}.{base.__name__}"):
+            return accessor
+    return _AUDITED_ACCESSORS.get(package) if is_audited(package) else containers.FIELDS
+
+
+def _is_same(old: Any, new: Any) -> bool:
+    if old is new:
+        return True
+    if (cls := type(old)) is not type(new):
+        return False
+    if cls is tuple:
+        return len(old) == len(new) and all(map(_is_same, old, new))
+    return repr(old) == repr(new) if cls in (float, complex) else cls in ATOM_TYPES and old == new
+
+
+def _is_private(name: object) -> bool:
+    return str(name).startswith("_") or "cache" in str(name).lower()
+
+
+def _is_state(namespace: Node, name: str, old: object, new: object) -> bool:
+    """Return whether rebinding the attribute `name` from `old` to `new` can change what a library does."""
+    if name in _BOOKKEEPING_NAMES:
+        return False
+    if old is _MISSING and namespace.parent is None:
+        is_lazy_import = "__getattr__" in namespace.items or type(namespace.value) is not types.ModuleType
+        if sys.modules.get(f"{namespace.key}.{name}") is new or (
+            is_lazy_import and find_defining_package(new) == namespace.package
+        ):
+            return False
+    if not is_audited(namespace.package):
+        return True
+    location = namespace.format_location(name)
+    if location in IGNORED_DATA:
+        return False
+    return not _is_private(name) or location in PRIVATE_SETTINGS or _is_foreign_code(new, namespace.package)
+
+
+def _is_foreign_code(value: Any, package: str) -> bool:
+    """Return whether `value` is a definition that a package other than `package` put there."""
+    if not issubclass(type(value), _DEFINITION_TYPES):
+        return False
+    function = getattr(value, "__func__", None) or getattr(value, "fget", None) or value
+    is_function = type(function) is types.FunctionType
+    owner = get_package(dict.get(function.__globals__, "__name__")) if is_function else None
+    owner = owner or find_defining_package(function)
+    return owner == "__main__" or (owner != package and not is_audited(owner))

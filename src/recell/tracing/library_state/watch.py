@@ -1,0 +1,205 @@
+"""Finding the changes to libraries' Python-level data, by the identity of what each object references."""
+
+import ctypes
+import gc
+import itertools
+import sys
+import types
+from collections.abc import Iterable
+from importlib.machinery import EXTENSION_SUFFIXES
+from typing import Any, NamedTuple
+
+from recell.tracing.library_state.containers import MAPPING, NAMESPACE, Items, get_attribute_dict
+from recell.tracing.library_state.native_settings import NATIVE_SETTINGS, has_native_settings
+from recell.tracing.library_state.nodes import (
+    ATOM_TYPES,
+    Difference,
+    Node,
+    compute_difference,
+    find_defining_package,
+    has_identical_items,
+    select_accessor,
+)
+from recell.tracing.library_state.packages import (
+    ENGINE_PACKAGES,
+    IGNORED_DATA,
+    get_package,
+    is_audited,
+)
+
+# The epoch of the objects that a module has when it is first watched.
+INITIAL_EPOCH = b""
+
+_SECTION_SIZE = 48
+_LIST_ITEMS_OFFSET = list.__basicsize__ - 2 * ctypes.sizeof(ctypes.c_void_p)
+_STATELESS_TYPES = ATOM_TYPES | {
+    types.CodeType,
+    types.GetSetDescriptorType,
+    types.MemberDescriptorType,
+    types.MethodDescriptorType,
+    types.WrapperDescriptorType,
+}
+_AUDITED_STATELESS_TYPES = _STATELESS_TYPES | {
+    *(types.BuiltinFunctionType, types.FunctionType, types.ModuleType),
+    *(classmethod, frozenset, property, staticmethod, tuple),
+}
+_FOREIGN_FUNCTION_PACKAGES = frozenset({"ctypes", "_ctypes", "cffi", "_cffi_backend"})
+
+
+class Change(NamedTuple):
+    """`node` went from `old_items` to `new_items`."""
+
+    node: Node
+    old_items: Items
+    new_items: Items
+    difference: Difference
+
+
+class LibraryWatch:
+    """Watches the imported modules of the top-level `packages`. `nodes` has the objects by id."""
+
+    def __init__(self, packages: Iterable[str] = ()) -> None:
+        self.nodes: dict[int, Node] = {}
+        self.native_nodes: dict[str, Node] = {}
+        self._sections: dict[str, list[_Section]] = {}
+        self._references: dict[str, set[str]] = {}
+        self._native_packages: set[str] = set()
+        self._ignored: dict[int, object] = {}
+        self._seen_names: set[str] = set()
+        self._unwatched_names: dict[str, list[str]] = {}
+        self.add_packages(packages)
+
+    def list_packages(self) -> list[str]:
+        return list(self._sections)
+
+    def add_packages(self, packages: Iterable[str] = ()) -> None:
+        """Watch `packages` too, and the modules of watched packages that were imported since the last call."""
+        for package in set(packages) - ENGINE_PACKAGES:
+            self._sections.setdefault(package, [])
+        for name in list(itertools.filterfalse(self._seen_names.__contains__, list(sys.modules))):
+            self._seen_names.add(name)
+            self._unwatched_names.setdefault(get_package(name), []).append(name)
+        packages = [package for package in self._unwatched_names if package in self._sections]
+        if packages:
+            self._collect_ignored_objects()
+        # An object that two packages reference belongs to the first.
+        for package in sorted(packages, key=is_audited, reverse=True):
+            names = self._unwatched_names.pop(package)
+            nodes = [node for name in names for node in self._create_module_nodes(name)]
+            self._add_nodes(nodes, INITIAL_EPOCH)
+
+    def find_changes(self, packages: Iterable[str] | None = None) -> list[Change]:
+        """Return the uncommitted changes to the state of `packages`, by default of all watched ones."""
+        return [
+            change
+            for package in (self._sections if packages is None else packages)
+            for section in self._sections.get(package, ())
+            for change in section.find_changes()
+        ]
+
+    def commit_changes(self, changes: Iterable[Change], epoch: bytes) -> None:
+        """Compare with the state after `changes` from now on, and watch the objects that they added."""
+        for change in changes:
+            change.node.items = change.new_items
+            self._add_nodes(self._create_children(change.node, epoch), epoch)
+
+    def find_referenced_packages(self, package: str) -> set[str]:
+        """Return the packages whose modules, definitions or data the unaudited `package` holds."""
+        return self._references.get(package, set())
+
+    def is_opaque(self, package: str) -> bool:
+        """Return whether the watched `package` may have state in native code."""
+        return not is_audited(package) and (
+            package in self._native_packages
+            or not _FOREIGN_FUNCTION_PACKAGES.isdisjoint(self.find_referenced_packages(package))
+        )
+
+    def _collect_ignored_objects(self) -> None:
+        for module_name, _, name in (location.partition(":") for location in IGNORED_DATA):
+            if issubclass(type(module := sys.modules.get(module_name)), types.ModuleType):
+                value = get_attribute_dict(module).get(name)
+                self._ignored[id(value)] = value
+
+    def _create_module_nodes(self, name: str) -> list[Node]:
+        module, package = sys.modules.get(name), get_package(name)
+        if not issubclass(type(module), types.ModuleType) or id(module) in self.nodes or name in IGNORED_DATA:
+            return []
+        node = Node(module, NAMESPACE, package, None, name, INITIAL_EPOCH)
+        own_name = node.items.get("__name__")
+        if own_name != name and sys.modules.get(str(own_name)) is module:
+            return []
+        self.nodes[id(module)] = node
+        if str(node.items.get("__file__")).endswith(tuple(EXTENSION_SUFFIXES)):
+            self._native_packages.add(package)
+        if not has_native_settings(name):
+            return [node]
+        self.native_nodes[name] = Node(module, NATIVE_SETTINGS, package, None, name, INITIAL_EPOCH)
+        return [node, self.native_nodes[name]]
+
+    def _add_nodes(self, nodes: list[Node], epoch: bytes) -> None:
+        """Watch the new `nodes`, which are of one package, and their descendants."""
+        for node in nodes:
+            nodes += self._create_children(node, epoch)  # noqa: B909 (a breadth-first search)
+        mutable_nodes = [node for node in nodes if type(node.value) is not tuple]
+        for start in range(0, len(mutable_nodes), _SECTION_SIZE):
+            self._sections[nodes[0].package].append(_Section(mutable_nodes[start : start + _SECTION_SIZE]))
+
+    def _create_children(self, parent: Node, epoch: bytes) -> list[Node]:
+        nodes, package, children = self.nodes, parent.package, list[Node]()
+        references = None if is_audited(package) else self._references.setdefault(package, set())
+        stateless_types = _AUDITED_STATELESS_TYPES if references is None else _STATELESS_TYPES
+        for key, value in parent.items.items():
+            if type(value) in stateless_types:
+                continue
+            node = nodes.get(id(value))
+            if references is not None:
+                references.add(node.package if node else find_defining_package(value))
+            if not (node or id(value) in self._ignored) and (accessor := select_accessor(parent, key, value)):
+                nodes[id(value)] = Node(value, accessor, package, parent, key, epoch)
+                children.append(nodes[id(value)])
+        return children
+
+
+class _Section:
+    """Nodes that are compared together, by the addresses of all that they reference.
+
+    The items of the nodes keep those objects alive, so an address is not reused.
+    """
+
+    def __init__(self, nodes: list[Node]) -> None:
+        self._computed_nodes = [node for node in nodes if node.accessor.is_computed]
+        self._nodes = [node for node in nodes if not node.accessor.is_computed]
+        self._mappings = [node.value for node in self._nodes if node.accessor is MAPPING]
+        self._referrers = [
+            get_attribute_dict(node.value) if node.accessor is NAMESPACE else node.value
+            for node in self._nodes
+            if node.accessor is not MAPPING
+        ]
+        self._addresses: bytes | None = self._read_addresses()
+
+    def find_changes(self) -> list[Change]:
+        addresses, changes = self._read_addresses(), []
+        if addresses != self._addresses:
+            changes = _compare_nodes(self._nodes)
+            self._addresses = None if changes else addresses
+        return changes + _compare_nodes(self._computed_nodes)
+
+    def _read_addresses(self) -> bytes:
+        referents: list[Any] = gc.get_referents(*self._referrers)
+        # The collector does not visit string keys.
+        for get_view in (dict.keys, dict.values):
+            referents += itertools.chain.from_iterable(map(get_view, self._mappings))
+        start = ctypes.c_void_p.from_address(id(referents) + _LIST_ITEMS_OFFSET)
+        return ctypes.string_at(start, len(referents) * ctypes.sizeof(start))
+
+
+def _compare_nodes(nodes: list[Node]) -> list[Change]:
+    """Return the changes to the state of `nodes`, and commit the changes to their caches."""
+    changes = []
+    for node in nodes:
+        if not has_identical_items(node.items, items := node.accessor.read(node.value)):
+            if difference := compute_difference(node, node.items, items):
+                changes.append(Change(node, node.items, items, difference))
+            else:
+                node.items = items
+    return changes

@@ -44,13 +44,13 @@ temperature = xr.apply_ufunc(remove_spikes, temperature, dask="parallelized", ou
 }
 _SCHEDULERS = {
     "recell": """import recell, recell.client.session
-dask.config.set(scheduler=recell.dask_get)
+dask.config.set(scheduler=recell.dask_get, dataframe__shuffle__method="tasks")
 recell.client.session.get_session().on_notice = exit  # A local fallback would invalidate the run.
-libraries = dask.array, netCDF4, scipy.ndimage, xr
+libraries = {libraries}
 recell.task(lambda _: libraries and time.sleep(0.5), cache=False).map(range(2 * {worker_count})).result()""",
     "dask": """from distributed import Client
 client = Client(n_workers={worker_count}, threads_per_worker=1, dashboard_address="127.0.0.1:0")
-client.run(exec, "import dask.array, netCDF4, scipy.ndimage, xarray")""",
+client.run(exec, "import {libraries}")""",
 }
 _SCRIPT = """
 import hashlib, json, time
@@ -70,7 +70,20 @@ print(json.dumps(dict(
     task_count=len(dask.array.optimize(result.data.dask, result.data.__dask_keys__())),
 )))
 """
+_LIBRARIES = "dask.array, netCDF4, scipy.ndimage, xarray"
 PHASES = {"cold": 3.0, "edit": 4.0}
+
+
+def format_scheduler_setup(tool: str, worker_count: int, libraries: str) -> str:
+    """Return source that makes `tool` Dask's scheduler, and imports `libraries` here and in its workers."""
+    return f"import {libraries}\n" + _SCHEDULERS[tool].format(worker_count=worker_count, libraries=libraries)
+
+
+def create_environment(scratch_directory: Path) -> dict[str, Path]:
+    return {
+        "RECELL_CLUSTER": scratch_directory / "cluster" / "cluster.toml",
+        "RECELL_HOME": scratch_directory / "home",
+    }
 
 
 def generate_files(directory: Path, year_count: int, latitude_count: int) -> int:
@@ -113,18 +126,15 @@ def time_notebook_edit(name: str, environment: dict[str, Path], data_directory: 
 
 def run_workload(name: str, scratch_directory: Path, arguments: argparse.Namespace) -> None:
     data_directory, store_directory = scratch_directory / "data", scratch_directory / "cluster" / "data"
-    environment = {
-        "RECELL_CLUSTER": scratch_directory / "cluster" / "cluster.toml",
-        "RECELL_HOME": scratch_directory / "home",
-    }
+    environment = create_environment(scratch_directory)
     samples = defaultdict(lambda: defaultdict(list))
     for _ in range(arguments.repeats):
         input_size = generate_files(data_directory, arguments.years, arguments.latitudes)
         for phase, threshold in PHASES.items():
             reports = {}
             store_size = measure_size(store_directory)
-            for tool, setup in _SCHEDULERS.items():
-                scheduler = setup.format(worker_count=arguments.workers)
+            for tool in _SCHEDULERS:
+                scheduler = format_scheduler_setup(tool, arguments.workers, _LIBRARIES)
                 script = _SCRIPT.format(scheduler=scheduler, threshold=threshold, workload=WORKLOADS[name])
                 reports[tool] = json.loads(
                     run_timed([sys.executable, "-c", script], environment, data_directory)[1]

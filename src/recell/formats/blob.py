@@ -33,8 +33,9 @@ class Blob(msgspec.Struct, array_like=True, gc=False):
 
 
 def hash_node(children: bytes, body: Buffer) -> Digest:
-    hasher = blake3(len(children).to_bytes(4, "little") + children)
-    hasher.update(body)
+    # The body comes first: after a prefix, BLAKE3 cannot hash its first chunks in parallel SIMD lanes.
+    hasher = blake3(body)
+    hasher.update(children + len(children).to_bytes(4, "little"))
     return hasher.digest()
 
 

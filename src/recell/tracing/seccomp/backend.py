@@ -1,6 +1,6 @@
 """The traced process's side of seccomp tracing."""
 
-import _signal  # type: ignore[import-not-found]
+import _signal
 import contextlib
 import gc
 import os

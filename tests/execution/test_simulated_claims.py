@@ -65,7 +65,7 @@ class Workload:
             process.spawn(run_lease(lease))
 
         def request_leases():
-            links.request_leases(1 - len(running), {})
+            links.request_leases(1 - len(running))
 
         pool = type(client.pool)(self.cluster.network, process, Identity(name, "worker"))
         listener = QueueListener(start_lease, lambda task_ids: None, request_leases)

@@ -9,6 +9,7 @@ from recell.execution import protocol
 from recell.execution.messages import Call, Failed, Failure, Saved, Volatile
 from recell.execution.queue.records import TaskState
 from recell.execution.queue.task_queue import MAX_LOST_WORKER_COUNT, TaskQueue
+from recell.execution.queue.workers import MAX_PENDING_WAKE_COUNT
 from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry
 
 ENTRY = Entry(b"", b"\0result")
@@ -21,8 +22,8 @@ def create_key(number):
 class QueueDriver:
     """Acts as the index, and collects the outcomes of each client."""
 
-    def __init__(self, **options):
-        self.queue = TaskQueue(random.Random(0), **options)
+    def __init__(self, is_home=lambda node_id: False, **options):
+        self.queue = TaskQueue(random.Random(0), is_home, **options)
         self.index = {}
         self.lookups = []
         self.outcomes = defaultdict(list)
@@ -41,14 +42,17 @@ class QueueDriver:
         self.queue.submit_batch(user, user, group, batch, gc_epoch, is_nested)
         return batch.id
 
-    def pull_tasks(self, worker, size=1, environment=None):
+    def pull_tasks(self, worker, size=None, environment=None):
         self.answer_lookups()
         self.queue.add_worker(worker, protocol.WorkerInfo(worker, 1, environment or {}))
-        grant = self.queue.grant_leases(worker, protocol.PullRequest(1, {b"group": size}))
+        if size:
+            self.queue.costs.discard_cost(b"group")
+            self.queue.costs.record_cost(b"group", protocol.LEASE_DURATION / size, 1)
+        grant = self.queue.grant_leases(worker, protocol.PullRequest(1))
         return [task_id for lease in grant.leases for task_id in lease.task_ids]
 
-    def complete_attempts(self, worker, *attempts):
-        completion = protocol.create_completion(b"group", 1, list(attempts))
+    def complete_attempts(self, worker, *attempts, task_cost=0.0):
+        completion = protocol.create_completion(b"group", 1, list(attempts), task_cost)
         keys = [protocol.get_task_key(result.task_id) for result in completion.results]
         self.queue.complete_tasks(worker, completion, [self.index.setdefault(key, [ENTRY]) for key in keys])
         self.read_outbox()
@@ -202,6 +206,40 @@ def test_unanswered_wake_goes_to_another_worker(driver):
     assert sorted(driver.wakes) == ["first", "second"]
 
 
+def test_new_map_wakes_every_home_worker_and_few_others():
+    driver = QueueDriver(is_home=lambda node_id: node_id.startswith("home"))
+    home_workers = [f"home-{index}" for index in range(20)]
+    other_workers = [f"other-{index}" for index in range(100)]
+    for worker in home_workers + other_workers:
+        driver.pull_tasks(worker)
+    driver.submit_calls("alice", range(1000))
+    driver.answer_lookups()
+    assert sorted(driver.wakes) == sorted(home_workers)
+    for answered_count, worker in enumerate(driver.wakes):
+        assert len(driver.wakes) <= max(len(home_workers), answered_count + MAX_PENDING_WAKE_COUNT)
+        assert driver.pull_tasks(worker)
+    assert sorted(driver.wakes) == sorted(home_workers + other_workers)
+
+
+def test_cost_from_one_worker_sizes_the_leases_and_wakes_of_all(driver):
+    driver.submit_calls("alice", [0])
+    [task_id] = driver.pull_tasks("first")
+    driver.complete_attempts("first", protocol.TaskResult(task_id, ENTRY), task_cost=20e-6)
+    for index in range(10):
+        driver.pull_tasks(f"worker-{index}")
+    driver.submit_calls("alice", range(1, 101))
+    driver.answer_lookups()
+    assert len(driver.wakes) == 1
+    assert len(driver.pull_tasks("worker-0")) == 100
+
+
+def test_released_tasks_of_an_overrun_lease_are_leased_singly(driver):
+    driver.submit_calls("alice", range(100))
+    task_ids = driver.pull_tasks("first", size=1000)
+    driver.queue.release_claims("first", task_ids[1:])
+    assert len(driver.pull_tasks("second")) == 1
+
+
 def test_task_that_keeps_killing_workers_fails_alone(driver):
     driver.submit_calls("alice", range(4))
     lost_count = 0
@@ -248,7 +286,7 @@ def test_random_events_give_each_call_one_outcome(driver, seed):
                 driver.complete_attempts(worker, generator.choice(attempts))
         driver.read_outbox()
     driver.queue.advance_time(protocol.CLAIM_TIMEOUT + 1)
-    while task_ids := driver.pull_tasks("last"):
+    while task_ids := driver.pull_tasks("last", size=1):
         driver.complete_attempts("last", protocol.TaskResult(task_ids[0], ENTRY))
     for user in batch_ids:
         assert sorted(outcome.index for outcome in driver.outcomes[user]) == [0, 1, 2, 3]

@@ -17,6 +17,8 @@ GroupId: TypeAlias = bytes
 
 HEARTBEAT_INTERVAL = 0.5
 CLAIM_TIMEOUT = 4.0
+# A lease should occupy a slot for this long: enough to amortize its round trips and fsyncs.
+LEASE_DURATION = 0.1
 MAX_LEASE_SIZE = 2048
 
 
@@ -106,12 +108,10 @@ class WorkerInfo(msgspec.Struct, frozen=True):
 class PullRequest(msgspec.Struct, array_like=True):
     """Ask for up to `lease_count` leases. Zero declines a wake-up.
 
-    `lease_sizes` limits the tasks per lease for each group whose cost the worker has measured; other
-    groups get 1. `queue_count` is the number of queues that share the workers.
+    `queue_count` is the number of queues that share the workers.
     """
 
     lease_count: int
-    lease_sizes: dict[GroupId, int] = {}
     queue_count: int = 1
 
 
@@ -165,10 +165,14 @@ class MissingInput(msgspec.Struct, array_like=True):
 
 
 class Completion(msgspec.Struct, omit_defaults=True):
-    """Finished attempts of one group. Their contents were stored or confirmed at `gc_epoch`."""
+    """Finished attempts of one group. Their contents were stored or confirmed at `gc_epoch`.
+
+    `task_cost` is the mean number of seconds for which each occupied a slot, or 0 if that is unknown.
+    """
 
     group_id: GroupId
     gc_epoch: int
+    task_cost: float = 0.0
     results: list[TaskResult] = []
     volatile: list[VolatileResult] = []
     failures: list[TaskFailure] = []
@@ -178,8 +182,10 @@ class Completion(msgspec.Struct, omit_defaults=True):
 Attempt: TypeAlias = TaskResult | VolatileResult | TaskFailure | MissingInput
 
 
-def create_completion(group_id: GroupId, gc_epoch: int, attempts: list[Attempt]) -> Completion:
-    completion = Completion(group_id, gc_epoch)
+def create_completion(
+    group_id: GroupId, gc_epoch: int, attempts: list[Attempt], task_cost: float = 0.0
+) -> Completion:
+    completion = Completion(group_id, gc_epoch, task_cost)
     for attempt in attempts:
         if isinstance(attempt, TaskResult):
             completion.results.append(attempt)

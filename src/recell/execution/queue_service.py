@@ -10,6 +10,7 @@ from recell.execution import protocol
 from recell.execution.blob_tracker import BlobTracker
 from recell.execution.queue.records import Task
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
+from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.background import BackgroundTasks
@@ -22,6 +23,8 @@ _TICKS_PER_BLOCKAGE_REPORT = 10
 
 
 class LocalIndex(Protocol):
+    def is_primary(self, name: bytes) -> bool: ...
+
     async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> list[list[Entry]]: ...
 
     async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]: ...
@@ -34,7 +37,7 @@ class QueueService:
         self, index: LocalIndex, generator: random.Random | None = None, max_call_count: int = MAX_CALL_COUNT
     ) -> None:
         self._index = index
-        self._queue = TaskQueue(generator or random.Random(), max_call_count)
+        self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._tracker = BlobTracker()
         self._background = BackgroundTasks()
         self._is_flush_scheduled = False
@@ -91,6 +94,9 @@ class QueueService:
             "worker_slots": queue.workers.slot_count,
         }
         return {f"queue_{name}": value for name, value in (gauges | queue.counters).items()}
+
+    def _is_home(self, node_id: str) -> bool:
+        return self._index.is_primary(hash_parts(node_id.encode()))
 
     def _submit_batches(self, request: protocol.SubmitRequest, peer: Connection) -> None:
         groups = {group.id: group for group in request.groups}

@@ -2,12 +2,11 @@
 
 import random
 from collections import Counter
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 
 from recell.execution.messages import Failed, Failure, InputMissing, Outcomes, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
-    MAX_LEASE_SIZE,
     CallBatch,
     Completion,
     EncodedGroup,
@@ -24,13 +23,12 @@ from recell.execution.protocol import (
 from recell.execution.queue.fair_share import FairShare
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Batch, Lane, Task, TaskState, Waiter, WorkerRecord
+from recell.execution.queue.task_costs import TaskCosts
 from recell.execution.queue.workers import WorkerRegistry
 from recell.formats.entry import DIGEST_ONLY, Entry
 
 MAX_CALL_COUNT = 500_000
 MAX_INLINE_GROUP_SIZE = 32 * 1024
-# A short backlog is spread over the workers, but not in leases that cost more to send than to run.
-MIN_LEASE_FRACTION = 0.125
 MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
@@ -46,21 +44,29 @@ class TaskQueue:
     always finds the task or the entry. Claims only avoid duplicate work: the index decides every result.
     """
 
-    def __init__(self, generator: random.Random, max_call_count: int = MAX_CALL_COUNT) -> None:
+    def __init__(
+        self, generator: random.Random, is_home: Callable[[str], bool], max_call_count: int = MAX_CALL_COUNT
+    ) -> None:
         self.tasks: dict[TaskId, Task] = {}
         self.lanes = FairShare()
-        self.workers = WorkerRegistry(generator)
+        self.workers = WorkerRegistry(generator, is_home)
+        self.costs = TaskCosts()
         self.counters: Counter[str] = Counter()
         self._generator = generator
         self._max_call_count = max_call_count
         self._call_count = 0
         self._batches: dict[Hashable, dict[int, Batch]] = {}
+        # A claim alone causes no message: these batches get their `running_count` at the next tick.
+        self._started_batches: dict[Batch, None] = {}
+        self._queue_count = 1
         self._outbox = Outbox()
 
     def take_outbox(self) -> Outbox:
         outbox, self._outbox = self._outbox, Outbox()
+        self.counters["wakes_total"] += len(outbox.wakes)
         for batch, update in outbox.updates.items():
             update.running_count = batch.running_count
+            self._started_batches.pop(batch, None)
         return outbox
 
     # Clients
@@ -138,7 +144,7 @@ class TaskQueue:
                 lane.queued[waiter] = None
                 queued_counts[lane] = queued_counts.get(lane, 0) + 1
         for lane, count in queued_counts.items():
-            self._outbox.wakes += self.workers.unpark_workers(lane, count)
+            self._wake_workers(lane, self._count_leases(lane, count))
 
     def reject_tasks(self, tasks: Iterable[Task], error: bytes) -> None:
         """Handle a failed lookup: drop every batch that waits for `tasks`, so that its client resubmits."""
@@ -182,26 +188,36 @@ class TaskQueue:
         if worker is None:
             return Grant([], has_more=False)
         worker.silent_time = 0.0
+        self._queue_count = request.queue_count
+        self.workers.unpark_worker(worker)
         leases: list[Lease] = []
         while (lane := self.lanes.find_lane(worker)) and len(leases) < request.lease_count:
-            even_share = -(-len(lane.queued) * request.queue_count // max(self.workers.slot_count, 1))
-            full_size = min(request.lease_sizes.get(lane.group.id, 1), MAX_LEASE_SIZE)
-            size = min(full_size, max(even_share, int(full_size * MIN_LEASE_FRACTION)))
-            leases.append(self._create_lease(lane, worker, max(size, 1)))
+            leases.append(self._create_lease(lane, worker))
         if lane is None:
             self.workers.park_worker(worker)
+        else:
+            self._wake_workers(
+                lane, self._count_leases(lane, len(lane.queued)) - len(self.workers.pending_wakes)
+            )
         return Grant(leases, has_more=lane is not None)
 
     def decline_wake(self, peer: Hashable) -> None:
-        """Wake two workers instead of the busy `peer`, to find an idle one in logarithmic time."""
-        if (worker := self.workers.get(peer)) and (lane := self.lanes.find_lane(worker)):
-            self._outbox.wakes += self.workers.unpark_workers(lane, 2)
+        """Wake two workers instead of the busy `peer`, so that the search for an idle one widens."""
+        if worker := self.workers.get(peer):
+            self.workers.pending_wakes.discard(worker)
+            if lane := self.lanes.find_lane(worker):
+                self._wake_workers(lane, 2)
 
     def release_claims(self, peer: Hashable, task_ids: Iterable[TaskId]) -> None:
-        """Take back tasks that `peer` will not finish. This costs them no attempt."""
+        """Take back tasks that `peer` will not finish. This costs them no attempt.
+
+        Their lease may have been too long, so their group is leased task by task until its next report.
+        """
         for task_id in task_ids:
             if task := self._get_claim(peer, task_id):
                 self.counters["released_claims_total"] += 1
+                if task.owner:
+                    self.costs.discard_cost(task.owner.batch.lane.group.id)
                 self._restart_task(task)
 
     def reclaim_tasks(self, peer: Hashable, task_ids: Iterable[TaskId]) -> None:
@@ -227,6 +243,9 @@ class TaskQueue:
         """
         worker = self.workers.get(peer)
         self.counters["saved_tasks_total"] += len(entry_lists)
+        task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
+        if completion.task_cost > 0 and task_count:
+            self.costs.record_cost(completion.group_id, completion.task_cost, task_count)
         for result, entries in zip(completion.results, entry_lists, strict=True):
             if (task := self.tasks.get(result.task_id)) is not None:
                 if task.claimant is not worker:
@@ -251,16 +270,19 @@ class TaskQueue:
     # Time
 
     def advance_time(self, elapsed: float) -> None:
-        """Expire the claims of silent workers, and repeat wake-ups that had no effect."""
+        """Report started calls, expire the claims of silent workers, and replace unanswered wake-ups."""
         self.lanes.advance_time(elapsed)
+        for batch in self._started_batches:
+            self._outbox.get_update(batch)
         for worker in [worker for worker in self.workers if worker.claims]:
             worker.silent_time += elapsed
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
                 self._outbox.expired_workers.append(worker.peer)
+        self.workers.pending_wakes.clear()
         for lane in self.lanes:
             if lane.queued:
-                self._outbox.wakes += self.workers.unpark_workers(lane, len(lane.queued))
+                self._wake_workers(lane, self._count_leases(lane, len(lane.queued)))
 
     def report_blockages(self) -> None:
         """Tell the clients whose calls no connected worker can run."""
@@ -272,8 +294,18 @@ class TaskQueue:
 
     # Transitions
 
-    def _create_lease(self, lane: Lane, worker: WorkerRecord, size: int) -> Lease:
-        group = lane.group
+    def _get_lease_size(self, lane: Lane) -> int:
+        even_share = -(-len(lane.queued) * self._queue_count // max(self.workers.slot_count, 1))
+        return self.costs.get_lease_size(lane.group.id, even_share)
+
+    def _count_leases(self, lane: Lane, task_count: int) -> int:
+        return -(-task_count // self._get_lease_size(lane))
+
+    def _wake_workers(self, lane: Lane, count: int) -> None:
+        self._outbox.wakes += self.workers.wake_workers(lane, count)
+
+    def _create_lease(self, lane: Lane, worker: WorkerRecord) -> Lease:
+        group, size = lane.group, self._get_lease_size(lane)
         lease = Lease(group.id, group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b"", 0, [], [])
         while lane.queued and len(lease.calls) < size:
             waiter = next(iter(lane.queued))
@@ -296,8 +328,7 @@ class TaskQueue:
             batch = waiter.batch
             batch.lane.queued.pop(waiter, None)
             batch.running_count += 1
-            if batch not in self._outbox.updates:
-                self._outbox.get_update(batch)
+            self._started_batches[batch] = None
         task.state, task.claimant, task.owner = _CLAIMED, worker, owner
         worker.claims[task.id] = task
 

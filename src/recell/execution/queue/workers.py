@@ -1,22 +1,32 @@
 """The workers that are registered with a task queue."""
 
 import random
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 
 from msgspec.structs import replace
 
 from recell.execution.protocol import WorkerInfo
 from recell.execution.queue.records import Lane, WorkerRecord
 
+# A queue wakes workers of other homes only while it has fewer unanswered wake-ups than this.
+MAX_PENDING_WAKE_COUNT = 8
+
 
 class WorkerRegistry:
-    """A worker is parked from when it finds this queue empty until the queue wakes it."""
+    """A worker is parked from when it finds this queue empty until the queue wakes it.
 
-    def __init__(self, generator: random.Random) -> None:
+    `is_home(node_id)` is true at one queue for each worker. Queues wake their home workers first, so a map
+    that reaches all queues at once starts every worker with one message.
+    """
+
+    def __init__(self, generator: random.Random, is_home: Callable[[str], bool]) -> None:
         self.slot_count = 0
+        self.pending_wakes: set[WorkerRecord] = set()
         self._generator = generator
+        self._is_home = is_home
         self._workers: dict[Hashable, WorkerRecord] = {}
-        self._parked: dict[WorkerRecord, None] = {}
+        self._parked_home: dict[WorkerRecord, None] = {}
+        self._parked_others: dict[WorkerRecord, None] = {}
         self._environments: dict[frozenset[tuple[str, str]], frozenset[tuple[str, str]]] = {}
 
     def __iter__(self) -> Iterator[WorkerRecord]:
@@ -36,25 +46,24 @@ class WorkerRegistry:
 
     def remove(self, worker: WorkerRecord) -> None:
         del self._workers[worker.peer]
-        self._parked.pop(worker, None)
+        self.unpark_worker(worker)
         self.slot_count -= worker.info.slot_count
 
     def park_worker(self, worker: WorkerRecord) -> None:
-        self._parked[worker] = None
+        parked = self._parked_home if self._is_home(worker.info.node_id) else self._parked_others
+        parked[worker] = None
 
-    def unpark_workers(self, lane: Lane, count: int) -> list[Hashable]:
-        """Return up to `count` parked peers that can run `lane`.
+    def unpark_worker(self, worker: WorkerRecord) -> None:
+        """Record that `worker` is neither parked nor expected to answer a wake-up."""
+        self._parked_home.pop(worker, None)
+        self._parked_others.pop(worker, None)
+        self.pending_wakes.discard(worker)
 
-        The choice is random, so that queues that receive work together wake different workers.
-        """
-        candidates = list(self._parked)
-        peers: list[Hashable] = []
-        while candidates and len(peers) < count:
-            worker = candidates.pop(self._generator.randrange(len(candidates)))
-            if worker.can_run(lane):
-                del self._parked[worker]
-                peers.append(worker.peer)
-        return peers
+    def wake_workers(self, lane: Lane, count: int) -> list[Hashable]:
+        """Unpark up to `count` workers that can run `lane`, and return the peers to send WAKE to."""
+        peers = self._wake_random_workers(self._parked_home, lane, count)
+        other_count = min(count - len(peers), MAX_PENDING_WAKE_COUNT - len(self.pending_wakes))
+        return peers + self._wake_random_workers(self._parked_others, lane, other_count)
 
     def explain_blockage(self, lane: Lane) -> tuple[str, bool] | None:
         """If no worker can run `lane`, return the reason and whether it is an environment mismatch."""
@@ -74,3 +83,16 @@ class WorkerRegistry:
             f"No worker has the environment of {lane.group.name}. On {closest.info.node_id}, {differences}",
             True,
         )
+
+    def _wake_random_workers(
+        self, parked: dict[WorkerRecord, None], lane: Lane, count: int
+    ) -> list[Hashable]:
+        candidates = list(parked) if count > 0 else []
+        peers: list[Hashable] = []
+        while candidates and len(peers) < count:
+            worker = candidates.pop(self._generator.randrange(len(candidates)))
+            if worker.can_run(lane):
+                del parked[worker]
+                self.pending_wakes.add(worker)
+                peers.append(worker.peer)
+        return peers

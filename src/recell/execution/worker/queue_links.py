@@ -83,7 +83,7 @@ class QueueLinks:
             self._background.cancel_tasks()
             self._node_connections.close()
 
-    def request_leases(self, lease_count: int, lease_sizes: dict[GroupId, int]) -> None:
+    def request_leases(self, lease_count: int) -> None:
         """Pull until `lease_count` leases are on their way, or every queue is known to be empty."""
         lease_count -= sum(count for count, _ in self._pulls.values())
         while lease_count > 0 and self._with_work:
@@ -93,7 +93,7 @@ class QueueLinks:
             self._remove_pull(connection)
             timer = asyncio.get_running_loop().call_later(PULL_TIMEOUT, self._expire_pull, connection)
             self._pulls[connection] = (count, timer)
-            connection.notify(protocol.PULL, protocol.PullRequest(count, lease_sizes, len(self._connections)))
+            connection.notify(protocol.PULL, protocol.PullRequest(count, len(self._connections)))
             lease_count -= count
 
     def release_claims(self, task_ids: Iterable[TaskId]) -> None:
@@ -118,13 +118,16 @@ class QueueLinks:
                 awaited.update(await connection.call(protocol.SELECT_AWAITED, task_ids))
         return awaited
 
-    async def complete_attempts(self, group_id: GroupId, gc_epoch: int, attempts: list[Attempt]) -> None:
-        """Report `attempts` to the present primaries of their keys, which commit the results."""
+    async def complete_attempts(
+        self, group_id: GroupId, gc_epoch: int, attempts: list[Attempt], task_cost: float = 0.0
+    ) -> None:
+        """Report `attempts`, as a Completion, to the present primaries of their keys, which commit them."""
 
         async def send_batch(address: str, batch: list[Attempt]) -> list[None]:
             if (connection := self._connections.get(address)) is None:
                 raise ClusterUnavailableError(f"{address}: this worker is not registered")
-            await connection.call(protocol.COMPLETE, protocol.create_completion(group_id, gc_epoch, batch))
+            completion = protocol.create_completion(group_id, gc_epoch, batch, task_cost)
+            await connection.call(protocol.COMPLETE, completion)
             # The queue may have leased an unsaved task to this worker again, which `_handle_grant` skipped.
             regranted = (
                 self._regranted.intersection(item.task_id for item in batch) if self._regranted else set()

@@ -1,6 +1,6 @@
 """Runs a scenario against an existing cluster, with one process for each user's cluster file.
 
-To spread users over several machines, give each some of the files and the same --salt and --start-time.
+To spread users over several machines, give each some of the files and the same --salt.
 """
 
 import argparse
@@ -13,8 +13,9 @@ from concurrent.futures import ProcessPoolExecutor
 
 import recell
 from benchmarks.harness import print_record, summarize_samples
-from benchmarks.load.scenarios import SCENARIOS, Samples
-from benchmarks.load.tasks import increment_key
+from benchmarks.load.overhead import Samples
+from benchmarks.load.scenarios import SCENARIOS
+from benchmarks.load.tasks import choose_start_time
 
 
 def parse_options() -> argparse.Namespace:
@@ -28,25 +29,22 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--hold-seconds", type=float, default=0, help="how long a storm stays queued")
     parser.add_argument("--salt", default=os.urandom(8).hex(), help="makes the tasks new")
     parser.add_argument("--seed", type=int, default=0, help="selects the task times and sizes")
-    parser.add_argument(
-        "--start-time", type=float, default=time.time() + 3, help="Unix time at which users start"
-    )
+    parser.add_argument("--start-delay", type=float, default=3, help="seconds for all users to connect")
     parser.add_argument("--log-directory", default=os.path.join(tempfile.gettempdir(), "recell-executions"))
     parser.add_argument("--print-samples", action="store_true")
     return parser.parse_args()
 
 
 def run_user(options: argparse.Namespace, index: int) -> Samples:
-    recell.connect(options.cluster_files[index])
-    increment_key.submit(0, options.salt).result()
-    time.sleep(max(0, options.start_time - time.time()))
-    start_delay = time.time() - options.start_time
-    samples = SCENARIOS[options.scenario](
-        options, f"{os.path.basename(options.cluster_files[index])}-{index}"
-    )
+    options.cluster_file = os.path.abspath(options.cluster_files[index])
+    recell.connect(options.cluster_file)
+    start_time = choose_start_time.submit(options.start_delay, options.salt).result()
+    time.sleep(max(0, start_time - time.time()))
+    start_delay = time.time() - start_time
+    samples = SCENARIOS[options.scenario](options, f"{os.path.basename(options.cluster_file)}-{index}")
     return samples | {
         "start_delay_s": [start_delay],
-        "finish_s": [time.time() - options.start_time],
+        "finish_s": [time.time() - start_time],
         "client_memory_mib": [resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024],
     }
 

@@ -3,11 +3,16 @@
 import argparse
 import hashlib
 import itertools
+import os
 import random
+import shutil
+import tempfile
 import time
+from pathlib import Path
 
 import recell
-from benchmarks.harness import check_equal
+from benchmarks.harness import RECELL_COMMAND, check_equal, run_timed, write_notebook
+from benchmarks.load.overhead import OverheadRecorder, Samples
 from benchmarks.load.tasks import (
     derive_bytes,
     draw_token,
@@ -17,18 +22,14 @@ from benchmarks.load.tasks import (
     time_production,
 )
 from recell.client.session import get_session
-from recell.execution.protocol import GET_QUEUE_STATUS
-
-Samples = dict[str, list[float]]
 
 NOTEBOOK_COUNT = 200
-
-
-def count_slots() -> int:
-    store = get_session().store
-    return sum(
-        worker.slot_count for worker in store.run(store.client.call_any(GET_QUEUE_STATUS, None)).workers
-    )
+NOTEBOOK_CELLS = (
+    "from tasks import time_production",
+    "duration, size = {options.task_seconds}, {options.size}",
+    "task_count, salt = {task_count}, {salt!r}",
+    "refs = time_production.map(range(task_count), duration=duration, size=size, salt=salt)",
+)
 
 
 def submit_uniform_tasks(options: argparse.Namespace, salt: str) -> recell.RefList:
@@ -38,28 +39,42 @@ def submit_uniform_tasks(options: argparse.Namespace, salt: str) -> recell.RefLi
 
 
 def run_fan_out(options: argparse.Namespace, user: str) -> Samples:
-    """Edits that each rerun `tasks` equal tasks. The overhead assumes that the workers are idle.
-
-    `overhead_s` is the wait above the tasks' CPU time per slot. `idle_s` is the wait above their elapsed time
-    per slot, which leaves out the time that other processes, the worker included, took from their cores.
-    """
-    slot_count = count_slots()
-    parallelism = min(slot_count, options.tasks)
-    samples: Samples = {"wait_s": [], "overhead_s": [], "idle_s": [], "slots": [slot_count]}
+    """Edits that each rerun `tasks` equal tasks, timed from `map` until every result is saved."""
+    recorder = OverheadRecorder(options.task_seconds, options.size)
     for edit in range(options.edits):
         salt = f"{options.salt}/{user}/{edit}"
-        start_time = time.perf_counter()
+        start_time = time.time()
         refs = submit_uniform_tasks(options, salt)
         refs.wait()
-        wait, task_time = time.perf_counter() - start_time, 0.0
-        for start in range(0, options.tasks, 10_000):
-            for key, (data, elapsed) in enumerate(refs[start : start + 10_000].result(), start):
-                check_equal("result", data, derive_bytes(salt, key, options.size))
-                task_time += elapsed
-        samples["wait_s"].append(wait)
-        samples["overhead_s"].append(wait - options.tasks * options.task_seconds / parallelism)
-        samples["idle_s"].append(wait - task_time / parallelism)
-    return samples
+        recorder.record_edit(refs, salt, start_time, time.time() - start_time)
+    return recorder.samples
+
+
+def run_notebook(options: argparse.Namespace, user: str) -> Samples:
+    """The same edits in a notebook, each timed as a whole `recell run` with an empty client cache."""
+    recorder = OverheadRecorder(options.task_seconds, options.size)
+    name = f"{get_session().store.client.config.credential.user}/load-{os.urandom(4).hex()}"
+
+    def time_command(task_count: int, salt: str) -> tuple[float, float]:
+        with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryDirectory() as home:
+            shutil.copy(Path(__file__).with_name("tasks.py"), directory)
+            path = Path(directory, "load.ipynb")
+            write_notebook(
+                path,
+                [cell.format(options=options, task_count=task_count, salt=salt) for cell in NOTEBOOK_CELLS],
+            )
+            environment = {"RECELL_CLUSTER": options.cluster_file, "RECELL_HOME": home}
+            return time.time(), run_timed([*RECELL_COMMAND, "run", path, "--name", name], environment)[0]
+
+    time_command(1, options.salt)
+    for edit in range(options.edits):
+        salt = f"{options.salt}/{user}/{edit}"
+        start_time, wait = time_command(options.tasks, salt)
+        refs = recell.load_checkpoint(name)["refs"]
+        assert isinstance(refs, recell.RefList)
+        check_equal("task count", len(refs), options.tasks)
+        recorder.record_edit(refs, salt, start_time, wait)
+    return recorder.samples
 
 
 def run_throughput(options: argparse.Namespace, user: str) -> Samples:
@@ -142,6 +157,7 @@ def run_mixed(options: argparse.Namespace, user: str) -> Samples:
 
 SCENARIOS = {
     "fan-out": run_fan_out,
+    "notebook": run_notebook,
     "throughput": run_throughput,
     "storm": run_storm,
     "same-edit": run_same_edit,

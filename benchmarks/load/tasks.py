@@ -31,11 +31,18 @@ def produce_bytes(key: int, duration: float, size: int, salt: str) -> bytes:
 
 
 @recell.task
-def time_production(key: int, duration: float, size: int, salt: str) -> tuple[bytes, float]:
-    start_time, start_cpu_time = time.perf_counter(), time.thread_time()
+def time_production(key: int, duration: float, size: int, salt: str) -> tuple[bytes, float, float]:
+    """Return the bytes, and the Unix times at which the task started and ended."""
+    start_time, start_cpu_time = time.time(), time.thread_time()
     data = derive_bytes(salt, key, size)
     consume_cpu(duration, start_cpu_time)
-    return data, time.perf_counter() - start_time
+    return data, start_time, time.time()
+
+
+@recell.task
+def choose_start_time(delay: float, salt: str) -> float:
+    """A fingerprint has one result, so all users with the same `salt` receive the same time."""
+    return time.time() + delay
 
 
 @recell.task

@@ -5,11 +5,9 @@ from collections import OrderedDict
 import msgspec
 
 from recell.execution.messages import TaskGroup
-from recell.execution.protocol import GET_GROUP, MAX_LEASE_SIZE, GroupId, Lease
+from recell.execution.protocol import GET_GROUP, GroupId, Lease
 from recell.rpc.connection import Connection
 
-# A lease should occupy a slot for this long: enough to amortize its round trips and fsyncs.
-LEASE_DURATION = 0.1
 MAX_GROUP_COUNT = 128
 
 _GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
@@ -26,7 +24,6 @@ class KnownGroup(msgspec.Struct):
 
 class GroupCache:
     def __init__(self) -> None:
-        self.lease_sizes: dict[GroupId, int] = {}
         self._groups: OrderedDict[GroupId, KnownGroup] = OrderedDict()
 
     async def get_group(self, lease: Lease, queue: Connection) -> KnownGroup:
@@ -34,15 +31,10 @@ class GroupCache:
             data = lease.group_data or await queue.call(GET_GROUP, lease.group_id)
             self._groups[lease.group_id] = KnownGroup(lease.group_id, data, _GROUP_DECODER.decode(data))
             if len(self._groups) > MAX_GROUP_COUNT:
-                self.lease_sizes.pop(self._groups.popitem(last=False)[0], None)
+                self._groups.popitem(last=False)
         self._groups.move_to_end(lease.group_id)
         return self._groups[lease.group_id]
 
     def record_cost(self, group: KnownGroup, task_cost: float) -> None:
         """The geometric mean forgets a slow first task within a few leases."""
         group.task_cost = max(1e-6, ((group.task_cost or task_cost) * task_cost) ** 0.5)
-        size = min(round(LEASE_DURATION / group.task_cost), MAX_LEASE_SIZE)
-        if size > 1 and group.id in self._groups:
-            self.lease_sizes[group.id] = size
-        else:
-            self.lease_sizes.pop(group.id, None)

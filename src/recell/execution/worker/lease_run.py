@@ -5,8 +5,8 @@ import asyncio
 import msgspec
 
 from recell.execution.child import channel
-from recell.execution.protocol import Attempt, Lease, MissingInput, TaskId
-from recell.execution.worker.groups import LEASE_DURATION, GroupCache, KnownGroup
+from recell.execution.protocol import LEASE_DURATION, Attempt, Lease, MissingInput, TaskId
+from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import list_stored_contents
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.queue_links import QueueLinks
@@ -114,7 +114,8 @@ class LeaseRun:
                 self._process = None
                 processes.release_process(process)
         if self._finished_count and start_time:
-            self._resources.groups.record_cost(group, (self._loop.time() - start_time) / self._finished_count)
+            self._report.task_cost = (self._loop.time() - start_time) / self._finished_count
+            self._resources.groups.record_cost(group, self._report.task_cost)
 
     async def _run_batch(
         self, process: TaskProcess, contents: dict[Content, channel.LocalContent], overrun_time: float

@@ -32,6 +32,7 @@ class Report(msgspec.Struct):
     uploads: list[asyncio.Task[None]] = []
     records: dict[TaskId, TaskRecord] = {}
     attempts: list[Attempt] = []
+    task_cost: float = 0.0
 
 
 def convert_error(task_ids: Iterable[TaskId], error: Exception) -> list[Attempt]:
@@ -68,7 +69,7 @@ class Reporter:
             if report.group and report.records:
                 await asyncio.gather(*report.uploads)
                 attempts += await self._writer.store_results(report.group, report.records)
-            await self._links.complete_attempts(report.group_id, report.gc_epoch, attempts)
+            await self._links.complete_attempts(report.group_id, report.gc_epoch, attempts, report.task_cost)
             unreported.clear()
         except Exception as error:
             if isinstance(error, SessionExpiredError) and self._client.gc_epoch == report.gc_epoch:

@@ -128,7 +128,7 @@ class Worker:
         self._changed.notify_all()
         has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
         if not (self._is_draining or has_backlog or resources.store.uploader.is_saturated):
-            resources.links.request_leases(resources.slots.free_count, resources.groups.lease_sizes)
+            resources.links.request_leases(resources.slots.free_count)
 
     def _start_lease(self, lease: Lease, queue: Connection) -> None:
         if self._is_draining:

@@ -196,6 +196,12 @@ def test_tasks_go_only_to_workers_with_their_environment(driver):
     assert driver.pull_tasks("new", environment={"numpy": "2.4", "scipy": "1.0"})
 
 
+def test_empty_version_requires_that_a_distribution_is_absent(driver):
+    driver.submit_calls("alice", [1], environment={"bottleneck": ""})
+    assert driver.pull_tasks("with", environment={"bottleneck": "1.4"}) == []
+    assert driver.pull_tasks("without")
+
+
 def test_unanswered_wake_goes_to_another_worker(driver):
     driver.pull_tasks("first"), driver.pull_tasks("second")
     driver.submit_calls("alice", [1])

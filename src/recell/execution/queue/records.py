@@ -73,9 +73,17 @@ class WorkerRecord(msgspec.Struct, eq=False):
     def accepts_user(self, user: str) -> bool:
         return self.info.owner in (None, user)
 
+    def find_mismatches(self, lane: Lane) -> dict[str, str]:
+        """Return this worker's version of each distribution that differs. "" means not installed."""
+        installed = dict(self.environment)
+        return {
+            name: installed.get(name, "")
+            for name, version in lane.group.environment.items()
+            if installed.get(name, "") != version
+        }
+
     def can_run(self, lane: Lane) -> bool:
         matches = lane.environment_matches.get(self.environment)
         if matches is None:
-            matches = self.environment.issuperset(lane.group.environment.items())
-            lane.environment_matches[self.environment] = matches
+            matches = lane.environment_matches[self.environment] = not self.find_mismatches(lane)
         return matches and self.accepts_user(lane.user)

@@ -72,12 +72,11 @@ class WorkerRegistry:
         candidates = [worker for worker in self if worker.accepts_user(lane.user)]
         if not candidates:
             return f"{lane.group.name} is waiting: no connected worker accepts tasks of {lane.user}", False
-        required = set(lane.group.environment.items())
-        closest = min(candidates, key=lambda worker: len(required - worker.environment))
-        installed = dict(closest.environment)
+        distinct_workers = {worker.environment: worker for worker in reversed(candidates)}.values()
+        closest = min(distinct_workers, key=lambda worker: len(worker.find_mismatches(lane)))
         differences = "; ".join(
-            f"{name} is {installed.get(name, 'not installed')}, expected {version}"
-            for name, version in sorted(required - closest.environment)
+            f"{name} is {version or 'not installed'}, expected {lane.group.environment[name] or 'none'}"
+            for name, version in sorted(closest.find_mismatches(lane).items())
         )
         return (
             f"No worker has the environment of {lane.group.name}. On {closest.info.node_id}, {differences}",

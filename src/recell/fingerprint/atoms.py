@@ -57,9 +57,10 @@ def encode_bytearray(value: bytearray | memoryview) -> bytes:
     return _pack_length(pickle.BYTEARRAY8, len(value)) + value
 
 
+CONSTANT_OPCODES = {None: pickle.NONE, True: pickle.NEWTRUE, False: pickle.NEWFALSE}
 ATOM_ENCODERS: dict[type, Callable[[Any], bytes]] = {
-    type(None): lambda value: pickle.NONE,
-    bool: lambda value: pickle.NEWTRUE if value else pickle.NEWFALSE,
+    type(None): CONSTANT_OPCODES.__getitem__,
+    bool: CONSTANT_OPCODES.__getitem__,
     int: encode_int,
     float: encode_float,
     str: encode_string,

@@ -5,6 +5,7 @@ Unlike pickle's, its output depends only on the value and on sharing among mutab
 
 import collections
 import copy
+import functools
 import numbers
 import pickle
 import sys
@@ -13,6 +14,7 @@ from typing import Any, ClassVar
 
 from recell.fingerprint.atoms import (
     ATOM_ENCODERS,
+    CONSTANT_OPCODES,
     CONTAINER_TYPES,
     HEADER,
     MAX_REPEATED_SIZE,
@@ -41,6 +43,9 @@ from recell.formats.errors import SerializationError
 MIN_FRAME_SIZE = 4096
 _MIN_FLAT_LENGTH = 12
 _SEEDED_HASH_TYPES = {"str", "bytes", "PurePath", "date", "datetime", "datetime64", "timedelta"}
+_MAX_CACHED_KEY_LENGTH = 64
+
+_encode_key = functools.lru_cache(4096)(encode_string)
 
 
 class Encoder:
@@ -54,6 +59,8 @@ class Encoder:
         self._buffers: list[memoryview] = []
         # id of a mutable object, or encoding of an immutable one -> (GET opcode, object kept alive)
         self._memo: dict[int | bytes | Reference, tuple[bytes, object]] = {}
+        # id of an importable object -> (its reference, the object kept alive)
+        self._references: dict[int, tuple[Reference, object]] = {}
         self._statements: collections.deque[tuple[Reduction, str]] = collections.deque()
         self._retained: dict[int, object] = {}
         self._statement_keys: set[object] = set()
@@ -73,13 +80,18 @@ class Encoder:
             self._output += encoded
             if len(encoded) > MAX_REPEATED_SIZE:
                 self._deduplicate(encoded)
-        elif entry := self._memo.get(id(value)):
+        elif value_type is tuple:
+            self._encode_tuple(value)
+        elif entry := self._memo.get(key := id(value)):
             self._output += entry[0]
         elif encode_structure := self._STRUCTURE_ENCODERS.get(value_type):
             encode_structure(self, value)
+        elif known := self._references.get(key):
+            self._encode_reference(known[0])
         else:
             reduction = self._reduce(value, self)
             if isinstance(reduction, Reference):
+                self._references[key] = reduction, value
                 self._encode_reference(reduction)
                 return
             is_class = issubclass(value_type, type)
@@ -151,6 +163,7 @@ class Encoder:
             "_output",
             "_buffers",
             "_memo",
+            "_references",
             "_statements",
             "_statement_keys",
         ):
@@ -164,8 +177,9 @@ class Encoder:
         self._output += pickle.MEMOIZE
 
     def _memoize_mutable(self, value: object) -> None:
-        self._memoize(id(value), value)
-        self.findings.objects[id(value)] = value
+        key = id(value)
+        self._memoize(key, value)
+        self.findings.objects[key] = value
 
     def _deduplicate(self, encoded: bytes) -> None:
         """Replace `encoded`, which ends the output, with a reference to an earlier equal encoding."""
@@ -192,12 +206,19 @@ class Encoder:
         self._output += opcode
 
     def _encode_pairs(self, pairs: Iterable[tuple[Any, Any]]) -> None:
-        self._output += pickle.MARK
-        encode = self.encode
+        # Attribute names and constants are most of an object graph, so they do not go through `encode`.
+        output, encode = self._output, self.encode
+        output += pickle.MARK
         for key, item in pairs:
-            encode(key)
-            encode(item)
-        self._output += pickle.SETITEMS
+            if type(key) is str and len(key) <= _MAX_CACHED_KEY_LENGTH:
+                output += _encode_key(key)
+            else:
+                encode(key)
+            if item is None or type(item) is bool:
+                output += CONSTANT_OPCODES[item]
+            else:
+                encode(item)
+        output += pickle.SETITEMS
 
     def _encode_tuple(self, value: tuple[Any, ...]) -> None:
         start, memo_size = len(self._output), len(self._memo)
@@ -332,7 +353,6 @@ class Encoder:
                 self._output += pickle.TUPLE3 + pickle.REDUCE
 
     _STRUCTURE_ENCODERS: ClassVar[dict[type, Callable[["Encoder", Any], None]]] = {
-        tuple: _encode_tuple,
         list: _encode_list,
         dict: _encode_dict,
         set: _encode_set,

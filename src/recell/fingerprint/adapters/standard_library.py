@@ -2,6 +2,7 @@
 
 import gc
 import io
+import itertools
 import operator
 import os
 import pickle
@@ -88,17 +89,17 @@ _sentinels: dict[object, Reference | None] = {}
 def _reduce_sentinel(value: object, encoder: Encoder) -> Reduction | Reference:
     """A bare `object()` matters only by identity, so a library's must be restored by reference."""
     if value not in _sentinels:
-        references = [
+        references = (
             Reference(module_name, name)
             for module_name, module in list(sys.modules.items())
             if type(module) is types.ModuleType
-            and id(value) in list(map(id, vars(module).values()))
+            and any(map(operator.is_, vars(module).values(), itertools.repeat(value)))
             and not is_user_module(module_name)
             for name, candidate in list(vars(module).items())
             if candidate is value and module_name != "builtins"
-        ]
+        )
         # A module enters `sys.modules` again when its import ends, so the defining one comes first.
-        _sentinels[value] = references[0] if references else None
+        _sentinels[value] = next(references, None)
     return _sentinels[value] or Reduction(object, ())
 
 

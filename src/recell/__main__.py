@@ -6,11 +6,17 @@ import sys
 
 def main() -> None:
     # Restored and executed cells must iterate over a set of strings in the same order.
-    if _find_subcommand(sys.argv[1:]) in ("run", "plan") and os.environ.get("PYTHONHASHSEED") != "0":
+    subcommand = _find_subcommand(sys.argv[1:])
+    if subcommand in ("run", "plan") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
 
-    from recell.cli.main import main as run_command
+    from recell.notebook.cyclic_gc import pause_cyclic_gc
 
+    with pause_cyclic_gc():
+        from recell.cli.main import main as run_command
+
+        if subcommand == "run":
+            import recell.cli.commands.run  # noqa: F401
     run_command()
 
 

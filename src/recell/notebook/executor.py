@@ -26,6 +26,7 @@ from recell.formats.trace import (
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
+from recell.notebook.cyclic_gc import pause_cyclic_gc
 from recell.notebook.engine import Engine, Step
 from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
@@ -42,7 +43,9 @@ from recell.notebook.variable_capture import VariableChanges, retry_serializatio
 from recell.tracing.effects import save_effects
 from recell.tracing.nested_work import merge_effects, merge_observations
 from recell.tracing.scope import mark_volatile
+from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
+from recell.tracing.unfiltered_thread import start_unfiltered_thread
 from recell.tracing.view import capture_view
 
 
@@ -69,7 +72,7 @@ class Executor:
     `rebuilds` collects the earlier cells that were executed again, with the reason.
     """
 
-    def __init__(self, engine: Engine, shell: TrackedShell) -> None:
+    def __init__(self, engine: Engine, shell: TrackedShell, supervisor: Supervisor | None = None) -> None:
         self.rebuilds: dict[int, str] = {}
         self._engine = engine
         self._session = session = engine.session
@@ -79,7 +82,8 @@ class Executor:
         self.runtime = Runtime(
             shell, session.store, session.directory, engine.process_settings, self._guard_rebuild
         )
-        self._tracer = start_tracer()
+        start_unfiltered_thread()
+        self._tracer = start_tracer(supervisor)
 
     def begin_cell(self, index: int, source: CellSource) -> RunningCell:
         """Prepare the process for `source`, and start observing it."""
@@ -117,6 +121,7 @@ class Executor:
         self._shell.flush_outputs()
         return is_finished
 
+    @pause_cyclic_gc()
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:
         """Describe the stopped `cell`, which raised `error` if one is given, and save its written files."""
         messages = self._shell.output_recorder.get_messages()

@@ -5,6 +5,7 @@ import functools
 import gc
 import os
 import re
+import sys
 import time
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -15,6 +16,7 @@ from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoint_writer import CheckpointWriter
 from recell.notebook.checkpoints import check_plain_name
+from recell.notebook.cyclic_gc import pause_cyclic_gc
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import Document, has_tag
 from recell.notebook.engine import Engine, describe_volatility
@@ -30,7 +32,6 @@ if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
     from recell.notebook.cell_execution import CellExecution
     from recell.notebook.executor import Executor, RunningCell
-    from recell.notebook.headless_shell import HeadlessShell
 
 # How often one cell may send the run back because a value that it needs is lost.
 MAX_RESTARTS = 3
@@ -112,8 +113,9 @@ class NotebookRunner:
             return True
         step = self._engine.restore_cell(index, source)
         if isinstance(step, Miss) and step.rebase_candidate:
+            executor = self._executor
             with self._shell.capture_streams():
-                step = self._executor.rebase_cell(index, source, step)
+                step = executor.rebase_cell(index, source, step)
         if isinstance(step, Miss):
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
             if not self.report.count_cells("executed"):
@@ -206,13 +208,14 @@ class NotebookRunner:
             self._observer.handle_notice(text)
 
     @functools.cached_property
-    def _shell(self) -> "HeadlessShell":
-        from recell.notebook.headless_shell import HeadlessShell
-
-        return HeadlessShell.create(self._forward_message)
-
-    @functools.cached_property
     def _executor(self) -> "Executor":
-        from recell.notebook.executor import Executor
+        """Also creates `_shell`. The supervisor process starts up while their modules are imported."""
+        from recell.tracing.seccomp.launcher import Supervisor
 
-        return Executor(self._engine, self._shell)
+        supervisor = Supervisor.start() if sys.platform == "linux" else None
+        with pause_cyclic_gc():
+            from recell.notebook.executor import Executor
+            from recell.notebook.headless_shell import HeadlessShell
+
+            self._shell = HeadlessShell.create(self._forward_message)
+            return Executor(self._engine, self._shell, supervisor)

@@ -5,15 +5,15 @@ The packages listed here are known not to, and slow to import: theirs wait until
 """
 
 import contextlib
-import gc
 import importlib
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
+from recell.fingerprint.environment import is_library_path
+from recell.fingerprint.modules import is_local_module
 from recell.notebook.cyclic_gc import pause_cyclic_gc
-from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.unfiltered_thread import call_unfiltered
 
@@ -37,13 +37,14 @@ _HDF5_PACKAGES = frozenset({"h5py", "netCDF4"})
 
 
 class DeferredImports:
-    """`duration` is the time spent importing, in seconds."""
+    """`duration` is the time spent importing, in seconds, also for the libraries that cells import."""
 
     def __init__(self) -> None:
         self.duration = 0.0
+        self._is_importing = False
         self._used_packages: set[str] = set()
         self._pending: dict[str, list[str]] = {}
-        wrap_function("importlib.machinery", "SourceFileLoader.exec_module", _execute_module)
+        wrap_function("importlib.machinery", "SourceFileLoader.exec_module", self._execute_module)
 
     def add_import(self, module_name: str) -> None:
         package = module_name.partition(".")[0]
@@ -53,23 +54,33 @@ class DeferredImports:
 
     def complete_imports(self, module_names: Iterable[str]) -> None:
         """Perform the pending imports of the packages that `module_names` belong to."""
-        start_time = time.monotonic()
         for package in {name.partition(".")[0] for name in module_names}:
             self._used_packages.add(package)
             for module_name in self._pending.pop(package, ()):
                 # The import may have needed a `sys.path` entry that is gone. Loading a value reports that.
-                with contextlib.suppress(ImportError), pause_cyclic_gc():
+                with contextlib.suppress(ImportError):
                     self._import_module(package, module_name)
-        self.duration += time.monotonic() - start_time
 
     def _import_module(self, package: str, module_name: str) -> None:
-        if package in _SELF_CONTAINED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
-            call_unfiltered(importlib.import_module, module_name)
+        with contextlib.nullcontext() if is_local_module(package) else self._run_import():
+            if package in _SELF_CONTAINED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
+                call_unfiltered(importlib.import_module, module_name)
+            else:
+                importlib.import_module(module_name)
+
+    def _execute_module(self, original: Function, loader: Any, module: Any) -> None:
+        if self._is_importing or loader.name.startswith("recell.") or not is_library_path(loader.path):
+            original(loader, module)
         else:
-            importlib.import_module(module_name)
+            with self._run_import():
+                original(loader, module)
 
-
-def _execute_module(original: Function, loader: Any, module: Any) -> None:
-    is_outermost_library = gc.isenabled() and loader.path.startswith(get_library_prefixes())
-    with pause_cyclic_gc() if is_outermost_library else contextlib.nullcontext():
-        original(loader, module)
+    @contextlib.contextmanager
+    def _run_import(self) -> Iterator[None]:
+        was_importing, self._is_importing = self._is_importing, True
+        start_time = time.monotonic() - self.duration
+        try:
+            with pause_cyclic_gc():
+                yield
+        finally:
+            self._is_importing, self.duration = was_importing, time.monotonic() - start_time

@@ -5,7 +5,7 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from recell.formats.batches import split_by_length
@@ -36,7 +36,7 @@ sys.stdout.buffer.write(signatures)
 
 
 def skip_untouched_files(
-    observations: Sequence[Observation], root_directories: Mapping[str, str]
+    observations: Iterable[Observation], root_directories: Mapping[str, str]
 ) -> list[Observation]:
     """Return the `observations` that are not proven by a file's unchanged signature."""
     unproven, files, paths, file_kind = [], [], [], ObservationKind.FILE

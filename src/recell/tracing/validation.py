@@ -1,10 +1,8 @@
 """Checks recorded observations against the present state of one view."""
 
 import os
-import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
-from recell.formats.batches import split_by_length
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment_variables import get_variable_state
@@ -16,20 +14,18 @@ from recell.tracing.file_states import (
     get_status,
     hash_listing,
     list_directory,
-    pack_signature,
     read_link,
 )
 from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.paths import PathMapper, format_subject, split_listing_subject
 from recell.tracing.programs import find_program
 from recell.tracing.scope import suspend_tracing
+from recell.tracing.signatures import skip_untouched_files
 from recell.tracing.urls import VersionUnavailableError, fetch_version, get_url
 
 # The state of an input that cannot be examined. It equals no recorded state.
 _UNAVAILABLE = b"unavailable"
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
-_SAMPLE_SIZE = 256
-_SLOW_STAT_SECONDS = 200e-6
 
 
 class Validator:
@@ -51,7 +47,7 @@ class Validator:
     def find_changes(self, observations: Iterable[Observation]) -> list[Observation]:
         """Return the distinct `observations` that no longer hold or cannot be checked."""
         with suspend_tracing():
-            unproven = list(dict.fromkeys(self._skip_untouched_files(list(observations))))
+            unproven = list(dict.fromkeys(skip_untouched_files(observations, self._mapper.root_directories)))
             if not unproven:
                 return []
             files = [item for item in unproven if item.kind in _CONTENT_KINDS]
@@ -92,36 +88,6 @@ class Validator:
             case ObservationKind.DISTRIBUTION:
                 versions = (observation.state, self._get_state(observation))
                 return f"{subject} " + " -> ".join(version.decode() or "absent" for version in versions)
-
-    def _skip_untouched_files(self, observations: list[Observation]) -> list[Observation]:
-        """Return the observations that one stat does not prove. A slow file system gets threads."""
-        start = time.monotonic()
-        unproven = self._compare_signatures(observations[:_SAMPLE_SIZE])
-        if time.monotonic() - start < _SAMPLE_SIZE * _SLOW_STAT_SECONDS:
-            return unproven + self._compare_signatures(observations[_SAMPLE_SIZE:])
-        batches = split_by_length(observations, _SAMPLE_SIZE)[1:]
-        return unproven + [
-            item for rest in map_file_operation(self._compare_signatures, batches) for item in rest
-        ]
-
-    def _compare_signatures(self, observations: Sequence[Observation]) -> list[Observation]:
-        # PathMapper.to_path and get_signature are inlined: this loop runs once per input file.
-        directories, stat, file_kind = self._mapper.root_directories, os.stat, ObservationKind.FILE
-        unproven = []
-        for item in observations:
-            if item.signature and item.kind is file_kind:
-                root, _, relative_path = item.subject.partition("/")
-                try:
-                    status = stat(f"{directories[root]}/{relative_path}")
-                except (OSError, KeyError):
-                    pass
-                else:
-                    if item.signature == pack_signature(
-                        status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino
-                    ):
-                        continue
-            unproven.append(item)
-        return unproven
 
     def _get_content_states(self, observations: list[Observation]) -> list[bytes]:
         paths = [self._find_file(item) or "" for item in observations]

@@ -2,7 +2,6 @@
 
 import gc
 import io
-import itertools
 import operator
 import os
 import pickle
@@ -88,19 +87,23 @@ _sentinels: dict[object, Reference | None] = {}
 @register_reducer(object)
 def _reduce_sentinel(value: object, encoder: Encoder) -> Reduction | Reference:
     """A bare `object()` matters only by identity, so a library's must be restored by reference."""
+    if reference := _find_library_global(value, sorted(encoder.findings.modules)):
+        return reference
     if value not in _sentinels:
-        references = (
-            Reference(module_name, name)
-            for module_name, module in list(sys.modules.items())
-            if type(module) is types.ModuleType
-            and any(map(operator.is_, vars(module).values(), itertools.repeat(value)))
-            and not is_user_module(module_name)
-            for name, candidate in list(vars(module).items())
-            if candidate is value and module_name != "builtins"
-        )
         # A module enters `sys.modules` again when its import ends, so the defining one comes first.
-        _sentinels[value] = next(references, None)
+        _sentinels[value] = _find_library_global(value, list(sys.modules))
     return _sentinels[value] or Reduction(object, ())
+
+
+def _find_library_global(value: object, module_names: list[str]) -> Reference | None:
+    references = (
+        Reference(module_name, name)
+        for module_name in module_names
+        if type(module := sys.modules.get(module_name)) is types.ModuleType
+        for name, candidate in vars(module).copy().items()
+        if candidate is value and module_name != "builtins" and not is_user_module(module_name)
+    )
+    return next(references, None)
 
 
 @register_reducer(BaseException, subclasses=True)

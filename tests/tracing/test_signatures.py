@@ -1,0 +1,31 @@
+"""The parallel comparison of stat signatures."""
+
+import os
+import sys
+
+import pytest
+
+from recell.formats.trace import Observation, ObservationKind
+from recell.tracing import signatures
+from recell.tracing.file_states import get_signature
+
+
+@pytest.mark.parametrize("executable", [sys.executable, "/bin/false", "/absent"])
+def test_subprocesses_report_exactly_the_touched_files(tmp_path, monkeypatch, executable):
+    monkeypatch.setattr(signatures, "MIN_FILES_PER_PROCESS", 100)
+    monkeypatch.setattr(signatures, "_SLOW_STAT_SECONDS", 60)
+    monkeypatch.setattr(sys, "executable", executable)
+    paths = [tmp_path / f"é\n{index}" for index in range(600)]
+    for path in paths:
+        path.touch()
+    observations = [
+        Observation(ObservationKind.FILE, f"./{path.name}", b"", get_signature(os.stat(path)))
+        for path in paths
+    ]
+    paths[3].write_text("changed")
+    paths[300].unlink()
+    paths[599].write_text("changed")
+
+    unproven = signatures.skip_untouched_files(observations, {".": str(tmp_path)})
+
+    assert unproven == [observations[3], observations[300], observations[599]]

@@ -2,21 +2,26 @@
 
 import asyncio
 import collections
+import ctypes
+import itertools
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future
 from typing import Any
 
 from recell.client.session import Session, find_session
+from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
 from recell.formats.batches import split_by_size
 from recell.formats.content import Content, get_roots, get_size
 from recell.formats.digest import Buffer
 from recell.formats.errors import ClusterError, ContentMissingError
+from recell.formats.merkle import CHUNK_SIZE
 from recell.tracing.scope import mark_volatile
 
 # Small batches reuse their receive buffers instead of faulting in new pages (journal/client-speed.md).
-PREFETCH_BATCH_SIZE = 2 * 1024 * 1024
+PREFETCH_BATCH_SIZE = 4 * 1024 * 1024
 PREFETCH_DEPTH = 4
+MIN_RESERVATION_SIZE = 256 * 1024
+RECOVERY_BATCH_LENGTH = 1024
 
 
 def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
@@ -24,12 +29,14 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
     from recell.fingerprint.values import deserialize, deserialize_inline
 
     values: list[Any] = []
+    blocks = iter(blocks)
     try:
         for contents in blocks:
             if not get_roots(contents):
                 values += deserialize_inline(contents)
             elif session := find_session():
-                values += map(deserialize, _stream_frames(session, contents))
+                remaining = itertools.chain(contents, itertools.chain.from_iterable(blocks))
+                values += map(deserialize, _stream_frames(session, remaining))
             else:
                 values += map(deserialize, get_process_store().get(contents))
     except ClusterError:
@@ -41,22 +48,59 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
     return values
 
 
-def _stream_frames(session: Session, contents: list[Content]) -> Iterator[list[Buffer]]:
-    store, fetched_count = session.store, 0
+class _Download:
+    """One batch on its way from the store.
+
+    Faulting in the memory of its values costs more than receiving and verifying them, and holds the GIL.
+    So the consumer reserves that much of its heap, another thread writes to it, and the consumer frees it
+    just before it allocates the values.
+    """
+
+    def __init__(self, store: EventLoopStore, contents: list[Content]) -> None:
+        self.contents = contents
+        size = sum([size for size in map(get_size, contents) if size <= CHUNK_SIZE])
+        self._reservation = bytes(size) if size >= MIN_RESERVATION_SIZE else b""
+        self._future = asyncio.run_coroutine_threadsafe(self._fetch_frames(store), store.loop)
+
+    def wait_for_frames(self) -> Iterator[list[Buffer]]:
+        frames = self._future.result()
+        self._reservation = b""
+        return frames
+
+    def cancel(self) -> None:
+        self._future.cancel()
+
+    async def _fetch_frames(self, store: EventLoopStore) -> Iterator[list[Buffer]]:
+        fetch = store.contents.fetch_batch(self.contents)
+        if not self._reservation:
+            return await fetch
+        return (await asyncio.gather(fetch, asyncio.to_thread(self._fault_in_reservation)))[0]
+
+    def _fault_in_reservation(self) -> None:
+        """Write zeros over zeros, without the GIL."""
+        reservation = self._reservation
+        ctypes.memset(reservation, 0, len(reservation))  # type: ignore[arg-type]
+
+
+def _stream_frames(session: Session, contents: Iterator[Content]) -> Iterator[list[Buffer]]:
     batches = split_by_size(contents, get_size, PREFETCH_BATCH_SIZE)
-    futures: collections.deque[Future[list[list[Buffer]]]] = collections.deque()
+    downloads: collections.deque[_Download] = collections.deque()
     try:
-        while fetched_count < len(contents):
-            while len(futures) < PREFETCH_DEPTH and (batch := next(batches, None)):
-                futures.append(asyncio.run_coroutine_threadsafe(store.contents.get(batch), store.loop))
-            payloads = futures.popleft().result()
-            fetched_count += len(payloads)
-            yield from payloads
-    except ContentMissingError:
-        pass
+        while True:
+            for batch in itertools.islice(batches, PREFETCH_DEPTH - len(downloads)):
+                downloads.append(_Download(session.store, batch))
+            if not downloads:
+                return
+            try:
+                frames = downloads[0].wait_for_frames()
+            except ContentMissingError:
+                break
+            downloads.popleft()
+            yield from frames
     finally:
-        for future in futures:
-            future.cancel()
-    if remaining := contents[fetched_count:]:
-        # One request for the rest finds every lost result, so that their producers rerun in parallel.
-        yield from store.run(session.evaluator.lineage.fetch_contents(remaining))
+        for download in downloads:
+            download.cancel()
+    # A long request finds many lost results, so that their producers rerun in parallel.
+    remaining = itertools.chain(*(download.contents for download in downloads), contents)
+    while batch := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):
+        yield from session.store.run(session.evaluator.lineage.fetch_contents(batch))

@@ -3,15 +3,15 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import Protocol, TypeVar
 
 from recell.cluster.pipeline import map_concurrently
 from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob, Node, decode_blob, encode_blob
-from recell.formats.content import Content, Payload, get_digest, get_size, is_stored
+from recell.formats.content import Content, Payload, get_digest, get_roots, get_size, is_stored
 from recell.formats.digest import Buffer, Digest, split_digests
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.merkle import (
     CHUNK_SIZE,
     ChunkedLayout,
@@ -72,29 +72,44 @@ class ContentClient:
 
     async def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
         """Return each content's frames. Raises one ContentMissingError that names all missing contents."""
-        results: list[list[Buffer]] = [[content[1:]] for content in contents]
         missing: list[Digest] = []
 
-        async def fetch_batch(indices: list[int]) -> None:
-            digests = [get_digest(contents[index]) for index in indices]
-            for index, digest, node in zip(indices, digests, await self.get_nodes(digests), strict=True):
-                try:
-                    root = _require_node(node, digest)
-                    layout = read_root(root)
-                    if isinstance(layout, ChunkedLayout):
-                        results[index] = await self._assemble_frames(root, layout)
-                    else:
-                        results[index] = layout
-                except ContentMissingError:
-                    missing.append(digest)
+        async def get_batch(batch: list[Content]) -> Iterable[list[Buffer]]:
+            try:
+                return await self.fetch_batch(batch)
+            except ContentMissingError as error:
+                missing.extend(error.digests)
+                return ()
 
-        stored = [index for index, content in enumerate(contents) if is_stored(content)]
-        batches = split_by_size(stored, lambda index: get_size(contents[index]), BATCH_SIZE)
-        async for _ in map_concurrently(fetch_batch, batches):
-            pass
+        batches = map_concurrently(get_batch, split_by_size(contents, get_size, BATCH_SIZE))
+        results = [frames async for batch in batches for frames in batch]
         if missing:
-            raise _create_missing_error(list(dict.fromkeys(missing)))
+            raise _create_missing_error(missing)
         return results
+
+    async def fetch_batch(self, contents: Sequence[Content]) -> Iterator[list[Buffer]]:
+        """As `get`, for a few MiB or one large content.
+
+        The iterator verifies small blobs and copies their frames, on the thread that consumes it.
+        """
+        digests = get_roots(contents)
+        found = await self._get_blobs(digests) if digests else []
+        missing = [digest for digest, blob in zip(digests, found, strict=True) if blob is None]
+        blobs = list(filter(None, found))
+        parents = {index: blob for index, blob in enumerate(blobs) if blob.children}
+        assembled: dict[int, list[Buffer]] = {}
+        for index, root in zip(parents, await _decode_blobs(list(parents.values())), strict=True):
+            try:
+                assembled[index] = await self._assemble_frames(root)
+            except ContentMissingError:
+                missing.append(root.digest)
+        if missing:
+            raise _create_missing_error(missing)
+        leaves = map(_read_leaf, await _decode_blobs([blob for blob in blobs if not blob.children]))
+        if len(contents) == len(blobs) and not parents:
+            return leaves
+        stored = (assembled.pop(index) if index in parents else next(leaves) for index in range(len(blobs)))
+        return (next(stored) if is_stored(content) else [content[1:]] for content in contents)
 
     async def load_records(self, contents: Sequence[Content], record_type: type[T]) -> list[T]:
         return [decode_record(frames, record_type) for frames in await self.get(contents)]
@@ -105,7 +120,7 @@ class ContentClient:
                 file.write((await self.get([content]))[0][0])
                 return
             digest = get_digest(content)
-            root = _require_node((await self.get_nodes([digest]))[0], digest)
+            (root,) = await self._get_nodes([digest], digest)
             layout = read_root(root)
             assert isinstance(layout, ChunkedLayout)
             # The first chunk is the frame size table.
@@ -113,21 +128,23 @@ class ContentClient:
                 async for bodies in batches:
                     await asyncio.to_thread(file.writelines, bodies)
 
-    async def get_nodes(self, digests: list[Digest]) -> list[Node | None]:
-        """Fetch and verify one batch of blobs."""
+    async def _get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
+        """Return for each of `digests` a blob that claims to have it. `decode_blob` verifies the claim."""
         blobs = await self._store.get_blobs(digests)
         for fallback in self.fallbacks:
             if absent := [index for index, blob in enumerate(blobs) if blob is None]:
                 fetched = await fallback([digests[index] for index in absent])
                 for index, blob in zip(absent, fetched, strict=True):
                     blobs[index] = blob
+        pairs = zip(digests, blobs, strict=True)
+        return [blob if blob and blob.digest == digest else None for digest, blob in pairs]
 
-        def decode_blobs() -> list[Node | None]:
-            pairs = zip(digests, blobs, strict=True)
-            return [decode_blob(blob) if blob and blob.digest == digest else None for digest, blob in pairs]
-
-        size = sum(blob.size for blob in blobs if blob)
-        return await asyncio.to_thread(decode_blobs) if _needs_thread(size, len(blobs)) else decode_blobs()
+    async def _get_nodes(self, digests: list[Digest], root_digest: Digest) -> list[Node]:
+        """Fetch and verify one batch of the blobs of the content `root_digest`."""
+        blobs = list(filter(None, await self._get_blobs(digests)))
+        if len(blobs) < len(digests):
+            raise _create_missing_error([root_digest])
+        return list(await _decode_blobs(blobs))
 
     async def _put_nodes(self, nodes: list[Node]) -> None:
         if not _needs_thread(sum(len(node.body) for node in nodes), len(nodes)):
@@ -137,7 +154,10 @@ class ContentClient:
         if new_nodes := [node for node in nodes if node.digest in missing]:
             await self._store.put_blobs(await asyncio.to_thread(list, map(encode_blob, new_nodes)))
 
-    async def _assemble_frames(self, root: Node, layout: ChunkedLayout) -> list[Buffer]:
+    async def _assemble_frames(self, root: Node) -> list[Buffer]:
+        layout = read_root(root)
+        if not isinstance(layout, ChunkedLayout):
+            return layout
         assembler = FrameAssembler(layout)
         async for bodies in self._iterate_chunks(root, layout):
             for body in bodies:
@@ -155,22 +175,30 @@ class ContentClient:
             yield [node.body for node in nodes]
 
     def _iterate_nodes(self, root: Node, digests: list[Digest]) -> AsyncGenerator[list[Node]]:
-        async def fetch_batch(batch: list[Digest]) -> list[Node]:
-            return [_require_node(node, root.digest) for node in await self.get_nodes(batch)]
+        batches = split_by_length(digests, BATCH_CHUNK_COUNT)
+        return map_concurrently(lambda batch: self._get_nodes(batch, root.digest), batches)
 
-        return map_concurrently(fetch_batch, split_by_length(digests, BATCH_CHUNK_COUNT))
+
+async def _decode_blobs(blobs: list[Blob]) -> Iterable[Node]:
+    """Verify large `blobs` in a thread now, and small ones as the result is iterated."""
+    nodes = map(decode_blob, blobs)
+    if _needs_thread(sum([blob.size for blob in blobs]), len(blobs)):
+        return await asyncio.to_thread(list, nodes)
+    return nodes
+
+
+def _read_leaf(root: Node) -> list[Buffer]:
+    frames = read_root(root)
+    if isinstance(frames, ChunkedLayout):
+        raise CorruptDataError(f"Content {root.digest.hex()} is chunked but lists no chunks")
+    return frames
 
 
 def _needs_thread(size: int, blob_count: int) -> bool:
     return size >= max(MIN_LARGE_BATCH_SIZE, blob_count * MIN_THREADED_BLOB_SIZE)
 
 
-def _require_node(node: Node | None, root_digest: Digest) -> Node:
-    if node is None:
-        raise _create_missing_error([root_digest])
-    return node
-
-
 def _create_missing_error(digests: list[Digest]) -> ContentMissingError:
+    digests = list(dict.fromkeys(digests))
     others = f" and {len(digests) - 1} more" if len(digests) > 1 else ""
     return ContentMissingError(f"The store lacks content {digests[0].hex()[:16]}{others}", tuple(digests))

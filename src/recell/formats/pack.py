@@ -23,7 +23,8 @@ PACK_HEADER = _PACK_MAGIC + PACK_VERSION.to_bytes(4, "little")
 _CRC_SIZE = 4
 # digest, codec, size of the children, uncompressed size, size of the data, checksum of compressed data
 _FIELDS = struct.Struct("<32sBIII8s")
-RECORD_HEADER_SIZE = _CRC_SIZE + _FIELDS.size
+_HEADER = struct.Struct("<I" + _FIELDS.format[1:])
+RECORD_HEADER_SIZE = _HEADER.size
 _CODECS = {codec.value: codec for codec in Codec}
 
 
@@ -53,11 +54,11 @@ def encode_record_header(blob: Blob) -> bytes:
 def parse_record_header(record: Buffer) -> Blob:
     """Return the blob in `record` without checking its data, which may be truncated or absent."""
     view = memoryview(record)
-    digest, codec, children_size, size, data_size, _ = _unpack_fields(view)
+    crc, digest, codec, children_size, size, data_size, _ = _unpack_header(view)
     data_offset = RECORD_HEADER_SIZE + children_size
-    if zlib.crc32(view[_CRC_SIZE:data_offset]) != int.from_bytes(view[:_CRC_SIZE], "little"):
+    if zlib.crc32(view[_CRC_SIZE:data_offset]) != crc:
         raise CorruptDataError("Pack record header does not match its CRC")
-    children = bytes(view[RECORD_HEADER_SIZE:data_offset])
+    children = bytes(view[RECORD_HEADER_SIZE:data_offset]) if children_size else b""
     return Blob(digest, children, _CODECS[codec], size, view[data_offset : data_offset + data_size])
 
 
@@ -69,7 +70,7 @@ def parse_record(record: Buffer) -> Blob:
     """
     blob = parse_record_header(record)
     if blob.codec:
-        is_intact = _compute_checksum(blob.data) == _unpack_fields(record)[-1]
+        is_intact = _compute_checksum(blob.data) == _unpack_header(record)[-1]
     else:
         is_intact = hash_node(blob.children, blob.data) == blob.digest
     if not is_intact:
@@ -81,15 +82,15 @@ def read_pack(stream: BinaryIO) -> Iterator[Blob]:
     """Yield, through `parse_record`, the blobs of a pack whose records are contiguous."""
     check_pack_header(stream.read(len(PACK_HEADER)))
     while header := stream.read(RECORD_HEADER_SIZE):
-        _, _, children_size, _, data_size, _ = _unpack_fields(header)
+        *_, children_size, _, data_size, _ = _unpack_header(header)
         yield parse_record(header + stream.read(children_size + data_size))
 
 
-def _unpack_fields(record: Buffer) -> tuple[bytes, int, int, int, int, bytes]:
+def _unpack_header(record: Buffer) -> tuple[int, bytes, int, int, int, int, bytes]:
     if len(record) < RECORD_HEADER_SIZE:
         raise CorruptDataError(f"Pack record is truncated to {len(record)} bytes")
-    fields = _FIELDS.unpack_from(record, _CRC_SIZE)
-    _, codec, children_size, size, data_size, _ = fields
+    fields = _HEADER.unpack_from(record)
+    _, _, codec, children_size, size, data_size, _ = fields
     if (
         codec not in _CODECS
         or children_size % DIGEST_SIZE

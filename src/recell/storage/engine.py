@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import math
 import time
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -9,12 +10,12 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
 from recell.formats.entry import EntryKind, Key
-from recell.formats.errors import CorruptDataError, StorageFullError
-from recell.formats.pack import encode_record_header, parse_record
+from recell.formats.errors import StorageFullError
+from recell.formats.pack import encode_record_header
 from recell.storage.files import PackFiles
 from recell.storage.index import Index, Steps
 from recell.storage.log import GROUP_HEADER_SIZE, Changes, LogPosition, encode_group
-from recell.storage.reads import read_records
+from recell.storage.reads import parse_records, read_records
 from recell.storage.recovery import recover_table
 from recell.storage.rows import (
     ALL_PREFIXES,
@@ -26,6 +27,7 @@ from recell.storage.rows import (
     METADATA_PREFIX,
     USE_TIME_SIZE,
     Location,
+    decode_location,
 )
 
 PACK_SIZE = 64 * 1024 * 1024
@@ -166,45 +168,43 @@ class StorageEngine:
     def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
         """Return each verified blob, or None if it is absent or corrupt. Blocks on the disk."""
         blobs, locations = self.locate_blobs(digests)
-        blobs.update(self.verify_records(locations, read_records(self.files.read, locations)))
+        blobs |= parse_records(read_records(self.files.read, locations))
+        self.drop_corrupt_blobs({digest: locations[digest] for digest in locations if digest not in blobs})
         return list(map(blobs.get, digests))
 
     def locate_blobs(self, digests: Sequence[Digest]) -> tuple[dict[Digest, Blob], dict[Digest, Location]]:
         """Return the blobs that are still in memory, and the locations of those on disk."""
+        return self.locate_prefix(digests, math.inf)[1:]
+
+    def locate_prefix(
+        self, digests: Sequence[Digest], size: float
+    ) -> tuple[Sequence[Digest], dict[Digest, Blob], dict[Digest, Location]]:
+        """Return `digests` up to the one that brings their records to `size` bytes, and their locations."""
         blobs, locations = {}, {}
         open_blobs = self._open_group.blobs
         sealed_blobs = self._sealed_group.blobs if self._sealed_group else {}
-        rows = self.table.get([BLOB_PREFIX + digest for digest in digests])
-        for digest, row in zip(digests, rows, strict=True):
+        for index, row in enumerate(self.table.get([BLOB_PREFIX + digest for digest in digests])):
             if row is None:
                 continue
+            digest, location = digests[index], decode_location(row)
             if blob := open_blobs.get(digest) or sealed_blobs.get(digest):
                 blobs[digest] = blob
             else:
-                locations[digest] = Location._make(LOCATION.unpack(row))
-        return blobs, locations
+                locations[digest] = location
+            size -= location.size
+            if size <= 0:
+                return digests[: index + 1], blobs, locations
+        return digests, blobs, locations
 
-    def verify_records(
-        self, locations: Mapping[Digest, Location], records: Mapping[Digest, Buffer]
-    ) -> dict[Digest, Blob]:
-        """Return the intact blobs among `records`, which were read from `locations`.
-
-        An invalid blob is dropped and added to `corrupt_digests`, unless it moved after it was located.
-        """
-        blobs = {}
-        for digest, record in records.items():
-            try:
-                blob = parse_record(record)
-                if blob.digest != digest:
-                    raise CorruptDataError(f"The record holds blob {blob.digest.hex()}")
-                blobs[digest] = blob
-            except CorruptDataError as error:
-                if self.locate_blobs([digest])[1].get(digest) == locations[digest]:
-                    _logger.error("Dropping blob %s at %s: %s", digest.hex(), locations[digest], error)
-                    self.delete_blobs([digest])
-                    self.corrupt_digests.add(digest)
-                    self._damaged_packs.add(locations[digest].pack)
-        return blobs
+    def drop_corrupt_blobs(self, locations: Mapping[Digest, Location]) -> None:
+        """Move the blobs that were invalid at `locations` to `corrupt_digests`, unless they have moved."""
+        _, current_locations = self.locate_blobs(list(locations))
+        for digest, location in locations.items():
+            if current_locations.get(digest) == location:
+                _logger.error("Dropping blob %s, which is corrupt at %s", digest.hex(), location)
+                self.delete_blobs([digest])
+                self.corrupt_digests.add(digest)
+                self._damaged_packs.add(location.pack)
 
     def delete_blobs(self, digests: Iterable[Digest]) -> None:
         digests = list(digests)
@@ -222,7 +222,7 @@ class StorageEngine:
     ) -> dict[Digest, Location]:
         """Like `scan_digests`, with each blob's location."""
         rows = self._scan_rows(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)
-        return {key[1:]: Location._make(LOCATION.unpack(value)) for key, value in rows}
+        return {key[1:]: decode_location(value) for key, value in rows}
 
     def check_free_space(self) -> None:
         """Raise StorageFullError if the node must refuse new data."""

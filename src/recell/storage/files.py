@@ -4,17 +4,14 @@ import contextlib
 import errno
 import fcntl
 import os
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
 
 from recell.formats.digest import Buffer
 from recell.formats.errors import InvalidInputError
-from recell.storage.durability import create_directory, resize_file, sync_file
-
-# Writes of this size bypass the page cache's retention (journal/storage-log.md).
-MIN_UNCACHED_WRITE_SIZE = 4 * 1024 * 1024
+from recell.storage.durability import create_directory, resize_file
+from recell.storage.pack_writer import PackWriter
 
 
 class PackFiles(Protocol):
@@ -46,7 +43,7 @@ class PackDirectory:
     def __init__(self, directory: Path) -> None:
         create_directory(directory)
         self._directory = directory
-        self._writers: dict[int, int] = {}
+        self._writer = PackWriter()
         self._descriptor = os.open(directory, os.O_RDONLY)
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -55,7 +52,7 @@ class PackDirectory:
             raise InvalidInputError(f"{directory} is in use by another store node") from None
 
     def close(self) -> None:
-        self._close_writer()
+        self._writer.close()
         os.close(self._descriptor)
 
     def list_packs(self) -> dict[int, int]:
@@ -66,26 +63,7 @@ class PackDirectory:
         return sizes
 
     def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
-        # Each system call waits for the GIL afterwards, so the file stays open and syncs as it is written.
-        is_new_writer = pack not in self._writers
-        if is_new_writer:
-            self._close_writer()
-            self._writers[pack] = os.open(self._get_path(pack), os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
-        descriptor = self._writers[pack]
-        data = memoryview(b"".join(buffers))
-        written_size = 0
-        while written_size < len(data):
-            written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
-        if sys.platform != "linux":
-            sync_file(descriptor)
-        elif len(data) >= MIN_UNCACHED_WRITE_SIZE:
-            os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
-        if is_new_writer:
-            os.fsync(self._descriptor)
-        if os.fstat(descriptor).st_nlink == 0:
-            # Something deleted the open pack, so the write is not durable.
-            self._close_writer()
-            self.write(pack, offset, buffers)
+        self._writer.write(self._get_path(pack), offset, buffers)
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         return self._read_extents(pack, extents, 0)
@@ -120,10 +98,6 @@ class PackDirectory:
                     if not flags and error.errno != errno.EIO:
                         raise
         return results
-
-    def _close_writer(self) -> None:
-        if self._writers:
-            os.close(self._writers.popitem()[1])
 
     def _get_path(self, pack: int) -> str:
         return f"{self._directory}/{pack:08d}.pack"

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import functools
 import logging
+import math
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -20,7 +21,7 @@ from recell.formats.pack import RECORD_HEADER_SIZE, parse_record_header
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
 from recell.storage.index import LmdbIndex, Steps
-from recell.storage.reads import read_records
+from recell.storage.reads import parse_records, read_records
 from recell.storage.rows import Location
 
 MAX_UNFLUSHED_ROWS = 200_000
@@ -28,6 +29,8 @@ MAX_UNFLUSHED_PACKS = 16
 MAINTENANCE_INTERVAL = 0.5
 IDLE_INTERVALS_BEFORE_FLUSH = 6
 DISK_THREAD_COUNT = 16
+# Smaller blobs verify faster on the event loop, because a thread must reacquire the GIL for each one.
+MIN_THREADED_BLOB_SIZE = 128 << 10
 # A busy event loop retakes the GIL more often than every 5 ms, the default interval, so a disk thread's
 # request for it would never time out (journal/storage-log.md).
 GIL_SWITCH_INTERVAL = 0.0002
@@ -74,15 +77,20 @@ class AsyncStorage:
             self._commit_requested.set()
             await future
 
-    async def read_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
-        """Return each verified blob, or None if it is absent or corrupt."""
-        blobs, locations = self.engine.locate_blobs(digests)
+    async def read_blobs(self, digests: Sequence[Digest], size: float = math.inf) -> list[Blob | None]:
+        """Return each verified blob, or None if it is absent or corrupt.
+
+        The result ends with the blob that brings it to `size` bytes.
+        """
+        digests, blobs, locations = self.engine.locate_prefix(digests, size)
         while locations:
-            records = await self._read_records(locations)
-            blobs.update(self.engine.verify_records(locations, records))
-            # Compaction may have moved a blob during the read.
-            moved_blobs, locations = self.engine.locate_blobs(sorted(locations.keys() - blobs.keys()))
-            blobs.update(moved_blobs)
+            blobs |= await self._read_intact_blobs(locations)
+            locations = {digest: locations[digest] for digest in locations if digest not in blobs}
+            if locations:
+                self.engine.drop_corrupt_blobs(locations)
+                # Compaction may have moved a blob during the read.
+                moved_blobs, locations = self.engine.locate_blobs(list(locations))
+                blobs |= moved_blobs
         return list(map(blobs.get, digests))
 
     async def read_children(self, digests: Sequence[Digest]) -> dict[Digest, bytes]:
@@ -131,6 +139,11 @@ class AsyncStorage:
         except asyncio.CancelledError:
             await asyncio.wait([call])
             raise
+
+    async def _read_intact_blobs(self, locations: dict[Digest, Location]) -> dict[Digest, Blob]:
+        if sum([location.size for location in locations.values()]) < len(locations) * MIN_THREADED_BLOB_SIZE:
+            return parse_records(await self._read_records(locations))
+        return await self.run_blocking(lambda: parse_records(read_records(self.engine.files.read, locations)))
 
     async def _read_records(self, locations: dict[Digest, Location]) -> dict[Digest, Buffer]:
         files = self.engine.files

@@ -1,9 +1,12 @@
 """Reading many blob records with few system calls."""
 
-import itertools
+import collections
 from collections.abc import Callable, Mapping, Sequence
 
+from recell.formats.blob import Blob
 from recell.formats.digest import Buffer, Digest
+from recell.formats.errors import CorruptDataError
+from recell.formats.pack import parse_record
 from recell.storage.rows import Location
 
 # Records that are at most this far apart are fetched by one read.
@@ -14,16 +17,35 @@ def read_records(
     read: Callable[[int, Sequence[tuple[int, int]]], list[Buffer]], locations: Mapping[Digest, Location]
 ) -> dict[Digest, Buffer]:
     """Return the bytes at `locations`, through PackFiles.read or PackFiles.read_cached."""
+    spans_by_pack = collections.defaultdict(list)
+    for digest, (pack, offset, size, _, _) in locations.items():
+        spans_by_pack[pack].append((offset, offset + size, digest))
     records: dict[Digest, Buffer] = {}
-    ordered = sorted(locations, key=locations.__getitem__)
-    for pack, digests in itertools.groupby(ordered, lambda digest: locations[digest].pack):
-        extents: list[tuple[int, int]] = []
+    for pack, spans in spans_by_pack.items():
+        extent_sizes: dict[int, int] = {}
         slices = []
-        for digest in digests:
-            offset, size = locations[digest].offset, locations[digest].size
-            start = extents.pop()[0] if extents and offset - sum(extents[-1]) <= MAX_GAP_SIZE else offset
-            slices.append((digest, len(extents), slice(offset - start, offset - start + size)))
-            extents.append((start, offset - start + size))
-        buffers = [memoryview(buffer) for buffer in read(pack, extents)]
-        records.update((digest, buffers[index][span]) for digest, index, span in slices)
+        extent_start = extent_end = -1 - MAX_GAP_SIZE
+        for start, end, digest in sorted(spans):
+            if start - extent_end > MAX_GAP_SIZE:
+                extent_start = start
+            extent_end = end
+            extent_sizes[extent_start] = end - extent_start
+            slices.append((digest, extent_start, start - extent_start, end - extent_start))
+        buffers = read(pack, list(extent_sizes.items()))
+        views = {start: memoryview(buffer) for start, buffer in zip(extent_sizes, buffers, strict=True)}
+        for digest, extent_start, start, end in slices:
+            records[digest] = views[extent_start][start:end]
     return records
+
+
+def parse_records(records: Mapping[Digest, Buffer]) -> dict[Digest, Blob]:
+    """Return the blobs of those `records` that are intact and have the expected digest."""
+    blobs = {}
+    for digest, record in records.items():
+        try:
+            blob = parse_record(record)
+        except CorruptDataError:
+            continue
+        if blob.digest == digest:
+            blobs[digest] = blob
+    return blobs

@@ -8,7 +8,7 @@ from recell.formats.pack import PACK_HEADER, check_pack_header, parse_record
 from recell.storage.files import PackFiles
 from recell.storage.index import Index
 from recell.storage.log import Group, LogPosition, read_groups
-from recell.storage.rows import BLOB_PREFIX, DISK_ID_KEY, LOCATION, LOG_POSITION, LOG_POSITION_KEY, Location
+from recell.storage.rows import BLOB_PREFIX, DISK_ID_KEY, LOG_POSITION, LOG_POSITION_KEY, decode_location
 from recell.storage.table import Table
 
 GROUPS_PER_SALVAGE_COMMIT = 256
@@ -63,7 +63,7 @@ def _apply_group(table: Table, group: Group) -> None:
 
 
 def _has_intact_blobs(files: PackFiles, group: Group) -> bool:
-    locations = [Location._make(LOCATION.unpack(value)) for _, value in _get_blob_rows(group) if value]
+    locations = [decode_location(value) for _, value in _get_blob_rows(group) if value]
     extents = [(offset, size) for pack, offset, size, *_ in locations if (pack, offset) > group.start]
     try:
         for record in files.read(group.start.pack, extents):

@@ -27,3 +27,7 @@ class Location(NamedTuple):
     size: int
     children_size: int
     use_time: int
+
+
+def decode_location(row: bytes) -> Location:
+    return tuple.__new__(Location, LOCATION.unpack(row))

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from recell.cluster import store_client, store_messages
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState
-from recell.cluster.replication import backfill, replica_io
+from recell.cluster.replication import backfill, backup, primary, reconciler
 from recell.formats.blob import create_node, encode_blob
 from recell.formats.entry import DIGEST_ONLY, Entry
 from recell.formats.errors import (
@@ -59,7 +59,7 @@ async def test_get_children_distinguishes_leaves_from_missing_blobs():
 async def test_results_keep_their_order_across_batches_pages_and_an_empty_disk(monkeypatch):
     monkeypatch.setattr(store_client, "MAX_BATCH_SIZE", 7)
     monkeypatch.setattr(backfill, "PAGE_SIZE", 5)
-    for module in (store_messages, replica_io):
+    for module in (store_messages, backup, primary, reconciler):
         monkeypatch.setattr(module, "BLOB_BATCH_BYTES", 300)
     async with SimulatedCluster() as cluster:
         client = await cluster.connect_client()

@@ -10,8 +10,9 @@ from recell.cluster.placement import NodeId, ObjectName
 from recell.cluster.replication import messages
 from recell.cluster.replication.messages import ReadRequest, ScanRequest, StreamKind, WriteBatch, WriteReceipt
 from recell.cluster.replication.records import Record, get_version
-from recell.cluster.replication.replica_io import apply_blobs, apply_records, read_blob_batch, verify_blobs
+from recell.cluster.replication.replica_io import apply_blobs, apply_records, verify_blobs
 from recell.cluster.replication.tracker import PlacementTracker
+from recell.cluster.store_messages import BLOB_BATCH_BYTES
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.errors import ClusterUnavailableError, StorageFullError
@@ -118,7 +119,7 @@ class Backup:
 
     async def _read_blobs(self, request: ReadRequest, peer: Connection) -> list[Blob | None]:
         await self._fence_partitions(request)
-        blobs = await read_blob_batch(self._storage, request.names)
+        blobs = await self._storage.read_blobs(request.names, BLOB_BATCH_BYTES)
         await self._fence_partitions(request)  # The partition may have been released during the read.
         return blobs
 

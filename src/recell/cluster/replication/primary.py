@@ -13,10 +13,10 @@ from recell.cluster.placement import ObjectName
 from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.reconciler import Reconciler
 from recell.cluster.replication.records import decode_records, encode_entries, join_records
-from recell.cluster.replication.replica_io import read_blob_batch, verify_blobs
+from recell.cluster.replication.replica_io import verify_blobs
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
-from recell.cluster.store_messages import Swap
+from recell.cluster.store_messages import BLOB_BATCH_BYTES, Swap
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry, EntryKind, Key
@@ -132,7 +132,7 @@ class Primary:
         """Answer a prefix of `digests`. Any node may return a blob, but only its primary reports absence."""
         _validate_names(StreamKind.BLOBS, digests)
         version = self._tracker.placement.version
-        blobs = await read_blob_batch(self._storage, digests)
+        blobs = await self._storage.read_blobs(digests, BLOB_BATCH_BYTES)
         if all(blobs):
             return blobs
         if version != self._tracker.placement.version:

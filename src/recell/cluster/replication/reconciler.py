@@ -13,9 +13,10 @@ from recell.cluster.replication import messages
 from recell.cluster.replication.messages import ReadRequest, StreamKind
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.records import Record, is_written_since, replace_version
-from recell.cluster.replication.replica_io import read_blob_batch, verify_blobs
+from recell.cluster.replication.replica_io import verify_blobs
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
+from recell.cluster.store_messages import BLOB_BATCH_BYTES
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Key
@@ -164,7 +165,7 @@ class Reconciler:
 
     async def _read_blobs(self, node_id: NodeId, version: int, digests: list[Digest]) -> list[Blob | None]:
         if node_id == self._tracker.node_id:
-            return await read_blob_batch(self._storage, digests)
+            return await self._storage.read_blobs(digests, BLOB_BATCH_BYTES)
         blobs = await self._peers.call(
             node_id, messages.READ_BLOBS, ReadRequest(version, digests), is_bulk=True
         )

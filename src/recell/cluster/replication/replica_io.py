@@ -4,15 +4,11 @@ import functools
 from collections.abc import Mapping, Sequence
 
 from recell.cluster.replication.records import Record
-from recell.cluster.store_messages import BLOB_BATCH_BYTES, measure_blob
 from recell.formats.blob import Blob, decode_blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Key
 from recell.storage.engine import StorageEngine
-from recell.storage.node_storage import AsyncStorage
-
-# Smaller blobs verify faster on the event loop, because a thread must reacquire the GIL for each one.
-THREADED_VERIFICATION_BYTES = 128 << 10
+from recell.storage.node_storage import MIN_THREADED_BLOB_SIZE, AsyncStorage
 
 
 def apply_records(engine: StorageEngine, records: Mapping[Key, Record | None]) -> None:
@@ -31,24 +27,9 @@ def apply_blobs(engine: StorageEngine, blobs: Mapping[Digest, Blob | None]) -> N
 
 async def verify_blobs(storage: AsyncStorage, blobs: Sequence[Blob]) -> None:
     """Raise CorruptDataError unless every blob matches its digest."""
-    _decode_blobs([blob for blob in blobs if blob.size < THREADED_VERIFICATION_BYTES])
-    if large_blobs := [blob for blob in blobs if blob.size >= THREADED_VERIFICATION_BYTES]:
+    _decode_blobs([blob for blob in blobs if blob.size < MIN_THREADED_BLOB_SIZE])
+    if large_blobs := [blob for blob in blobs if blob.size >= MIN_THREADED_BLOB_SIZE]:
         await storage.run_blocking(functools.partial(_decode_blobs, large_blobs))
-
-
-async def read_blob_batch(storage: AsyncStorage, digests: Sequence[Digest]) -> list[Blob | None]:
-    """Read the shortest prefix of `digests` whose blobs reach BLOB_BATCH_BYTES, or all of them."""
-    buffered_blobs, locations = storage.engine.locate_blobs(digests)
-    blob_count = byte_count = 0
-    for digest in digests:
-        if byte_count >= BLOB_BATCH_BYTES:
-            break
-        blob_count += 1
-        if digest in locations:
-            byte_count += locations[digest].size
-        elif digest in buffered_blobs:
-            byte_count += measure_blob(buffered_blobs[digest])
-    return await storage.read_blobs(digests[:blob_count])
 
 
 def _decode_blobs(blobs: list[Blob]) -> None:

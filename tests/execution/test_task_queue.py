@@ -35,10 +35,14 @@ class QueueDriver:
         self, user, numbers, *, group_id=b"group", environment=None, rejected=(), gc_epoch=1, is_nested=False
     ):
         group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data")
-        calls = [Call(create_key(number), (), rejected) for number in numbers]
         self.batch_count += 1
+        first_id = self.batch_count << 32
+        calls = [
+            Call(create_key(number), (), rejected, call_id)
+            for call_id, number in enumerate(numbers, first_id)
+        ]
         self.queue.add_client(user)
-        batch = protocol.CallBatch(self.batch_count, group_id, list(range(len(calls))), calls)
+        batch = protocol.CallBatch(self.batch_count, group_id, first_id, calls)
         self.queue.submit_batch(user, user, group, batch, gc_epoch, is_nested)
         return batch.id
 
@@ -59,7 +63,7 @@ class QueueDriver:
 
     def read_outbox(self):
         outbox = self.queue.take_outbox()
-        self.lookups += outbox.lookups
+        self.lookups.append(outbox.lookup)
         self.revocations |= outbox.revocations
         self.wakes += outbox.wakes
         for batch, update in outbox.updates.items():
@@ -67,25 +71,39 @@ class QueueDriver:
                 self.outcomes[batch.client] += getattr(update.outcomes, name)
         self.check_invariants()
 
-    def answer_lookups(self, gc_epoch=1):
+    def answer_lookups(self):
         self.read_outbox()
-        tasks, self.lookups = self.lookups, []
-        self.queue.finish_lookup(tasks, [self.index.get(task.id[:KEY_SIZE], []) for task in tasks], gc_epoch)
+        lookups, self.lookups = self.lookups, []
+        for lookup in lookups:
+            self.queue.finish_lookup(
+                lookup, [self.index.get(task_id[:KEY_SIZE], []) for task_id in lookup.task_ids]
+            )
         self.read_outbox()
 
     def check_invariants(self):
-        for task in self.queue.tasks.values():
-            assert task.waiters or task.state is TaskState.CLAIMED
-            assert (task.state is TaskState.CLAIMED) == bool(
-                task.claimant and task.id in task.claimant.claims
+        table = self.queue.table
+        task_sets = set(table.sets.values())
+        assert table.sets == {task_id: tasks for tasks in task_sets for task_id in tasks.ids}
+        assert len(table.sets) == sum(len(tasks.ids) for tasks in task_sets)
+        assert table.call_count == sum(len(tasks.ids) * len(tasks.waiters) for tasks in task_sets)
+        assert {tasks: worker for worker in self.queue.workers for tasks in worker.claims} == {
+            tasks: tasks.claimant for tasks in task_sets if tasks.state is TaskState.CLAIMED
+        }
+        for tasks in task_sets:
+            assert tasks.waiters or tasks.state is TaskState.CLAIMED
+            assert (tasks.state is TaskState.CHECKING) == (tasks.lookup in self.lookups)
+            assert tasks.owner is None or tasks.owner in tasks.waiters
+            assert all(
+                waiter.tasks is tasks and waiter.calls.keys() == tasks.ids.keys() for waiter in tasks.waiters
             )
-            assert task.state is not TaskState.CHECKING or task in self.lookups
-            assert task.owner is None or task.owner in task.waiters
         for lane in self.queue.lanes:
             waiters = [waiter for batch in lane.batches for waiter in batch.waiters]
-            assert all(self.queue.tasks[waiter.task.id] is waiter.task for waiter in waiters)
-            assert set(lane.queued) == {waiter for waiter in waiters if waiter.task.state is TaskState.QUEUED}
-            claimed_count = sum(waiter.task.state is TaskState.CLAIMED for waiter in waiters)
+            assert all(waiter.tasks in task_sets for waiter in waiters)
+            assert set(lane.queued) == {
+                waiter for waiter in waiters if waiter.tasks.state is TaskState.QUEUED
+            }
+            assert lane.queued_count == sum(len(waiter.calls) for waiter in lane.queued)
+            claimed_count = sum(len(waiter.calls) for waiter in waiters if waiter.tasks.claimant)
             assert sum(batch.running_count for batch in lane.batches) == claimed_count
 
 
@@ -114,11 +132,24 @@ def test_rejected_and_digest_only_entries_do_not_answer_a_call(driver):
 
 def test_entry_is_looked_up_again_for_a_waiter_with_a_later_gc_epoch(driver):
     driver.index[create_key(1)] = [ENTRY]
+    driver.submit_calls("bob", [1], gc_epoch=1)
+    driver.read_outbox()
     driver.submit_calls("alice", [1], gc_epoch=2)
-    driver.answer_lookups(gc_epoch=1)
+    driver.answer_lookups()
     assert not driver.outcomes
-    driver.answer_lookups(gc_epoch=2)
-    assert driver.outcomes == {"alice": [Saved(0, [ENTRY])]}
+    assert [lookup.gc_epoch for lookup in driver.lookups] == [2]
+    driver.answer_lookups()
+    assert driver.outcomes == {"alice": [Saved(0, [ENTRY])], "bob": [Saved(0, [ENTRY])]}
+
+
+def test_lookup_from_before_a_commit_does_not_queue_a_later_call(driver):
+    driver.submit_calls("alice", [1])
+    outdated_lookup = driver.queue.take_outbox().lookup
+    driver.complete_attempts("worker", protocol.TaskResult(create_key(1), ENTRY))
+    driver.submit_calls("bob", [1])
+    driver.queue.finish_lookup(outdated_lookup, [[]])
+    assert driver.pull_tasks("worker") == []
+    assert driver.outcomes["bob"] == [Saved(0, [ENTRY])]
 
 
 def test_failure_does_not_reach_a_call_with_another_view(driver):
@@ -296,5 +327,5 @@ def test_random_events_give_each_call_one_outcome(driver, seed):
         driver.complete_attempts("last", protocol.TaskResult(task_ids[0], ENTRY))
     for user in batch_ids:
         assert sorted(outcome.index for outcome in driver.outcomes[user]) == [0, 1, 2, 3]
-    assert not driver.queue.tasks
+    assert not driver.queue.table.sets
     assert not list(driver.queue.lanes)

@@ -35,12 +35,13 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """One call of a group's function: `function(*arguments, **group.shared_keywords)`.
 
     The call is answered from the index if `key` has an entry that is not DIGEST_ONLY and whose
-    variant is not in `rejected_variants`.
+    variant is not in `rejected_variants`. `QueueClient.submit` sets `id`, which no other call has.
     """
 
     key: Key
     arguments: Sequence[Argument]
     rejected_variants: Sequence[bytes] = ()
+    id: int = 0
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

@@ -30,6 +30,10 @@ def get_task_key(task_id: TaskId) -> Key:
     return task_id[:KEY_SIZE]
 
 
+def get_unique_task_id(call: Call) -> TaskId:
+    return call.key + call.id.to_bytes(8)
+
+
 # Clients
 
 
@@ -45,11 +49,11 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
 
 
 class CallBatch(msgspec.Struct, array_like=True):
-    """Calls for one queue. `id` is unique on its connection, and outcomes name calls by `indexes`."""
+    """Calls for one queue. `id` is unique on its connection. A call's index is its id - `first_call_id`."""
 
     id: int
     group_id: GroupId
-    indexes: list[int]
+    first_call_id: int
     calls: list[Call]
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 from collections.abc import Callable, Iterable, Sequence
 
 from recell.cluster.store_client import StoreClient
@@ -60,6 +61,8 @@ class QueueClient:
         """Deliver one outcome per call to `on_outcomes`, unless `on_error` ends the submission first."""
         if self._last_group is None or self._last_group[0] is not group:
             self._last_group = (group, encode_group(group))
+        for call_id, call in enumerate(calls, int.from_bytes(os.urandom(8)) >> 2):
+            call.id = call_id
         submission = Submission(
             self._last_group[1], calls, on_outcomes, on_error, on_notice, self._end_submission, len(calls)
         )
@@ -120,7 +123,7 @@ class QueueClient:
                 group, calls, indexes = batch.submission.group, batch.submission.calls, sorted(batch.indexes)
                 batch.connection, groups[group.id] = connection, group
                 request.batches.append(
-                    protocol.CallBatch(batch.id, group.id, indexes, [calls[index] for index in indexes])
+                    protocol.CallBatch(batch.id, group.id, calls[0].id, [calls[index] for index in indexes])
                 )
             request.groups = list(groups.values())
             await connection.call(protocol.SUBMIT, request)

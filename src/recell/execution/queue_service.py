@@ -8,10 +8,10 @@ from typing import Protocol, cast
 
 from recell.execution import protocol
 from recell.execution.blob_tracker import BlobTracker
-from recell.execution.queue.records import Task
+from recell.execution.queue.records import Lookup
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
 from recell.formats.digest import hash_parts
-from recell.formats.entry import Entry, Key
+from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
@@ -73,14 +73,14 @@ class QueueService:
                 lane.user,
                 lane.group.name,
                 lane.group.environment,
-                len(lane.queued),
+                lane.queued_count,
                 sum(batch.running_count for batch in lane.batches),
             )
             for lane in self._queue.lanes
         ]
         workers = [
             protocol.WorkerStatus(
-                worker.info.node_id, worker.info.slot_count, len(worker.claims), worker.info.owner
+                worker.info.node_id, worker.info.slot_count, worker.count_claims(), worker.info.owner
             )
             for worker in self._queue.workers
         ]
@@ -89,8 +89,8 @@ class QueueService:
     def get_metrics(self) -> dict[str, float]:
         queue = self._queue
         gauges = {
-            "tasks": len(queue.tasks),
-            "claimed_tasks": sum(len(worker.claims) for worker in queue.workers),
+            "tasks": len(queue.table.sets),
+            "claimed_tasks": sum(worker.count_claims() for worker in queue.workers),
             "worker_slots": queue.workers.slot_count,
         }
         return {f"queue_{name}": value for name, value in (gauges | queue.counters).items()}
@@ -104,8 +104,8 @@ class QueueService:
         if queue.add_client(peer):
             peer.add_close_callback(lambda: self._edit_queue().remove_client(peer))
         for batch in request.batches:
-            if batch.group_id not in groups or len(batch.indexes) != len(batch.calls):
-                raise ProtocolError(f"batch {batch.id} names an unknown group or has a wrong index count")
+            if batch.group_id not in groups:
+                raise ProtocolError(f"batch {batch.id} names an unknown group")
             group = groups[batch.group_id]
             queue.submit_batch(peer, peer.identity.user, group, batch, request.gc_epoch, request.is_nested)
 
@@ -135,7 +135,7 @@ class QueueService:
 
     async def _complete_tasks(self, completion: protocol.Completion, peer: Connection) -> None:
         task_ids = [result.task_id for result in completion.results]
-        items = [(protocol.get_task_key(result.task_id), result.entry) for result in completion.results]
+        items = [(result.task_id[:KEY_SIZE], result.entry) for result in completion.results]
         gc_epoch = completion.gc_epoch
         entry_lists = await self._index.publish(items, gc_epoch) if items else []
         # An entry must be stamped with the epoch of every session that receives it.
@@ -144,15 +144,14 @@ class QueueService:
             entry_lists = await self._index.lookup([key for key, _ in items], gc_epoch)
         self._edit_queue().complete_tasks(peer, completion, entry_lists)
 
-    async def _look_up_tasks(self, tasks: list[Task]) -> None:
-        task_ids = [task.id for task in tasks]
-        gc_epoch = self._queue.get_gc_epoch(task_ids)
+    async def _look_up_tasks(self, lookup: Lookup) -> None:
+        keys = [task_id[:KEY_SIZE] for task_id in lookup.task_ids]
         try:
-            entry_lists = await self._index.lookup(list(map(protocol.get_task_key, task_ids)), gc_epoch)
+            entry_lists = await self._index.lookup(keys, lookup.gc_epoch)
         except RecellError as error:
-            self._edit_queue().reject_tasks(tasks, encode_error(error))
+            self._edit_queue().fail_lookup(lookup, encode_error(error))
         else:
-            self._edit_queue().finish_lookup(tasks, entry_lists, gc_epoch)
+            self._edit_queue().finish_lookup(lookup, entry_lists)
 
     def _edit_queue(self) -> TaskQueue:
         """Return the queue, and carry out the instructions of the coming change in the next loop step."""
@@ -164,8 +163,8 @@ class QueueService:
     def _flush_outbox(self) -> None:
         self._is_flush_scheduled = False
         outbox = self._queue.take_outbox()
-        if outbox.lookups:
-            self._background.start_task(self._look_up_tasks(outbox.lookups))
+        if outbox.lookup.task_ids:
+            self._background.start_task(self._look_up_tasks(outbox.lookup))
         for worker in outbox.wakes:
             cast(Connection, worker).notify(protocol.WAKE, None)
         updates: dict[Connection, list[protocol.BatchUpdate]] = {}

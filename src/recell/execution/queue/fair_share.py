@@ -56,7 +56,9 @@ class FairShare:
             if share.lease_count < best_count:
                 for lane in share.lanes.values():
                     if lane.queued and worker.can_run(lane):
-                        if (count := share.lease_count + min(len(lane.queued), self.MAX_CREDIT)) < best_count:
+                        if (
+                            count := share.lease_count + min(lane.queued_count, self.MAX_CREDIT)
+                        ) < best_count:
                             best_lane, best_count = lane, count
                         break
         return best_lane

@@ -6,13 +6,13 @@ import msgspec
 
 from recell.execution.messages import Outcomes
 from recell.execution.protocol import BatchUpdate, TaskId
-from recell.execution.queue.records import Batch, Task
+from recell.execution.queue.records import Batch, Lookup
 
 
 class Outbox(msgspec.Struct):
-    """`lookups` are answered with `TaskQueue.finish_lookup` or `TaskQueue.reject_tasks`."""
+    """`lookup` is answered with `TaskQueue.finish_lookup` or `TaskQueue.fail_lookup`."""
 
-    lookups: list[Task] = []
+    lookup: Lookup = msgspec.field(default_factory=Lookup)
     updates: dict[Batch, BatchUpdate] = {}
     wakes: list[Hashable] = []
     revocations: dict[Hashable, list[TaskId]] = {}

@@ -19,11 +19,12 @@ class TaskState(enum.Enum):
 
 
 class Lane(msgspec.Struct, eq=False):
-    """One user's calls of one group. `queued` holds those whose task is QUEUED, oldest first."""
+    """One user's calls of one group. `queued` holds the `queued_count` QUEUED ones, oldest first."""
 
     user: str
     group: EncodedGroup
     queued: "OrderedDict[Waiter, None]" = msgspec.field(default_factory=OrderedDict)
+    queued_count: int = 0
     batches: "set[Batch]" = set()
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
 
@@ -35,30 +36,49 @@ class Batch(msgspec.Struct, eq=False):
     id: int
     lane: Lane
     gc_epoch: int
+    first_call_id: int
     waiters: "dict[Waiter, None]" = {}
     running_count: int = 0
 
 
-class Waiter(msgspec.Struct, eq=False, gc=False):
-    """One unanswered call. Answering it removes every reference to it, so no cycle outlives it."""
+class Waiter(msgspec.Struct, eq=False):
+    """One unanswered call of `batch` for each task in `tasks`."""
 
     batch: Batch
-    index: int
-    call: Call
-    task: "Task"
+    tasks: "TaskSet"
+    calls: dict[TaskId, Call]
+
+    def get_index(self, task_id: TaskId) -> int:
+        """Return the index by which outcomes name the call of `task_id`."""
+        return self.calls[task_id].id - self.batch.first_call_id
 
 
-class Task(msgspec.Struct, eq=False, gc=False):
-    """The merged calls of one key. `owner` is the waiter whose group and view the claimant received."""
+class Lookup(msgspec.Struct, eq=False):
+    """A request to the index, which stamps the entries that it finds with `gc_epoch`."""
 
-    id: TaskId
-    waiters: tuple[Waiter, ...] = ()
+    task_ids: list[TaskId] = []
+    gc_epoch: int = 0
+
+
+class TaskSet(msgspec.Struct, eq=False):
+    """Tasks that have the same history and whose calls are in the same batches.
+
+    `lookup` is the only one that may end CHECKING, because an earlier one may have missed an entry.
+    `owner` is the waiter whose group and view the claimant received.
+    """
+
+    ids: dict[TaskId, None]
+    waiters: dict[Waiter, None] = {}
     state: TaskState = TaskState.CHECKING
+    lookup: Lookup | None = None
     claimant: "WorkerRecord | None" = None
     owner: Waiter | None = None
     failure_count: int = 0
     crash_count: int = 0
     lost_worker_count: int = 0
+
+    def get_gc_epoch(self) -> int:
+        return max((waiter.batch.gc_epoch for waiter in self.waiters), default=0)
 
 
 class WorkerRecord(msgspec.Struct, eq=False):
@@ -67,8 +87,11 @@ class WorkerRecord(msgspec.Struct, eq=False):
     peer: Hashable
     info: WorkerInfo
     environment: frozenset[tuple[str, str]]
-    claims: dict[TaskId, Task] = {}
+    claims: dict[TaskSet, None] = {}
     silent_time: float = 0.0
+
+    def count_claims(self) -> int:
+        return sum(len(tasks.ids) for tasks in self.claims)
 
     def accepts_user(self, user: str) -> bool:
         return self.info.owner in (None, user)

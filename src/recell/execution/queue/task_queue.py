@@ -1,10 +1,11 @@
 """The state machine that merges calls into tasks and tracks the workers' claims on them."""
 
+import itertools
 import random
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
 
-from recell.execution.messages import Failed, Failure, InputMissing, Outcomes, Saved, Volatile
+from recell.execution.messages import Call, Failed, Failure, InputMissing, Outcomes, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
     CallBatch,
@@ -19,11 +20,13 @@ from recell.execution.protocol import (
     TaskId,
     VolatileResult,
     WorkerInfo,
+    get_unique_task_id,
 )
 from recell.execution.queue.fair_share import FairShare
 from recell.execution.queue.outbox import Outbox
-from recell.execution.queue.records import Batch, Lane, Task, TaskState, Waiter, WorkerRecord
+from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, Waiter, WorkerRecord
 from recell.execution.queue.task_costs import TaskCosts
+from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 from recell.formats.entry import DIGEST_ONLY, Entry
 
@@ -47,14 +50,12 @@ class TaskQueue:
     def __init__(
         self, generator: random.Random, is_home: Callable[[str], bool], max_call_count: int = MAX_CALL_COUNT
     ) -> None:
-        self.tasks: dict[TaskId, Task] = {}
+        self.table = TaskTable()
         self.lanes = FairShare()
         self.workers = WorkerRegistry(generator, is_home)
         self.costs = TaskCosts()
         self.counters: Counter[str] = Counter()
-        self._generator = generator
         self._max_call_count = max_call_count
-        self._call_count = 0
         self._batches: dict[Hashable, dict[int, Batch]] = {}
         # A claim alone causes no message: these batches get their `running_count` at the next tick.
         self._started_batches: dict[Batch, None] = {}
@@ -90,38 +91,28 @@ class TaskQueue:
         if not request.calls or request.id in self._batches[client]:
             return
         self._check_capacity(user)
-        batch = Batch(client, request.id, self.lanes.open_lane(user, group, is_nested), gc_epoch)
-        batch.lane.batches.add(batch)
+        lane = self.lanes.open_lane(user, group, is_nested)
+        batch = Batch(client, request.id, lane, gc_epoch, request.first_call_id)
+        lane.batches.add(batch)
         self._batches[client][batch.id] = batch
-        self._call_count += len(request.calls)
         self.counters["calls_total"] += len(request.calls)
-        tasks, lookups = self.tasks, self._outbox.lookups
-        for index, call in zip(request.indexes, request.calls, strict=True):
-            task_id = call.key if group.cache else self._create_unique_id(call.key)
-            task = tasks.get(task_id)
-            if task is None:
-                task = tasks[task_id] = Task(task_id)
-                lookups.append(task)
-            else:
-                self.counters["merged_calls_total"] += 1
-            waiter = Waiter(batch, index, call, task)
-            task.waiters += (waiter,)
-            batch.waiters[waiter] = None
-            if task.state is _QUEUED:
-                batch.lane.queued[waiter] = None
-            elif task.state is _CLAIMED:
-                batch.running_count += 1
+        calls = {call.key if group.cache else get_unique_task_id(call): call for call in request.calls}
+        if len(calls) < len(request.calls):
+            for duplicate in request.calls:
+                if calls[duplicate.key] is not duplicate:
+                    self._add_calls(batch, {duplicate.key: duplicate})
+        self._add_calls(batch, calls)
 
     def cancel_batches(self, client: Hashable, batch_ids: Iterable[int], *, interrupt: bool) -> None:
         """Withdraw calls. A claimed task that loses its last waiter is revoked only if `interrupt`."""
         for batch_id in batch_ids:
             batch = self._batches.get(client, {}).get(batch_id)
             for waiter in list(batch.waiters) if batch else ():
-                task = waiter.task
+                tasks = waiter.tasks
                 self._remove_waiter(waiter)
-                if not task.waiters and (interrupt or task.state is not _CLAIMED):
-                    self._revoke_claim(task)
-                    self._finish_task(task)
+                if not tasks.waiters and (interrupt or tasks.state is not _CLAIMED):
+                    self._revoke_claims(tasks)
+                    self.table.set_state(tasks, _FINISHED)
 
     def remove_client(self, client: Hashable) -> None:
         """Handle a disconnect. The client's running tasks finish, and the next run reuses them."""
@@ -130,32 +121,33 @@ class TaskQueue:
 
     # The index
 
-    def finish_lookup(self, tasks: Sequence[Task], entry_lists: Sequence[list[Entry]], gc_epoch: int) -> None:
-        """Answer the calls that the index satisfies, and queue the rest. It stamped them with `gc_epoch`."""
-        queued_counts: dict[Lane, int] = {}
-        for task, entries in zip(tasks, entry_lists, strict=True):
-            if task.state is not _CHECKING:
-                continue
-            if entries and not self._answer_from_index(task, entries, gc_epoch):
-                continue
-            task.state = _QUEUED
-            for waiter in task.waiters:
-                lane = waiter.batch.lane
-                lane.queued[waiter] = None
-                queued_counts[lane] = queued_counts.get(lane, 0) + 1
+    def finish_lookup(self, lookup: Lookup, entry_lists: Sequence[list[Entry]]) -> None:
+        """Answer the calls that the index satisfies, and queue the rest."""
+        for task_id, entries in itertools.compress(
+            zip(lookup.task_ids, entry_lists, strict=True), entry_lists
+        ):
+            for tasks in self.table.select_tasks([task_id]):
+                if tasks.lookup is lookup:
+                    self._answer_from_index(tasks, entries, lookup.gc_epoch)
+        queued_counts: Counter[Lane] = Counter()
+        for tasks in self.table.find_sets(lookup.task_ids):
+            if tasks.lookup is lookup:
+                self.table.set_state(tasks, _QUEUED)
+                for waiter in tasks.waiters:
+                    queued_counts[waiter.batch.lane] += len(tasks.ids)
         for lane, count in queued_counts.items():
             self._wake_workers(lane, self._count_leases(lane, count))
 
-    def reject_tasks(self, tasks: Iterable[Task], error: bytes) -> None:
-        """Handle a failed lookup: drop every batch that waits for `tasks`, so that its client resubmits."""
-        for batch in {waiter.batch: None for task in tasks for waiter in task.waiters}:
+    def fail_lookup(self, lookup: Lookup, error: bytes) -> None:
+        """Drop every batch that waits for the tasks of `lookup`, so that its client resubmits."""
+        task_sets = self.table.find_sets(lookup.task_ids)
+        for batch in {waiter.batch: None for tasks in task_sets for waiter in tasks.waiters}:
             self.cancel_batches(batch.client, [batch.id], interrupt=False)
             self._outbox.get_update(batch).error = error
 
     def get_gc_epoch(self, task_ids: Iterable[TaskId]) -> int:
         """Return the highest GC epoch among the calls that wait for `task_ids`."""
-        tasks = filter(None, map(self.tasks.get, task_ids))
-        return max({waiter.batch.gc_epoch for task in tasks for waiter in task.waiters}, default=0)
+        return max((tasks.get_gc_epoch() for tasks in self.table.find_sets(task_ids)), default=0)
 
     # Workers
 
@@ -168,16 +160,16 @@ class TaskQueue:
         if worker is None:
             return
         self.workers.remove(worker)
-        self.counters["lost_claims_total"] += len(worker.claims)
-        for task in list(worker.claims.values()):
-            task.lost_worker_count += 1
-            if task.owner is not None and task.lost_worker_count >= MAX_LOST_WORKER_COUNT:
+        self.counters["lost_claims_total"] += worker.count_claims()
+        for tasks in list(worker.claims):
+            tasks.lost_worker_count += 1
+            if tasks.owner is not None and tasks.lost_worker_count >= MAX_LOST_WORKER_COUNT:
                 message = (
-                    f"Task {task.owner.batch.lane.group.name} was running on {task.lost_worker_count} "
+                    f"Task {tasks.owner.batch.lane.group.name} was running on {tasks.lost_worker_count} "
                     f"workers when they were lost, most recently {worker.info.node_id}"
                 )
-                self._deliver_failure(task.owner, Failure(message))
-            self._restart_task(task)
+                self._deliver_failure(tasks.owner, Failure(message))
+            self._restart_tasks(tasks)
 
     def record_heartbeat(self, peer: Hashable) -> None:
         if worker := self.workers.get(peer):
@@ -197,7 +189,7 @@ class TaskQueue:
             self.workers.park_worker(worker)
         else:
             self._wake_workers(
-                lane, self._count_leases(lane, len(lane.queued)) - len(self.workers.pending_wakes)
+                lane, self._count_leases(lane, lane.queued_count) - len(self.workers.pending_wakes)
             )
         return Grant(leases, has_more=lane is not None)
 
@@ -213,26 +205,25 @@ class TaskQueue:
 
         Their lease may have been too long, so their group is leased task by task until its next report.
         """
-        for task_id in task_ids:
-            if task := self._get_claim(peer, task_id):
-                self.counters["released_claims_total"] += 1
-                if task.owner:
-                    self.costs.discard_cost(task.owner.batch.lane.group.id)
-                self._restart_task(task)
+        for tasks in self._select_claims(peer, task_ids):
+            self.counters["released_claims_total"] += len(tasks.ids)
+            if tasks.owner:
+                self.costs.discard_cost(tasks.owner.batch.lane.group.id)
+            self._restart_tasks(tasks)
 
-    def reclaim_tasks(self, peer: Hashable, task_ids: Iterable[TaskId]) -> None:
+    def reclaim_tasks(self, peer: Hashable, task_ids: Sequence[TaskId]) -> None:
         """Record that `peer` is running tasks that it claimed before a failover or a reconnect."""
-        worker = self.workers.get(peer)
-        if worker is None:
-            return
-        for task_id in task_ids:
-            task = self.tasks.setdefault(task_id, Task(task_id))
-            if task.state is not _CLAIMED:
-                self._claim_task(task, worker, owner=None)
+        if worker := self.workers.get(peer):
+            self.table.create_tasks(task_ids)
+            for tasks in self.table.select_tasks(task_ids):
+                if tasks.state is not _CLAIMED:
+                    self._claim_tasks(tasks, worker, owner=None)
 
     def select_awaited(self, peer: Hashable, task_ids: Iterable[TaskId]) -> list[TaskId]:
         """Return the tasks that `peer` still claims on behalf of a call that still waits."""
-        return [task_id for task_id in task_ids if (task := self._get_claim(peer, task_id)) and task.owner]
+        return [
+            task_id for tasks in self._select_claims(peer, task_ids) if tasks.owner for task_id in tasks.ids
+        ]
 
     def complete_tasks(
         self, peer: Hashable, completion: Completion, entry_lists: Sequence[list[Entry]]
@@ -246,26 +237,23 @@ class TaskQueue:
         task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
         if completion.task_cost > 0 and task_count:
             self.costs.record_cost(completion.group_id, completion.task_cost, task_count)
-        for result, entries in zip(completion.results, entry_lists, strict=True):
-            if (task := self.tasks.get(result.task_id)) is not None:
-                if task.claimant is not worker:
-                    self._revoke_claim(task)
-                self._deliver_entries(task, completion.group_id, entries)
+        entries_by_id = dict(zip([result.task_id for result in completion.results], entry_lists, strict=True))
+        for tasks in self.table.select_tasks(entries_by_id):
+            if tasks.claimant is not worker:
+                self._revoke_claims(tasks)
+            self._deliver_entries(tasks, completion.group_id, entries_by_id)
         for volatile in completion.volatile:
-            if task := self._get_claim(peer, volatile.task_id):
-                if owner := task.owner:
-                    self._deliver_volatile(owner, volatile)
-                self._split_task(task)
+            for tasks in self._select_claims(peer, [volatile.task_id]):
+                self._finish_volatile(tasks, volatile)
         for failure in completion.failures:
-            if task := self._get_claim(peer, failure.task_id):
-                self._record_failure(task, failure)
+            for tasks in self._select_claims(peer, [failure.task_id]):
+                self._record_failure(tasks, failure)
         for missing in completion.missing_inputs:
-            if task := self._get_claim(peer, missing.task_id):
-                if owner := task.owner:
-                    self._answer_waiter(owner).input_missing.append(
-                        InputMissing(owner.index, missing.digests)
-                    )
-                self._restart_task(task)
+            for tasks in self._select_claims(peer, [missing.task_id]):
+                if owner := tasks.owner:
+                    outcome = InputMissing(owner.get_index(missing.task_id), missing.digests)
+                    self._answer_waiter(owner).input_missing.append(outcome)
+                self._restart_tasks(tasks)
 
     # Time
 
@@ -282,7 +270,7 @@ class TaskQueue:
         self.workers.pending_wakes.clear()
         for lane in self.lanes:
             if lane.queued:
-                self._wake_workers(lane, self._count_leases(lane, len(lane.queued)))
+                self._wake_workers(lane, self._count_leases(lane, lane.queued_count))
 
     def report_blockages(self) -> None:
         """Tell the clients whose calls no connected worker can run."""
@@ -295,7 +283,7 @@ class TaskQueue:
     # Transitions
 
     def _get_lease_size(self, lane: Lane) -> int:
-        even_share = -(-len(lane.queued) * self._queue_count // max(self.workers.slot_count, 1))
+        even_share = -(-lane.queued_count * self._queue_count // max(self.workers.slot_count, 1))
         return self.costs.get_lease_size(lane.group.id, even_share)
 
     def _count_leases(self, lane: Lane, task_count: int) -> int:
@@ -309,64 +297,64 @@ class TaskQueue:
         lease = Lease(group.id, group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b"", 0, [], [])
         while lane.queued and len(lease.calls) < size:
             waiter = next(iter(lane.queued))
-            if waiter.task.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
+            if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
                 if lease.calls:
                     break
                 size = 1
-            self._claim_task(waiter.task, worker, waiter)
-            lease.task_ids.append(waiter.task.id)
-            lease.calls.append(waiter.call)
-            if waiter.batch.gc_epoch > lease.gc_epoch:
-                lease.gc_epoch = waiter.batch.gc_epoch
+            owner = self.table.split_waiter(waiter, size - len(lease.calls))
+            self._claim_tasks(owner.tasks, worker, owner)
+            lease.task_ids += owner.calls
+            lease.calls += owner.calls.values()
+            lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)
         self.lanes.record_lease(lane)
         self.counters["leases_total"] += 1
         self.counters["claims_total"] += len(lease.calls)
         return lease
 
-    def _claim_task(self, task: Task, worker: WorkerRecord, owner: Waiter | None) -> None:
-        for waiter in task.waiters:
-            batch = waiter.batch
-            batch.lane.queued.pop(waiter, None)
-            batch.running_count += 1
-            self._started_batches[batch] = None
-        task.state, task.claimant, task.owner = _CLAIMED, worker, owner
-        worker.claims[task.id] = task
+    def _add_calls(self, batch: Batch, calls: dict[TaskId, Call]) -> None:
+        created = self.table.create_tasks(calls)
+        if merged_count := len(calls) - len(created.ids):
+            self.counters["merged_calls_total"] += merged_count
+            for tasks in self.table.select_tasks(calls):
+                self.table.add_waiter(batch, tasks, {task_id: calls[task_id] for task_id in tasks.ids})
+        else:
+            self.table.add_waiter(batch, created, calls)
+        self._restart_tasks(created)
 
-    def _drop_claim(self, task: Task) -> None:
-        if task.claimant is not None:
-            del task.claimant.claims[task.id]
-            task.claimant = task.owner = None
-            for waiter in task.waiters:
-                waiter.batch.running_count -= 1
+    def _claim_tasks(self, tasks: TaskSet, worker: WorkerRecord, owner: Waiter | None) -> None:
+        self.table.set_state(tasks, _CLAIMED, worker)
+        tasks.owner = owner
+        for waiter in tasks.waiters:
+            self._started_batches[waiter.batch] = None
 
-    def _revoke_claim(self, task: Task) -> None:
-        if task.claimant is not None:
-            self._outbox.revocations.setdefault(task.claimant.peer, []).append(task.id)
+    def _revoke_claims(self, tasks: TaskSet) -> None:
+        if tasks.claimant is not None:
+            self._outbox.revocations.setdefault(tasks.claimant.peer, []).extend(tasks.ids)
 
-    def _restart_task(self, task: Task) -> None:
-        if not task.waiters:
-            self._finish_task(task)
-            return
-        self._drop_claim(task)
-        task.state = _CHECKING
-        self._outbox.lookups.append(task)
+    def _restart_tasks(self, tasks: TaskSet) -> None:
+        self.table.set_state(tasks, _CHECKING if tasks.waiters else _FINISHED)
+        if tasks.waiters:
+            tasks.lookup = lookup = self._outbox.lookup
+            lookup.task_ids += tasks.ids
+            lookup.gc_epoch = max(lookup.gc_epoch, tasks.get_gc_epoch())
 
-    def _finish_task(self, task: Task) -> None:
-        self._drop_claim(task)
-        task.state = _FINISHED
-        del self.tasks[task.id]
+    # Outcomes. A parameter named `task` is a set of one task.
 
-    def _split_task(self, task: Task) -> None:
-        """Give each waiter of a volatile task an execution of its own."""
-        self._finish_task(task)
-        waiters, task.waiters = task.waiters, ()
-        for waiter in waiters:
-            waiter.task = Task(self._create_unique_id(waiter.call.key), (waiter,))
-            waiter.task.lost_worker_count = task.lost_worker_count
-            self.tasks[waiter.task.id] = waiter.task
-            self._outbox.lookups.append(waiter.task)
+    def _finish_volatile(self, task: TaskSet, result: VolatileResult) -> None:
+        """Answer the owner, and give every other call an execution of its own."""
+        if owner := task.owner:
+            index = owner.get_index(result.task_id)
+            if result.has_modified_in_place:
+                self._outbox.get_update(owner.batch).modified_in_place[index] = task.lost_worker_count > 0
+            self._answer_waiter(owner).volatile.append(Volatile(index, result.entry, result.reasons))
+        self.table.set_state(task, _FINISHED)
+        for waiter in list(task.waiters):
+            call = waiter.calls[result.task_id]
+            self._add_calls(waiter.batch, {get_unique_task_id(call): call})
+            self.table.sets[get_unique_task_id(call)].lost_worker_count = task.lost_worker_count
+            self._remove_waiter(waiter)
 
-    def _record_failure(self, task: Task, failure: TaskFailure) -> None:
+    def _record_failure(self, task: TaskSet, failure: TaskFailure) -> None:
         self.counters["failed_attempts_total"] += 1
         if task.owner is not None:
             attempt_limit = task.owner.batch.lane.group.retries + 1
@@ -378,82 +366,74 @@ class TaskQueue:
                 is_final = task.failure_count >= attempt_limit
             if is_final or not failure.can_retry:
                 self._deliver_failure(task.owner, failure.failure)
-        self._restart_task(task)
+        self._restart_tasks(task)
 
-    # Outcomes
-
-    def _answer_from_index(self, task: Task, entries: list[Entry], gc_epoch: int) -> bool:
-        """Answer the waiters that have not rejected all of `entries`. Return whether `task` must run."""
-        if any(waiter.batch.gc_epoch > gc_epoch for waiter in task.waiters):
-            self._restart_task(task)
-            return False
+    def _answer_from_index(self, task: TaskSet, entries: list[Entry], gc_epoch: int) -> None:
+        """Answer the calls that have not rejected all of `entries`, which are stamped with `gc_epoch`."""
+        if task.get_gc_epoch() > gc_epoch:
+            self._restart_tasks(task)
+            return
         variants = {entry.variant for entry in entries if not entry.flags & DIGEST_ONLY}
-        for waiter in task.waiters:
-            if task.id == waiter.call.key and not variants.issubset(waiter.call.rejected_variants):
-                self._answer_waiter(waiter).saved.append(Saved(waiter.index, entries))
+        for waiter in list(task.waiters):
+            [(task_id, call)] = waiter.calls.items()
+            if task_id == call.key and not variants.issubset(call.rejected_variants):
+                self._answer_waiter(waiter).saved.append(Saved(waiter.get_index(task_id), entries))
         if not task.waiters:
-            self._finish_task(task)
-        return bool(task.waiters)
+            self.table.set_state(task, _FINISHED)
 
-    def _deliver_entries(self, task: Task, group_id: GroupId, entries: list[Entry]) -> None:
+    def _deliver_entries(
+        self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
+    ) -> None:
         is_attributed = False
-        for waiter in task.waiters:
+        for waiter in list(tasks.waiters):
             executed = not is_attributed and waiter.batch.lane.group.id == group_id
             is_attributed |= executed
-            self._answer_waiter(waiter).saved.append(Saved(waiter.index, entries, executed))
-        self._finish_task(task)
-
-    def _deliver_volatile(self, owner: Waiter, result: VolatileResult) -> None:
-        if result.has_modified_in_place:
-            update = self._outbox.get_update(owner.batch)
-            update.modified_in_place[owner.index] = owner.task.lost_worker_count > 0
-        self._answer_waiter(owner).volatile.append(Volatile(owner.index, result.entry, result.reasons))
+            first_id = waiter.batch.first_call_id
+            self._answer_waiter(waiter).saved += [
+                Saved(call.id - first_id, entries_by_id[task_id], executed)
+                for task_id, call in waiter.calls.items()
+            ]
+        self.table.set_state(tasks, _FINISHED)
 
     def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:
-        """Fail the calls that share the group of `owner`. In another view the task may succeed."""
-        task = owner.task
-        for waiter in task.waiters:
+        """Fail the calls that share the group of `owner`. In another view the tasks may succeed."""
+        tasks = owner.tasks
+        for waiter in list(tasks.waiters):
             if waiter.batch.lane.group.id == owner.batch.lane.group.id:
-                self._answer_waiter(waiter).failed.append(Failed(waiter.index, failure))
-        task.failure_count = task.crash_count = 0
+                self._answer_waiter(waiter).failed += [
+                    Failed(waiter.get_index(task_id), failure) for task_id in tasks.ids
+                ]
+        tasks.failure_count = tasks.crash_count = 0
 
     def _answer_waiter(self, waiter: Waiter) -> Outcomes:
-        """Remove `waiter`, and return the batch of outcomes to which the caller adds its outcome."""
+        """Remove `waiter`, and return the batch of outcomes to which the caller adds its outcomes."""
         self._remove_waiter(waiter)
         return self._outbox.get_update(waiter.batch).outcomes
 
     def _remove_waiter(self, waiter: Waiter) -> None:
-        task, batch = waiter.task, waiter.batch
-        position = task.waiters.index(waiter)
-        task.waiters = task.waiters[:position] + task.waiters[position + 1 :]
-        if task.state is _CLAIMED:
-            batch.running_count -= 1
-            if task.owner is waiter:
-                task.owner = None
-        else:
-            batch.lane.queued.pop(waiter, None)
-        self._call_count -= 1
-        del batch.waiters[waiter]
+        batch = waiter.batch
+        self.table.remove_waiter(waiter)
         if not batch.waiters:
             del self._batches[batch.client][batch.id]
             batch.lane.batches.remove(batch)
             if not batch.lane.batches:
                 self.lanes.close_lane(batch.lane)
 
-    def _get_claim(self, peer: Hashable, task_id: TaskId) -> Task | None:
+    def _select_claims(self, peer: Hashable, task_ids: Iterable[TaskId]) -> list[TaskSet]:
         worker = self.workers.get(peer)
-        return worker.claims.get(task_id) if worker else None
-
-    def _create_unique_id(self, key: bytes) -> TaskId:
-        return key + self._generator.randbytes(8)
+        return [tasks for tasks in self.table.select_tasks(task_ids) if worker and tasks.claimant is worker]
 
     def _check_capacity(self, user: str) -> None:
-        if self._call_count < self._max_call_count:
+        if self.table.call_count < self._max_call_count:
             return
         held_count = sum(
-            len(batch.waiters) for lane in self.lanes if lane.user == user for batch in lane.batches
+            len(waiter.calls)
+            for lane in self.lanes
+            if lane.user == user
+            for batch in lane.batches
+            for waiter in batch.waiters
         )
         if held_count > self._max_call_count // 100:
             raise QueueFullError(
-                f"The task queue holds {self._call_count} calls, {held_count} of them from {user}"
+                f"The task queue holds {self.table.call_count} calls, {held_count} of them from {user}"
             )

@@ -1,0 +1,110 @@
+"""The unfinished tasks of a queue, kept in sets so that one step moves a whole batch or lease."""
+
+import itertools
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from recell.execution.messages import Call
+from recell.execution.protocol import TaskId
+from recell.execution.queue.records import Batch, TaskSet, TaskState, Waiter, WorkerRecord
+
+
+class TaskTable:
+    """Keeps the tasks consistent with the lanes' queues, the batches' counts and the workers' claims."""
+
+    def __init__(self) -> None:
+        self.sets: dict[TaskId, TaskSet] = {}
+        self.call_count = 0
+
+    def create_tasks(self, task_ids: Iterable[TaskId]) -> TaskSet:
+        """Add those of `task_ids` that are absent, and return their set, which may be empty."""
+        tasks = TaskSet(dict.fromkeys(itertools.filterfalse(self.sets.__contains__, task_ids)))
+        self.sets.update(dict.fromkeys(tasks.ids, tasks))
+        return tasks
+
+    def find_sets(self, task_ids: Iterable[TaskId]) -> list[TaskSet]:
+        """Return the sets that hold any of `task_ids`."""
+        return list(filter(None, dict.fromkeys(map(self.sets.get, task_ids))))
+
+    def select_tasks(self, task_ids: Iterable[TaskId]) -> list[TaskSet]:
+        """Return sets that hold exactly the present ones of `task_ids`, after splitting off other tasks."""
+        selections: dict[TaskSet, dict[TaskId, None]] = {}
+        for tasks, ids in itertools.groupby(task_ids, self.sets.get):
+            if tasks is not None:
+                selections.setdefault(tasks, {}).update(dict.fromkeys(ids))
+        return [self._split_tasks(tasks, ids) for tasks, ids in selections.items()]
+
+    def split_waiter(self, waiter: Waiter, max_count: int) -> Waiter:
+        """Return a waiter for at most `max_count` of the calls of `waiter`, the oldest."""
+        if len(waiter.calls) <= max_count:
+            return waiter
+        part = self._split_tasks(waiter.tasks, dict.fromkeys(itertools.islice(waiter.calls, max_count)))
+        return dict(zip(waiter.tasks.waiters, part.waiters, strict=True))[waiter]
+
+    def set_state(self, tasks: TaskSet, state: TaskState, claimant: WorkerRecord | None = None) -> None:
+        """CLAIMED requires `claimant`, and FINISHED removes the tasks."""
+        for waiter in tasks.waiters:
+            _uncount_calls(waiter)
+        if tasks.claimant is not None:
+            del tasks.claimant.claims[tasks]
+        tasks.state, tasks.claimant, tasks.owner, tasks.lookup = state, claimant, None, None
+        if claimant is not None:
+            claimant.claims[tasks] = None
+        for waiter in tasks.waiters:
+            _count_calls(waiter)
+        if state is TaskState.FINISHED:
+            sets = self.sets
+            for task_id in tasks.ids:
+                del sets[task_id]
+
+    def add_waiter(self, batch: Batch, tasks: TaskSet, calls: dict[TaskId, Call]) -> None:
+        self.call_count += len(calls)
+        _count_calls(_link_waiter(batch, tasks, calls))
+
+    def remove_waiter(self, waiter: Waiter) -> None:
+        self.call_count -= len(waiter.calls)
+        _uncount_calls(waiter)
+        del waiter.tasks.waiters[waiter], waiter.batch.waiters[waiter]
+        if waiter.tasks.owner is waiter:
+            waiter.tasks.owner = None
+
+    def _split_tasks(self, tasks: TaskSet, ids: dict[TaskId, None]) -> TaskSet:
+        """Return a set of just `ids`, which are all in `tasks`."""
+        if len(ids) == len(tasks.ids):
+            return tasks
+        part = replace(tasks, ids=ids, waiters={})
+        self.sets.update(dict.fromkeys(ids, part))
+        for task_id in ids:
+            del tasks.ids[task_id]
+        if part.claimant is not None:
+            part.claimant.claims[part] = None
+        for waiter in tasks.waiters:
+            moved = _link_waiter(waiter.batch, part, dict(zip(ids, map(waiter.calls.pop, ids), strict=True)))
+            if part.state is TaskState.QUEUED:
+                waiter.batch.lane.queued[moved] = None
+            if tasks.owner is waiter:
+                part.owner = moved
+        return part
+
+
+def _link_waiter(batch: Batch, tasks: TaskSet, calls: dict[TaskId, Call]) -> Waiter:
+    waiter = Waiter(batch, tasks, calls)
+    tasks.waiters[waiter] = batch.waiters[waiter] = None
+    return waiter
+
+
+def _count_calls(waiter: Waiter) -> None:
+    if waiter.tasks.state is TaskState.QUEUED:
+        waiter.batch.lane.queued[waiter] = None
+        waiter.batch.lane.queued_count += len(waiter.calls)
+    elif waiter.tasks.state is TaskState.CLAIMED:
+        waiter.batch.running_count += len(waiter.calls)
+
+
+def _uncount_calls(waiter: Waiter) -> None:
+    if waiter.tasks.state is TaskState.QUEUED:
+        del waiter.batch.lane.queued[waiter]
+        waiter.batch.lane.queued_count -= len(waiter.calls)
+    elif waiter.tasks.state is TaskState.CLAIMED:
+        waiter.batch.running_count -= len(waiter.calls)

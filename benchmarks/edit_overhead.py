@@ -2,25 +2,42 @@
 
 The overhead is the wall time of `recell run` minus the unavoidable task time: the larger of the affected
 tasks' CPU time divided by the worker count, and the longest of them. It includes the user's library
-imports and plotting, so two plain Python times are reported beside it: `library_imports`, and
-`local_cells`, which is those imports and cells 11 to 15.
+imports and plotting. `without_imports_s` subtracts the time that each run spent importing libraries.
+`local_cells` is a plain Python script with those imports and cells 11 to 15, and `timeline` has the stages
+of further, instrumented edits.
 """
 
 import argparse
+import json
 import random
+import statistics
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from benchmarks.harness import check_equal, print_record, run_timed, start_cluster, summarize_samples
+from benchmarks.harness import (
+    RECELL_COMMAND,
+    check_equal,
+    print_record,
+    start_cluster,
+    summarize_samples,
+)
 from benchmarks.heatwave_project import EDITED_CELL, HeatwaveProject, Run
 from examples.heatwaves.generate_data import YEAR_COUNT, generate_data, write_file
 
 BASE_THRESHOLD = 30.0
 BASELINE_YEAR_COUNT = 30
+TIMELINE_COMMAND = (sys.executable, "-P", Path(__file__).with_name("run_timeline.py"))
 
 
 def run_scenarios(
-    project: HeatwaveProject, file_count: int, worker_count: int, edit_count: int, seed: int
+    project: HeatwaveProject,
+    file_count: int,
+    worker_count: int,
+    edit_count: int,
+    timeline_count: int,
+    seed: int,
 ) -> None:
     """Print one record per scenario. Raises AssertionError on a wrong answer or execution count."""
     generator = random.Random(seed)
@@ -54,12 +71,14 @@ def run_scenarios(
     )
     report_runs("unchanged", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, {})
 
-    overheads = []
-    for _ in range(edit_count):
+    def run_edit(program: Sequence[object]) -> tuple[Run, float]:
         threshold = generator.uniform(28, 34)
-        run = project.run_notebook("bob", threshold)
+        run = project.run_notebook("bob", threshold, program=program)
         check_equal("statuses above the edit", set(run.statuses[: EDITED_CELL - 1]), {"restored"})
-        overheads.append(check_runs("edit", [run], threshold, edit_counts))
+        return run, check_runs("edit", [run], threshold, edit_counts)
+
+    edits = [run_edit(RECELL_COMMAND) for _ in range(edit_count)]
+    instrumented_runs = [run_edit(TIMELINE_COMMAND)[0] for _ in range(timeline_count)]
 
     report_runs("revert", [project.run_notebook("bob", BASE_THRESHOLD)], BASE_THRESHOLD, {})
     report_runs("comment", [project.run_notebook("bob", BASE_THRESHOLD, "# Reviewed\n")], BASE_THRESHOLD, {})
@@ -74,13 +93,28 @@ def run_scenarios(
     runs = [project.run_notebook("bob", BASE_THRESHOLD)]
     report_runs("one_percent_of_files", runs, BASE_THRESHOLD, _count_descendants(rewritten))
 
-    import_command = [sys.executable, "-c", "import matplotlib.pyplot, numpy, pandas, xarray"]
-    print_record(
-        "library_imports", wall_s=summarize_samples([run_timed(import_command, {})[0] for _ in range(3)])
-    )
+    if instrumented_runs:
+        print_timeline(instrumented_runs)
     print_record("local_cells", wall_s=summarize_samples([project.time_local_cells() for _ in range(3)]))
-    print_record("edit_samples", overhead_s=[round(overhead, 3) for overhead in overheads])
-    print_record("edit", files=file_count, overhead_s=summarize_samples(overheads), executed=edit_counts)
+    print_record("edit_samples", overhead_s=[round(overhead, 3) for _, overhead in edits])
+    print_record("edit", files=file_count, executed=edit_counts, **summarize_edits(edits))
+
+
+def summarize_edits(edits: list[tuple[Run, float]]) -> dict[str, dict[str, float]]:
+    """Summarize pairs of a run and its overhead."""
+    return {
+        "overhead_s": summarize_samples([overhead for _, overhead in edits]),
+        "without_imports_s": summarize_samples([overhead - run.import_seconds for run, overhead in edits]),
+    }
+
+
+def print_timeline(runs: list[Run]) -> None:
+    """Print the median seconds of each stage of `runs`, which used TIMELINE_COMMAND."""
+    timelines = [json.loads(run.output.splitlines()[-1]) for run in runs]
+    for run, timeline in zip(runs, timelines, strict=True):
+        timeline["interpreter_start_and_exit"] = run.seconds - sum(timeline.values())
+    medians = {stage: statistics.median(timeline[stage] for timeline in timelines) for stage in timelines[0]}
+    print_record("timeline", **{stage: round(seconds, 3) for stage, seconds in medians.items()})
 
 
 def _count_descendants(file_indices: list[int]) -> dict[str, int]:
@@ -103,6 +137,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=40_000)
     parser.add_argument("--edits", type=int, default=10)
+    parser.add_argument("--timelines", type=int, default=0, help="number of instrumented edits")
     parser.add_argument("--stores", type=int, default=3)
     parser.add_argument("--workers", type=int, default=12)
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))
@@ -113,5 +148,6 @@ if __name__ == "__main__":
             options.files,
             options.workers,
             options.edits,
+            options.timelines,
             options.seed,
         )

@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 import types
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -47,6 +48,8 @@ class Run:
     seconds: float
     statuses: list[str]
     answer: list[bytes]
+    import_seconds: float = 0.0
+    output: str = ""
 
 
 class HeatwaveProject:
@@ -71,7 +74,9 @@ class HeatwaveProject:
         options = ("--dir", self._cluster_directory, "-o", self.root / f"{user}.toml")
         run_timed([*RECELL_COMMAND, "credential", "issue", user, *options], {})
 
-    def run_notebook(self, user: str, threshold: float, comment: str = "") -> Run:
+    def run_notebook(
+        self, user: str, threshold: float, comment: str = "", program: Sequence[object] = RECELL_COMMAND
+    ) -> Run:
         """Run with an empty client cache. `comment` is added to every cell."""
         sources = [re.sub("@recell.task\n", r"\g<0>@log_execution\n", source) for source in self._sources]
         sources[0] += _LOGGING_DECORATOR.format(log_path=str(self._log_path))
@@ -84,10 +89,11 @@ class HeatwaveProject:
             "RECELL_IGNORE_PATHS": self._log_path.parent,
         }
         report_path = self._log_path.with_name(f"{user}.json")
-        command = [*RECELL_COMMAND, "run", "heatwaves.ipynb", "--report", report_path]
-        seconds, _ = run_timed(command, environment, directory)
-        statuses = [cell["status"] for cell in json.loads(report_path.read_text())["cells"]]
-        return Run(seconds, statuses, _read_answer(directory))
+        command = [*program, "run", "heatwaves.ipynb", "--report", report_path]
+        seconds, output = run_timed(command, environment, directory)
+        report = json.loads(report_path.read_text())
+        statuses = [cell["status"] for cell in report["cells"]]
+        return Run(seconds, statuses, _read_answer(directory), report.get("import_s", 0.0), output)
 
     def take_executions(self) -> dict[str, list[float]]:
         """Return the CPU seconds of each execution since the last call, by function, from the tasks' log."""

@@ -27,8 +27,6 @@ from recell.notebook.state import State
 from recell.tracing.paths import format_subject
 
 if TYPE_CHECKING:
-    from concurrent.futures import Future
-
     from recell.client.task_log import TaskLog
     from recell.notebook.cell_execution import CellExecution
     from recell.notebook.executor import Executor, RunningCell
@@ -91,7 +89,7 @@ class NotebookRunner:
                 f"Absent inputs were taken at their imported digests: {join_phrases(subjects)}"
             )
         if engine.steps or not self._sources:
-            self.report.checkpoint = get_digest(self._commit_steps().result()).hex()
+            self._commit_steps(is_final=True)
 
     def close(self) -> None:
         """Release the notebook's values, so that the files that they hold are flushed."""
@@ -199,8 +197,10 @@ class NotebookRunner:
         if message_type != "error":  # A traceback is shown once the failure is final.
             self._observer.handle_message(Message(message_type, content))
 
-    def _commit_steps(self) -> "Future[bytes]":
-        return self._writer.commit_steps(self._engine.steps, self._file_name, self._notebook)
+    def _commit_steps(self, is_final: bool = False) -> None:
+        commit = self._writer.commit_steps(self._engine.steps, self._file_name, self._notebook)
+        if is_final:
+            self.report.checkpoint = get_digest(commit.result()).hex()
 
     def _handle_notice(self, text: str) -> None:
         if text not in self.report.notices:

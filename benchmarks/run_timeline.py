@@ -1,0 +1,80 @@
+"""Runs the `recell` command, then prints the main thread's wall time in each stage as one line of JSON.
+
+python -P benchmarks/run_timeline.py run NOTEBOOK
+
+A stage's time excludes the stages nested in it. The interpreter's start and exit are not included.
+"""
+
+import atexit
+import collections
+import functools
+import json
+import threading
+import time
+
+from recell.__main__ import main
+from recell.tracing.import_hooks import call_after_import
+
+STAGES = {
+    "cli.notebook_options:open_notebook": "connect",
+    "notebook.runner:NotebookRunner.__init__": "connect",
+    "notebook.runner:NotebookRunner.run_cells": "shell_start",
+    "notebook.engine:Engine.restore_cell": "cell_lookup",
+    "notebook.engine:Engine.explain_miss": "cell_lookup",
+    "notebook.cell_index:CellIndex.prefetch_read_sets": "cell_lookup",
+    "notebook.cell_index:CellIndex.find_changed_inputs": "input_validation",
+    "notebook.executor:Executor.begin_cell": "load_variables",
+    "notebook.live_variables:LiveVariables.load_variables": "load_variables",
+    "notebook.deferred_imports:DeferredImports._import_module": "library_imports",
+    "notebook.deferred_imports:DeferredImports._execute_module": "library_imports",
+    "notebook.runner:NotebookRunner._run_source": "cell_code",
+    "client.task:Task.map": "fingerprint_tasks",
+    "notebook.executor:Executor.stop_cell": "wait_for_tasks",
+    "client.refs:RefList.result": "fetch_results",
+    "notebook.cell_execution:CellExecution.capture_cell": "capture_state",
+    "notebook.executor:Executor.capture_cell": "save_cells",
+    "notebook.executor:Executor.save_cell": "save_cells",
+    "notebook.executor:Executor.append_cell": "save_cells",
+    "notebook.runner:NotebookRunner._commit_steps": "commit",
+}
+
+seconds_by_stage: collections.Counter[str] = collections.Counter()
+_stack = ["start_up"]
+_switch_time = time.perf_counter()
+
+
+def _charge_current_stage() -> None:
+    global _switch_time
+    previous_time, _switch_time = _switch_time, time.perf_counter()
+    seconds_by_stage[_stack[-1]] += _switch_time - previous_time
+
+
+def _instrument_function(qualified_name: str, stage: str, module: object) -> None:
+    *owner_names, name = qualified_name.split(".")
+    owner = functools.reduce(getattr, owner_names, module)
+    original = getattr(owner, name)
+
+    def call_function(*arguments, **keywords):
+        if threading.current_thread() is not threading.main_thread():
+            return original(*arguments, **keywords)
+        _charge_current_stage()
+        _stack.append(stage)
+        try:
+            return original(*arguments, **keywords)
+        finally:
+            _charge_current_stage()
+            _stack.pop()
+
+    # recell tells its own frames from those of user code by their file.
+    call_function.__code__ = call_function.__code__.replace(co_filename=module.__file__)
+    setattr(owner, name, call_function)
+
+
+if __name__ == "__main__":
+    for target, stage in STAGES.items():
+        module_name, _, qualified_name = target.partition(":")
+        call_after_import(
+            f"recell.{module_name}", functools.partial(_instrument_function, qualified_name, stage)
+        )
+    atexit.register(lambda: print(json.dumps(seconds_by_stage)))
+    main()

@@ -57,19 +57,30 @@ class Batch(ResultColumn):
         self._prefix = b""
 
     def get_group(self) -> TaskGroup:
-        """Return the group with its keyword arguments, which must be saved by now."""
+        """Return the group of the calls. The keyword arguments must be saved by now.
+
+        Those of a single call travel with the call, so that a loop of submits shares one group.
+        """
         if self._group is None:
-            keywords = {name: resolve_argument(argument) for name, argument in self.keywords.items()}
-            group = self.definition.group
-            self._group = msgspec.structs.replace(group, shared_keywords=keywords) if keywords else group
+            keywords, group = self.get_keywords(), self.definition.group
+            if keywords and len(self.results) == 1:
+                group = msgspec.structs.replace(group, call_keywords=list(keywords))
+            elif keywords:
+                group = msgspec.structs.replace(group, shared_keywords=keywords)
             self._prefix = hash_parts(self.definition.identity, msgspec.msgpack.encode(keywords))
+            self._group = group
         return self._group
+
+    def get_keywords(self) -> dict[str, Argument]:
+        return {name: resolve_argument(argument) for name, argument in self.keywords.items()}
 
     def get_arguments(
         self, indices: Sequence[int], is_for_identity: bool = False
     ) -> list[tuple[Argument, ...]]:
-        """Return the positional arguments of the tasks at `indices`, whose inputs must be saved."""
+        """Return the `Call.arguments` of the tasks at `indices`, whose inputs must be saved."""
         columns = [_resolve_column(column, indices, is_for_identity) for column in self.arguments]
+        if not is_for_identity and self.get_group().call_keywords:
+            columns += [[argument] * len(indices) for argument in self.get_keywords().values()]
         return list(zip(*columns, strict=True)) if columns else [()] * len(indices)
 
     def compute_fingerprints(self, indices: Sequence[int]) -> list[Digest]:

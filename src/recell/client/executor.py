@@ -1,14 +1,17 @@
 """`recell.Executor`, the `concurrent.futures` interface to the cluster."""
 
 import concurrent.futures
+import contextlib
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
 from recell.client.callbacks import call_when_done
+from recell.client.read_ahead import READ_AHEAD_LENGTH, prefetch_results
 from recell.client.refs import Ref, RefList
 from recell.client.task import Task
+from recell.formats.errors import RecellError
 
 R = TypeVar("R")
 
@@ -23,6 +26,7 @@ class Executor(concurrent.futures.Executor):
         Task(print, **task_options)  # Rejects invalid options now instead of at the first submit.
         self._task_options = task_options
         self._pending: set[Future[Any]] = set()
+        self._finished: list[tuple[Ref, Future[Any]]] = []
         self._is_shut_down = False
 
     def submit(self, fn: Callable[..., R], /, *args: Any, **kwargs: Any) -> Future[R]:
@@ -33,9 +37,13 @@ class Executor(concurrent.futures.Executor):
             self._pending.discard(future)
             ref.cancel()
 
+        def add_finished() -> None:
+            self._finished.append((ref, future))
+            call_when_done(ref, self._complete_futures)  # Runs after the callbacks that are already due.
+
         self._pending.add(future)
         future.add_done_callback(release_task)
-        call_when_done(ref, lambda: _copy_outcome(ref, future))
+        call_when_done(ref, add_finished)
         return future
 
     def map(
@@ -59,7 +67,16 @@ class Executor(concurrent.futures.Executor):
             concurrent.futures.wait(self._pending.copy())
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_pending": set()}
+        return {**vars(self), "_pending": set(), "_finished": []}
+
+    def _complete_futures(self) -> None:
+        """Complete the futures whose tasks have finished, fetching their results together."""
+        finished = self._finished[:READ_AHEAD_LENGTH]
+        del self._finished[: len(finished)]
+        with contextlib.suppress(RecellError):  # Each future then receives the error of its own fetch.
+            prefetch_results((ref.column, ref.index) for ref, _ in finished)
+        for ref, future in finished:
+            _copy_outcome(ref, future)
 
     def _create_task(self, function: Callable[..., R]) -> Task[..., R]:
         if self._is_shut_down:

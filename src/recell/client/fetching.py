@@ -48,6 +48,15 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
     return values
 
 
+def load_value(frames: list[Buffer]) -> Any:
+    """As `fetch_values`, for one result whose `frames` are already here."""
+    from recell.fingerprint.values import deserialize
+
+    if session := find_session():
+        session.print_task_output()
+    return deserialize(frames)
+
+
 class _Download:
     """One batch on its way from the store.
 

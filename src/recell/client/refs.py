@@ -9,7 +9,8 @@ from typing import TYPE_CHECKING, Any, cast, overload
 import msgspec
 
 from recell.client.failures import DeferredFailure
-from recell.client.fetching import fetch_values
+from recell.client.fetching import fetch_values, load_value
+from recell.client.read_ahead import record_read
 from recell.client.results import ResultColumn, Segment, wait_for_segments
 from recell.cluster.process_store import get_process_store
 from recell.formats.content import Content, Links, get_digest, get_size, pack_links
@@ -35,7 +36,11 @@ class Ref:
 
     def result(self, timeout: float | None = None) -> Any:
         """Block until the result is saved, then return its value or raise the task's exception."""
-        return RefList([self]).result(timeout)[0]
+        refs = RefList([self])
+        _require_done(refs, timeout)
+        record_read(self.column, self.index)
+        frames = self.column.prefetched_frames.pop(self.index, None)
+        return refs.result()[0] if frames is None else load_value(frames)
 
     @property
     def digest(self) -> str:
@@ -100,8 +105,8 @@ class RefList(Sequence[Ref]):
 
     def result(self, timeout: float | None = None) -> list[Any]:
         """Return the values in order, or raise the exception of the first task in the list that fails."""
-        if timeout is not None and not self.wait(timeout):
-            raise TimeoutError(f"Tasks are still running after timeout={timeout} seconds")
+        if timeout is not None:
+            _require_done(self, timeout)
         starts = range(0, len(self), FETCH_BLOCK_LENGTH)
         return fetch_values(self[start : start + FETCH_BLOCK_LENGTH].get_contents() for start in starts)
 
@@ -182,6 +187,11 @@ def restore_ref(content: Content, links: Links) -> Ref:
 
 def restore_ref_list(packed_contents: bytes, links: Links) -> RefList:
     return RefList.from_contents(msgspec.msgpack.decode(packed_contents, type=list[Content]))
+
+
+def _require_done(refs: RefList, timeout: float | None) -> None:
+    if not refs.wait(timeout):
+        raise TimeoutError(f"Tasks are still running after timeout={timeout} seconds")
 
 
 def _get_contents_to_serialize(refs: RefList) -> list[Content]:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, TypeAlias
 
 from recell.execution.task_context import get_task_context
 from recell.formats.content import NO_CONTENT, Content
+from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
 
 if TYPE_CHECKING:
@@ -32,7 +33,8 @@ class ResultColumn:
 
     `listeners` receive each group of newly finished indices, and `index_listeners` the end of one
     index. Only the I/O thread changes a column or its listeners. `parent` is the task that
-    produced all the results of a column made by `Ref.split`.
+    produced all the results of a column made by `Ref.split`. `prefetched_frames` and `next_read_index`
+    belong to the threads that read results (read_ahead.py).
     """
 
     def __init__(self, name: str, results: Sequence[Content | None], parent: "Ref | None" = None) -> None:
@@ -43,6 +45,8 @@ class ResultColumn:
         self.pending_count = self.results.count(None)
         self.listeners: list[Callable[[list[int]], None]] = []
         self.index_listeners: dict[int, list[Callable[[], None]]] = {}
+        self.prefetched_frames: dict[int, list[Buffer]] = {}
+        self.next_read_index: int | None = None
         self._changed = threading.Condition(threading.Lock()) if self.pending_count else None
 
     def set_results(self, indices: Sequence[int], results: Sequence[Content]) -> None:

@@ -35,7 +35,8 @@ from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 
 if TYPE_CHECKING:
-    from recell.client.batch import Batch, TaskDefinition
+    from recell.client.batch import Batch
+    from recell.client.definitions import CapturedDefinition
     from recell.client.evaluator import Evaluator
 
 FILES_PER_HASH_TASK = 8
@@ -52,13 +53,14 @@ class Session:
         self.assumed_inputs: list[Observation] = []
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
         self._view = capture_view(self.directory)
+        self._view_sources: tuple[object, ...] = ()
         self.store = BlockingStore(config)
         self.catalog = CatalogClient(self.store.client)
         self.digests = FileDigests(self.store, self._hash_remotely)
         self._registration = Registration(self.store, self.catalog)
         self._superseded = SupersededResults(self.store)
         self._log: TaskLog | None = None
-        self._definitions: dict[str, TaskDefinition] = {}
+        self.definitions: dict[str, CapturedDefinition] = {}
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
         self._task_outputs: list[tuple[int, int, str, str]] = []
         self._install_file_resolver()
@@ -72,11 +74,16 @@ class Session:
 
     def get_view(self) -> View:
         """Return the present view. It is the same object for as long as nothing changes."""
+        with suspend_tracing():
+            sources = (os.getcwd(), dict(vars(os.environ)["_data"]), get_task_context())
+        if sources == self._view_sources:
+            return self._view
         view = capture_view(self.directory)
         if context := get_task_context():
             view = replace(context.view, working_directory=view.working_directory, environ=view.environ)
         if view != self._view:
             self._view = view
+        self._view_sources = sources
         return self._view
 
     def create_validator(self, view: View | None = None) -> Validator:
@@ -128,13 +135,7 @@ class Session:
             yield self._log
         finally:
             self._log = outer_log
-
-    def intern_definition(self, definition: "TaskDefinition") -> "TaskDefinition":
-        """Return one object for consecutive equal definitions, so that a loop of submits shares a group."""
-        if self._definitions.get(definition.group.name) != definition:
-            self._definitions[definition.group.name] = definition
-            return definition
-        return self._definitions[definition.group.name]
+            self.definitions.clear()  # Each holds a copy of its function's globals.
 
     def add_batch(self, batch: "Batch", is_recorded: bool) -> None:
         self.resume()

@@ -6,20 +6,16 @@ import types
 from collections.abc import Callable, Iterable, Sequence, Sized
 from typing import Any, Generic, ParamSpec, TypeVar, overload
 
-from recell.client.batch import Batch, TaskDefinition
+from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
+from recell.client.definitions import capture_definition
 from recell.client.refs import Ref, RefList
-from recell.client.session import Session, get_session
+from recell.client.session import get_session
 from recell.cluster.process_store import get_process_store
-from recell.execution.messages import TaskGroup
 from recell.execution.task_context import get_task_context
-from recell.fingerprint.snapshot import snapshot_function
 from recell.fingerprint.values import serialize_many
 from recell.formats.content import Payload
-from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
-from recell.tracing.scope import suspend_tracing
-from recell.tracing.view import hash_settings
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -85,7 +81,7 @@ class Task(Generic[P, R]):
             except SerializationError as error:
                 raise SerializationError(f"Argument {parameter!r} of {self.name}: {error}") from None
 
-        definition = self._capture_definition(session, capture)
+        captured = capture_definition(self, session)
         keywords = {name: capture_values([value], name)[0] for name, value in kwargs.items()}
         columns: list[Sequence[CapturedArgument]]
         lengths = [len(iterable) for iterable in iterables if isinstance(iterable, Sized)]
@@ -102,29 +98,10 @@ class Task(Generic[P, R]):
                 for row in zip(*iterables, strict=False)
             ]
             length, columns = len(rows), list(zip(*rows, strict=True))
-        batch = Batch(definition, length, columns, keywords, capture.trees, session.namespace)
+        trees = captured.trees + capture.trees
+        batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
         session.add_batch(batch, is_recorded=not isinstance(self, InternalTask))
         return RefList.from_column(batch)
-
-    def _capture_definition(self, session: Session, capture: Capture) -> TaskDefinition:
-        view = session.get_view()
-        try:
-            with suspend_tracing():
-                snapshot = snapshot_function(self.function)
-        except SerializationError as error:
-            raise SerializationError(f"A value that {self.name} uses: {error}") from None
-        group = TaskGroup(
-            self.name,
-            capture.capture_payloads([snapshot.payload])[0],
-            view,
-            snapshot.environment,
-            snapshot.modules,
-            retries=self.retries,
-            timeout=self.timeout,
-            cache=self.cache,
-        )
-        identity = hash_parts(snapshot.identity, self.version.encode(), hash_settings(view))
-        return session.intern_definition(TaskDefinition(identity, group, snapshot.components))
 
 
 class InternalTask(Task[P, R]):

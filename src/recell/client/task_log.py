@@ -104,7 +104,7 @@ class TaskLog:
         first = batches[0]
         components = dict(first.definition.components)
         if any(first.results):
-            for keyword, argument in first.get_group().shared_keywords.items():
+            for keyword, argument in first.get_keywords().items():
                 components[f"argument {keyword}"] = hash_parts(msgspec.msgpack.encode(argument))
         changes = next((batch.changed_observations for batch in batches if batch.changed_observations), [])
         return GroupSummary(name, components, self._count_tasks(batches), list(dict.fromkeys(changes)))

@@ -18,6 +18,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     it needs to a version, and `preload_modules` are imported once, before task processes are forked.
     `retries` counts the attempts after a failed one, and `timeout` limits each attempt, in seconds.
     If `cache` is false, every call executes and its outcome is Volatile.
+    `call_keywords` are the names under which the last arguments of each call are passed.
     """
 
     name: str
@@ -29,6 +30,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     retries: int = 0
     timeout: float | None = None
     cache: bool = True
+    call_keywords: list[str] = []
 
 
 class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

@@ -52,8 +52,10 @@ class _Trailer(msgspec.Struct, array_like=True):
     serializers: list[list[bytes]]
 
 
-def snapshot_function(function: Callable[..., Any]) -> FunctionSnapshot:
-    """Capture `function`, which may be any callable. Raises SerializationError."""
+def snapshot_function(
+    function: Callable[..., Any], previous: FunctionSnapshot | None = None
+) -> FunctionSnapshot:
+    """Capture the callable `function`, or return `previous` if that is equal. Raises SerializationError."""
     encoder = encode_value(function, EncodingContext())
     findings = encoder.findings
     if findings.unfamiliar_types:
@@ -65,8 +67,11 @@ def snapshot_function(function: Callable[..., Any]) -> FunctionSnapshot:
     )
     is_stateful = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
     trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers())
+    trailer_data = msgspec.msgpack.encode(trailer)
+    if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
+        return previous
     payload = encoder.build_payload()
-    payload.frames = [*map(bytes, payload.frames), msgspec.msgpack.encode(trailer)]
+    payload.frames = [*map(bytes, payload.frames), trailer_data]
     return FunctionSnapshot(identity, payload, environment, _hash_components(findings), modules)
 
 

@@ -122,6 +122,9 @@ class TaskLoop:
                 values = list(map(self._load_argument, arguments))
                 for name, argument in group.shared_keywords.items():
                     keywords[name] = self._load_argument(argument)
+                if names := group.call_keywords:
+                    keywords.update(zip(names, values[-len(names) :], strict=True))
+                    del values[-len(names) :]
                 start_time = time.perf_counter()
                 value = function(*values, **keywords)
                 record.duration = time.perf_counter() - start_time

@@ -1,0 +1,66 @@
+"""Captures a task's function and options at submit time."""
+
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from recell.client.batch import TaskDefinition
+from recell.client.capture import Capture
+from recell.execution.messages import TaskGroup
+from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
+from recell.formats.digest import hash_parts
+from recell.formats.errors import SerializationError
+from recell.formats.merkle import ContentTree
+from recell.tracing.scope import suspend_tracing
+from recell.tracing.view import hash_settings
+
+if TYPE_CHECKING:
+    from recell.client.session import Session
+    from recell.client.task import Task
+
+
+class CapturedDefinition(msgspec.Struct, frozen=True):
+    """`trees` are the blobs of the function that may not be uploaded yet.
+
+    `definition` holds for as long as the function has this `snapshot` and the `settings` are equal.
+    """
+
+    definition: TaskDefinition
+    trees: list[ContentTree]
+    snapshot: FunctionSnapshot
+    settings: tuple[object, ...]
+
+
+def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDefinition:
+    """Return the same object as the last call for `task.name` if nothing has changed.
+
+    A loop of submits then shares one group, and copies and uploads the function's globals once. They are
+    still hashed on every call.
+    """
+    view = session.get_view()
+    previous = session.definitions.get(task.name)
+    try:
+        with suspend_tracing():
+            snapshot = snapshot_function(task.function, previous.snapshot if previous else None)
+    except SerializationError as error:
+        raise SerializationError(f"A value that {task.name} uses: {error}") from None
+    # An upload is protected from GC only for the registration that made it.
+    settings = (view, task.version, task.retries, task.timeout, task.cache, session.catalog.session)
+    if previous and previous.snapshot is snapshot and previous.settings == settings:
+        return previous
+    capture = Capture(session.store)
+    group = TaskGroup(
+        task.name,
+        capture.capture_payloads([snapshot.payload])[0],
+        view,
+        snapshot.environment,
+        snapshot.modules,
+        retries=task.retries,
+        timeout=task.timeout,
+        cache=task.cache,
+    )
+    identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))
+    definition = TaskDefinition(identity, group, snapshot.components)
+    captured = CapturedDefinition(definition, capture.trees, snapshot, settings)
+    session.definitions[task.name] = captured
+    return captured

@@ -3,13 +3,11 @@
 import asyncio
 import os
 import random
-import tempfile
 from collections import Counter
 
 import msgspec
 
 from recell.cluster.concurrency import Notifier
-from recell.cluster.config import save_config
 from recell.cluster.store_client import StoreClient
 from recell.execution.protocol import GET_PEER_BLOBS, Lease, TaskId, WorkerInfo
 from recell.execution.worker.environment import EnvironmentWatcher
@@ -19,6 +17,7 @@ from recell.execution.worker.peer_blobs import PeerBlobs
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
 from recell.execution.worker.reporter import Reporter
+from recell.execution.worker.scratch import create_cluster_file, create_scratch_directory
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import StoreAccess
 from recell.fingerprint.environment import get_installed_versions
@@ -58,10 +57,9 @@ class Worker:
         self._changed = Notifier()
         self._is_draining = False
         self._environment = EnvironmentWatcher()
-        scratch_directory = tempfile.mkdtemp(prefix="recell-worker-")
+        scratch_directory = create_scratch_directory()
         # Tasks that submit tasks connect with the worker's credential.
-        cluster_file = os.path.join(scratch_directory, "cluster.toml")
-        save_config(client.config, cluster_file)
+        cluster_file = create_cluster_file(client.config, scratch_directory)
         environ = {**os.environ, "RECELL_CLUSTER": cluster_file}
         processes = ProcessPool(options.slot_count, scratch_directory, environ, self._counters)
         info = WorkerInfo(

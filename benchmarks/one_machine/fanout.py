@@ -4,6 +4,7 @@ Each phase is a new process. The time runs from the first submit to the last fet
 recell's connection and joblib's pool start, and excludes imports and the start of either cluster.
 """
 
+import contextlib
 import json
 import os
 import random
@@ -14,6 +15,7 @@ from pathlib import Path
 
 from benchmarks.harness import check_equal, run_timed
 from benchmarks.one_machine import fanout_tasks
+from benchmarks.one_machine.cpu_times import print_cpu_times
 
 
 def measure_fanout(
@@ -28,7 +30,8 @@ def measure_fanout(
                 log_path.write_bytes(b"")
                 os.sync()
                 arguments = [tool, workload, phase, first_number, task_count, worker_count, str(log_path)]
-                _, output = run_timed([sys.executable, "-m", __name__, json.dumps(arguments)], {})
+                with print_cpu_times(root) if tool == "recell" else contextlib.nullcontext():
+                    _, output = run_timed([sys.executable, "-m", __name__, json.dumps(arguments)], {})
                 check_equal(f"{tool} {workload} {phase} executions", log_path.stat().st_size, execution_count)
                 yield f"{target if phase == 'cold' else 'T3'}/{workload}/{phase}/{tool}", float(output)
 

@@ -194,3 +194,52 @@ def test_split_gives_one_ref_per_output(project):
         print(square.map(divide.submit(17).split(2)).result())
     """
     assert run_script(project, source)[0] == "[9, 4]"
+
+
+def test_script_reports_only_the_failures_that_it_never_read(project):
+    source = """
+        import contextlib
+        recell.task(lambda x: 1 / x, name="invert").map([0, 1])
+        with contextlib.suppress(ValueError):
+            identity.map(recell.task(int).map(["a", "b"])).result()
+        """
+    stderr = project.run_python(project.write_file("script.py", DEFINITIONS + textwrap.dedent(source))).stderr
+    assert "1 call(s) of invert failed" in stderr and "ZeroDivisionError" in stderr
+    assert "ValueError" not in stderr
+
+
+def test_submit_loop_captures_each_change_of_globals_and_environment(project):
+    output, _ = run_script(
+        project,
+        """
+        import os
+        offsets = [0]
+        add = recell.task(lambda x, *, scale: (x + offsets[0]) * scale * int(os.environ["TEST_SIGN"]))
+        refs = []
+        for offset, scale, sign in [(0, 1, "1"), (0, 2, "1"), (5, 2, "1"), (5, 2, "-1")]:
+            offsets[0], os.environ["TEST_SIGN"] = offset, sign
+            refs.append(add.submit(1, scale=scale))
+        print([ref.result() for ref in refs])
+        """,
+    )
+    assert output == "[1, 2, 12, -12]"
+
+
+def test_keyword_of_submit_and_of_map_give_the_same_fingerprint(project):
+    run_script(project, "identity.submit(1, scale=2)")
+    assert run_script(project, "identity.map([1, 2], scale=2)")[1] == {"identity": 1}
+
+
+def test_results_are_unshared_and_in_order_however_they_are_read(project):
+    run_script(
+        project,
+        """
+        import numpy
+        sizes = [1, 300, 300, 20_000, 300_000, 300] * 3 + [2_000] * 1_100
+        refs = recell.task(lambda size: numpy.arange(size)).map(sizes)
+        for values in (refs.result(), (ref.result() for ref in refs), (ref.result() for ref in refs[:9])):
+            for size, value in zip(sizes, values):
+                assert numpy.array_equal(value, numpy.arange(size))
+                value += 1
+        """,
+    )

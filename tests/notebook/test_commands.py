@@ -84,6 +84,7 @@ def test_invalidate_recomputes_a_cell_its_tasks_and_their_dependants(project):
     second = project.run()
     assert (second.executed, second.counts) == ([2, 4], {"task": 1})
     assert second.texts[3] != first.texts[3]
+    assert "invalidated" in second.report["cells"][1]["task_groups"][0]["reason"]
 
 
 def test_task_groups_say_what_changed(project):

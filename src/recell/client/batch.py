@@ -26,7 +26,10 @@ class TaskDefinition(msgspec.Struct, frozen=True):
 
 
 class Batch(ResultColumn):
-    """`arguments` has one column per positional parameter. `trees` are uploaded before the first miss."""
+    """`arguments` has one column per positional parameter. `trees` are uploaded before the first miss.
+
+    `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
+    """
 
     def __init__(
         self,
@@ -47,7 +50,9 @@ class Batch(ResultColumn):
         self.sequence_number = 0
         self.fingerprints = [b""] * task_count
         self.variants = [b""] * task_count
+        self.is_logged = False
         self.executed_count = 0
+        self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()
         self.changed_observations: list[Observation] = []
         self.effects: dict[int, Effects] = {}

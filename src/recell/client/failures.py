@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from collections.abc import Iterable
 
 from recell.execution.messages import Failure
 from recell.formats.content import ContentStore
@@ -31,10 +32,12 @@ class DeferredFailure(Exception):
         super().__init__(failure.message)
         self.task_name = task_name
         self.failure = failure
+        self.is_read = False
 
     def create_exception(self, store: ContentStore) -> BaseException:
         from recell.fingerprint.values import deserialize
 
+        self.is_read = True
         failure = self.failure
         sys.stdout.write(failure.stdout)
         sys.stderr.write(failure.stderr)
@@ -46,3 +49,16 @@ class DeferredFailure(Exception):
             exception.__cause__ = RemoteTraceback("\n" + failure.traceback.rstrip())
             exception.add_note(f"In task {self.task_name}({', '.join(failure.argument_reprs)})")
         return exception
+
+
+def describe_unread_failures(failure_lists: Iterable[list[DeferredFailure]]) -> list[str]:
+    """Return a notice per task name for the batches none of whose failures was raised."""
+    by_name: dict[str, list[Failure]] = {}
+    for failures in failure_lists:
+        if not any(item.is_read for item in failures):
+            by_name.setdefault(failures[0].task_name, []).extend(item.failure for item in failures)
+    return [
+        f"{len(others) + 1:,} call(s) of {name} failed, and the failure was never read. The first was "
+        f"{name}({', '.join(first.argument_reprs)}):\n{first.traceback.rstrip() or first.message}"
+        for name, (first, *others) in by_name.items()
+    ]

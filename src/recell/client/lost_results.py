@@ -86,13 +86,17 @@ class SupersededResults:
         self._loaded_records: set[Content] = set()
         self._fingerprints: set[Digest] = set()
 
-    async def is_tree_superseded(self, tree: Content, namespace: str) -> bool:
+    async def load_fingerprints(self) -> set[Digest]:
         client, contents = self._store.client, self._store.contents
         records = {entry.result for entry in (await client.lookup([_SUPERSEDED_KEY]))[0]}
         for fingerprints in await contents.load_records(list(records - self._loaded_records), list[Digest]):
             self._fingerprints.update(fingerprints)
         self._loaded_records |= records
-        if not self._fingerprints:
+        return self._fingerprints
+
+    async def is_tree_superseded(self, tree: Content, namespace: str) -> bool:
+        client, contents = self._store.client, self._store.contents
+        if not await self.load_fingerprints():
             return False
         tasks = await load_task_results(contents, [tree])
         suspects = {task: result for task, result in tasks.items() if task[0] in self._fingerprints}

@@ -35,6 +35,7 @@ Misses = dict[Batch, dict[int, tuple[bytes, ...]]]
 
 class Resolver:
     def __init__(self, session: "Session", lineage: Lineage, background: ResultProducers) -> None:
+        self.unlogged_failures: dict[int, list[DeferredFailure]] = {}
         self._session = session
         self._store = session.store
         self._lineage = lineage
@@ -108,6 +109,9 @@ class Resolver:
                     Call(_TASK_PREFIX + batch.fingerprints[index], arguments, rejected_variants[index])
                     for index, arguments in zip(indices, batch.get_arguments(indices), strict=True)
                 ]
+                batch.first_missed_fingerprint = (
+                    batch.first_missed_fingerprint or batch.fingerprints[indices[0]]
+                )
                 self._submit_calls(batch, indices, calls)
 
     async def _upload_arguments(self, batches: list[Batch]) -> None:
@@ -151,7 +155,10 @@ class Resolver:
                 results.append(volatile.entry.result)
         batch.set_results(finished_indices, results)
         for failed in outcomes.failed:
-            batch.set_error([indices[failed.index]], DeferredFailure(batch.name, failed.failure))
+            failure = DeferredFailure(batch.name, failed.failure)
+            if not batch.is_logged and batch.results[indices[failed.index]] is None:
+                self.unlogged_failures.setdefault(batch.sequence_number, []).append(failure)
+            batch.set_error([indices[failed.index]], failure)
         if outcomes.input_missing:
             blocked = [indices[item.index] for item in outcomes.input_missing]
             digests = {digest for item in outcomes.input_missing for digest in item.digests}
@@ -160,6 +167,7 @@ class Resolver:
         self._start_matching()
 
     async def _recover_inputs(self, batch: Batch, indices: list[int], error: ContentMissingError) -> None:
+        self._session.definitions.clear()  # The next submit uploads its function again.
         if not all([_count_retry(batch, index) for index in indices]):  # noqa: C419
             raise error
         await self._store.contents.put_trees(batch.trees)

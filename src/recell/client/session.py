@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from recell.client.failures import describe_unread_failures
 from recell.client.lost_results import SupersededResults
 from recell.client.registration import Registration
 from recell.client.task_log import TaskLog
@@ -109,6 +110,10 @@ class Session:
             self._superseded.is_tree_superseded(task_tree, self.namespace)
         )
 
+    def was_result_discarded(self, fingerprint: Digest) -> bool:
+        """Return whether an earlier result of the task `fingerprint` was lost or invalidated."""
+        return fingerprint in self.store.run(self._superseded.load_fingerprints())
+
     async def commit(
         self, name: str, checkpoint: Content, run_id: str, cell_outcomes: tuple[tuple[str, str], ...] = ()
     ) -> None:
@@ -144,6 +149,7 @@ class Session:
         if is_recorded and self._log:
             share_staged_writes()
             self._log.batches.append(batch)
+            batch.is_logged = True
         self.evaluator.add_batch(batch)
 
     def add_random_task(self, batch: "Batch", index: int) -> None:
@@ -179,6 +185,9 @@ class Session:
                 pending.batches = list(self.evaluator.pending_batches)
                 pending.wait() if should_wait else pending.cancel()
                 self.print_task_output()
+                failure_lists = list(self.evaluator.resolver.unlogged_failures.values())
+                for notice in describe_unread_failures(failure_lists) if should_wait else ():
+                    self.notify(notice)
         finally:
             self.release()
             self.store.close()

@@ -25,12 +25,13 @@ class TaskCounts(msgspec.Struct):
 
 
 class GroupSummary(msgspec.Struct):
-    """The tasks of one function. `components` and `changed_observations` explain why they executed."""
+    """The tasks of one function. The fields besides `counts` explain why they executed."""
 
     name: str
     components: dict[str, Digest]
     counts: TaskCounts
     changed_observations: list[Observation]
+    had_discarded_result: bool
 
 
 class TaskSummary(msgspec.Struct):
@@ -107,7 +108,11 @@ class TaskLog:
             for keyword, argument in first.get_keywords().items():
                 components[f"argument {keyword}"] = hash_parts(msgspec.msgpack.encode(argument))
         changes = next((batch.changed_observations for batch in batches if batch.changed_observations), [])
-        return GroupSummary(name, components, self._count_tasks(batches), list(dict.fromkeys(changes)))
+        missed = next(filter(None, (batch.first_missed_fingerprint for batch in batches)), None)
+        was_discarded = missed is not None and not changes and self._session.was_result_discarded(missed)
+        return GroupSummary(
+            name, components, self._count_tasks(batches), list(dict.fromkeys(changes)), was_discarded
+        )
 
 
 def _build_table(name: str, batches: "list[Batch]") -> TaskTable:

@@ -29,6 +29,8 @@ def explain_task_groups(
             reason = join_phrases(
                 [describe_change(item) for item in inputs[:MAX_LISTED_CHANGES]], len(inputs)
             )
+        elif group.had_discarded_result:
+            reason = "saved results were invalidated or lost"
         elif differences:
             reason = (
                 join_phrases([f"{name} changed" for name in min(differences, key=len)]) or "new arguments"

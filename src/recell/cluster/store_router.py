@@ -44,6 +44,7 @@ class StoreRouter:
     ) -> None:
         self.config = config
         self.pool = pool or ConnectionPool(config.credential)
+        self.pool.list_relays = self.list_relays
         self.connections = NodeConnections(self.pool)
         """Connections obtained here close when their node is declared down."""
         self.routes = RoutingTable(primaries=[None])
@@ -118,6 +119,11 @@ class StoreRouter:
     def get_primaries(self, names: Sequence[ObjectName]) -> list[str | None]:
         primaries = self.routes.primaries
         return [primaries[index] for index in get_partition_indexes(names, len(primaries))]
+
+    def list_relays(self, address: str) -> list[str]:
+        """Return the other store nodes that are up, if the one at `address` is. They can reach it."""
+        addresses = self.routes.addresses.values()
+        return [other for other in addresses if other != address] if address in addresses else []
 
     def add_placement_callback(self, callback: Callable[[], object]) -> None:
         """Call `callback()` after each change of `routes`."""

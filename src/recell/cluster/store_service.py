@@ -34,6 +34,7 @@ from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool
+from recell.rpc.relay import OPEN_RELAY, relay_connection
 from recell.storage.node_storage import AsyncStorage
 
 REPAIR_INTERVAL = 0.5
@@ -102,6 +103,7 @@ class StoreService:
         server.register(messages.GET_PLACEMENT, self._fetch_placement)
         server.register(messages.CHANGE_MEMBER, self._change_member, ("admin", "store"))
         server.register(REPAIR_BLOBS, lambda digests, _: primary.repair_blobs(digests), PEER_ROLES)
+        server.register(OPEN_RELAY, self._open_relay)
         Backup(self._tracker, self.storage).register(server)
         self._election.register(server)
 
@@ -210,6 +212,11 @@ class StoreService:
         if self._tracker.is_outdated or not self._election.has_contact:
             raise ClusterUnavailableError(f"{self.node_id} cannot reach the controller or the coordinator")
         return None
+
+    async def _open_relay(self, address: str, peer: Connection) -> None:
+        if address not in self._routes.addresses.values():
+            raise ClusterUnavailableError(f"{address} is not the address of a store node that is up")
+        await relay_connection(peer, address)
 
     async def _fetch_placement(self, request: None, peer: Connection) -> Placement:
         await self.refresh()

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import socket
 import threading
 from collections.abc import Awaitable, Callable
 from typing import Any, cast
@@ -26,6 +25,7 @@ from recell.rpc.errors import (
 )
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Method, Request, Response
+from recell.rpc.tcp import enable_keepalive, measure_stall
 
 DEFAULT_TIMEOUT = 60.0
 
@@ -37,8 +37,6 @@ _RECEIVE_BUFFER_BYTES = 128 << 10
 _WRITE_BUFFER_BYTES = 4 << 20
 _COALESCE_BYTES = 16 << 10
 _CONNECTION_ERROR_ID = 0
-# A peer that lost power sends no reset. These options close its connections after about 20 s.
-_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5, "TCP_USER_TIMEOUT": 20_000}
 
 _logger = logging.getLogger(__name__)
 _encode = msgspec.msgpack.encode
@@ -99,6 +97,10 @@ class Connection(asyncio.BufferedProtocol):
     def is_encrypted(self) -> bool:
         return self._channel.is_encrypted
 
+    def measure_stall(self) -> float:
+        """Return the seconds since the peer's machine last answered if an answer is overdue, otherwise 0."""
+        return 0.0 if self.transport.is_closing() else measure_stall(self.transport.get_extra_info("socket"))
+
     async def call(
         self, method: Method[Request, Response], request: Request, timeout: float | None = DEFAULT_TIMEOUT
     ) -> Response:
@@ -153,14 +155,14 @@ class Connection(asyncio.BufferedProtocol):
     # asyncio.BufferedProtocol
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
+        self.transport = cast(asyncio.Transport, transport)
         local, remote = transport.get_extra_info("sockname"), transport.get_extra_info("peername")
         if self.is_closed or not local or not remote:
             transport.close()
             return
         self.address = join_address(*remote[:2])
-        self._transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
-        _enable_keepalive(transport.get_extra_info("socket"))
+        self.transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
+        enable_keepalive(transport.get_extra_info("socket"), self._server_side)
         binding = compute_binding(remote, local) if self._server_side else compute_binding(local, remote)
         self._channel = SecureChannel(self._credential, self._server_side, binding)
         if not self._server_side:
@@ -207,7 +209,7 @@ class Connection(asyncio.BufferedProtocol):
         try:
             data = self._channel.decrypt_data(data)
         finally:
-            self._transport.write(self._channel.take_output())
+            self.transport.write(self._channel.take_output())
         if self._channel.identity is not None:
             self.identity = self._channel.identity
             self._on_authenticated(self)
@@ -215,13 +217,13 @@ class Connection(asyncio.BufferedProtocol):
 
     def _send_frame(self, kind: int, request_id: int, method_name: bytes, body: bytes) -> None:
         header = frames.encode_header(kind, request_id, method_name, len(body))
-        if self._transport.is_closing():
+        if self.transport.is_closing():
             return
         encrypt_data = self._channel.encrypt_data
         if len(body) < _COALESCE_BYTES:
-            self._transport.writelines(encrypt_data(header + body))
+            self.transport.writelines(encrypt_data(header + body))
         else:
-            self._transport.writelines(encrypt_data(header) + encrypt_data(body))
+            self.transport.writelines(encrypt_data(header) + encrypt_data(body))
 
     def _dispatch_frame(self, frame: frames.Frame) -> None:
         if frame.kind in (frames.REQUEST, frames.NOTIFICATION):
@@ -284,13 +286,13 @@ class Connection(asyncio.BufferedProtocol):
     def _update_reading(self) -> None:
         # Only servers pause: two peers that both wait for the other to read would deadlock.
         should_read = self._writable.is_set() and self._active_request_bytes <= MAX_ACTIVE_REQUEST_BYTES
-        if should_read == self._is_reading or not self._server_side or self._transport.is_closing():
+        if should_read == self._is_reading or not self._server_side or self.transport.is_closing():
             return
         self._is_reading = should_read
         if should_read:
-            self._transport.resume_reading()
+            self.transport.resume_reading()
         else:
-            self._transport.pause_reading()
+            self.transport.pause_reading()
 
     def _expire_call(self, future: asyncio.Future[memoryview], method_name: str, timeout: float) -> None:
         if not future.done():
@@ -302,8 +304,8 @@ class Connection(asyncio.BufferedProtocol):
             return
         error.args = (f"{self.address}: {error}",)
         self._close_error = error
-        if hasattr(self, "_transport"):
-            self._transport.close()
+        if hasattr(self, "transport"):
+            self.transport.close()
         self._writable.set()
         for future in self._pending_calls.values():
             if not future.done():
@@ -316,10 +318,3 @@ class Connection(asyncio.BufferedProtocol):
 def _copy_error(error: RecellError) -> RecellError:
     # Raising one instance repeatedly would accumulate tracebacks, and the requests in their frames.
     return decode_error(encode_error(error))
-
-
-def _enable_keepalive(connected_socket: socket.socket) -> None:
-    connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for name, value in _KEEPALIVE_OPTIONS.items():
-        if hasattr(socket, name):
-            connected_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

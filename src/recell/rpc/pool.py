@@ -1,18 +1,29 @@
 """Outgoing connections, one per address."""
 
 import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import Callable
 
-from recell.formats.errors import AuthenticationError
-from recell.rpc.address import split_address
+from recell.formats.errors import AuthenticationError, RecellError
+from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import DEFAULT_TIMEOUT, Connection
 from recell.rpc.credential import Credential, Role, create_tls_context
 from recell.rpc.errors import ConnectionLostError, RpcTimeoutError
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Method, Request, Response
+from recell.rpc.relay import OPEN_RELAY
+from recell.rpc.tcp import connect_socket
 
-TCP_CONNECT_TIMEOUT = 3.0
 HANDSHAKE_TIMEOUT = 20.0
 """Long enough for a server to work through 1,000 simultaneous handshakes."""
+RELAY_DELAY = 2.9
+"""A link must have failed for this long before a relay replaces it. A failover takes less."""
+STALL_POLL_COUNT = 3
+DIRECT_RETRY_INTERVAL = 60.0
+
+_logger = logging.getLogger(__name__)
 
 
 class ConnectionPool(HandlerTable):
@@ -22,7 +33,11 @@ class ConnectionPool(HandlerTable):
         """Accept only servers in `server_roles`. None accepts any member of the cluster, such as a worker."""
         super().__init__()
         self.credential = credential
+        self.list_relays: Callable[[str], list[str]] = lambda address: []
+        """Returns the servers that may relay to an address that this process cannot reach."""
         self._server_roles = server_roles
+        self._failure_times: dict[str, float] = {}
+        self._monitors = BackgroundTasks()
         self._connections: dict[str, Connection] = {}
         self._attempts: dict[str, asyncio.Task[Connection]] = {}
 
@@ -37,7 +52,7 @@ class ConnectionPool(HandlerTable):
             return connection
         attempt = self._attempts.get(address)
         if attempt is None:
-            attempt = self._attempts[address] = asyncio.create_task(self._open_connection(address))
+            attempt = self._attempts[address] = asyncio.create_task(self._connect(address))
             attempt.add_done_callback(lambda _: self._finish_attempt(address))
         await asyncio.wait([attempt], timeout=timeout)
         if not attempt.done():
@@ -64,17 +79,86 @@ class ConnectionPool(HandlerTable):
         """Close every connection and cancel the attempts in progress."""
         for attempt in self._attempts.values():
             attempt.cancel()
+        self._monitors.cancel_tasks()
         for connection in self._connections.values():
             connection.close()
         self._connections.clear()
 
     def _finish_attempt(self, address: str) -> None:
         attempt = self._attempts.pop(address)
-        if not attempt.cancelled() and attempt.exception() is None:
-            self._connections[address] = attempt.result()
+        if not attempt.cancelled():
+            attempt.exception()  # Every caller may have timed out.
 
-    async def _open_connection(self, address: str) -> Connection:
-        host, port = split_address(address)
+    async def _connect(self, address: str) -> Connection:
+        get_time = asyncio.get_running_loop().time
+        failure_time = self._failure_times.setdefault(address, get_time())
+        relay_address = None
+        try:
+            connection = await self._open_connection(address, None)
+        except ConnectionLostError as error:
+            if get_time() - failure_time < RELAY_DELAY or not (relay_address := self._choose_relay(address)):
+                raise
+            self._failure_times[address] = get_time()
+            try:
+                connection = await self._open_connection(address, relay_address)
+            except RecellError:
+                raise error from None
+        del self._failure_times[address]
+        self._add_connection(address, connection, relay_address)
+        return connection
+
+    def _add_connection(self, address: str, connection: Connection, relay_address: str | None) -> None:
+        self._connections[address] = connection
+        monitors = [self._relay_when_stalled(address, connection)]
+        if relay_address:
+            _logger.info("%s is unreachable from this process; relaying through %s", address, relay_address)
+            monitors.append(self._reconnect_when_reachable(address, connection))
+        for monitor in monitors:
+            connection.add_close_callback(self._monitors.start_task(monitor).cancel)
+
+    def _choose_relay(self, address: str) -> str | None:
+        relays = self.list_relays(address)
+        connected = [
+            relay
+            for relay in relays
+            if (connection := self._connections.get(relay))
+            and not (connection.is_closed or connection.measure_stall())
+        ]
+        return random.SystemRandom().choice(connected or relays) if relays else None
+
+    async def _relay_when_stalled(self, address: str, connection: Connection) -> None:
+        """Replace `connection` if a relay reaches its server while its own packets stay unanswered."""
+        stalled_poll_count = 0
+        while True:
+            await asyncio.sleep(RELAY_DELAY / STALL_POLL_COUNT)
+            stalled_poll_count = stalled_poll_count + 1 if connection.measure_stall() else 0
+            if stalled_poll_count >= STALL_POLL_COUNT and (relay_address := self._choose_relay(address)):
+                stalled_poll_count = 0
+                with contextlib.suppress(RecellError):
+                    relayed = await self._open_connection(address, relay_address)
+                    if connection.measure_stall() >= RELAY_DELAY / 2:
+                        self._add_connection(address, relayed, relay_address)
+                        connection.close()
+                    else:
+                        relayed.close()
+
+    async def _reconnect_when_reachable(self, address: str, relayed: Connection) -> None:
+        while True:
+            await asyncio.sleep(DIRECT_RETRY_INTERVAL)
+            with contextlib.suppress(RecellError):
+                self._add_connection(address, await self._open_connection(address, None), None)
+                relayed.close()
+
+    async def _connect_through_relay(self, address: str, connection: Connection, relay_address: str) -> None:
+        relay = await self._open_connection(relay_address, None)
+        connection.add_close_callback(relay.close)
+        await relay.call(OPEN_RELAY, address, HANDSHAKE_TIMEOUT)
+        relay.raise_if_closed()
+        relay.transport.set_protocol(connection)
+        connection.connection_made(relay.transport)
+        connection.address = address
+
+    async def _open_connection(self, address: str, relay_address: str | None) -> Connection:
         create_tls_context(self.credential, False)  # Report an invalid credential to the caller.
         handshake_finished = asyncio.Event()
 
@@ -86,14 +170,16 @@ class ConnectionPool(HandlerTable):
         connection = Connection(self.credential, self, verify_server, server_side=False)
         connection.add_close_callback(handshake_finished.set)
         try:
-            async with asyncio.timeout(TCP_CONNECT_TIMEOUT):
-                await asyncio.get_running_loop().create_connection(lambda: connection, host, port)
+            if relay_address:
+                await self._connect_through_relay(address, connection, relay_address)
+            else:
+                await connect_socket(address, connection)
             async with asyncio.timeout(HANDSHAKE_TIMEOUT):
                 await handshake_finished.wait()
-        except OSError as error:
+        except TimeoutError:
             connection.close()
-            raise ConnectionLostError(f"{address}: cannot connect ({str(error) or 'timeout'})") from None
-        except asyncio.CancelledError:
+            raise ConnectionLostError(f"{address}: cannot connect (timeout)") from None
+        except BaseException:
             connection.close()
             raise
         connection.raise_if_closed()

@@ -72,7 +72,7 @@ class Executor:
     `rebuilds` collects the earlier cells that were executed again, with the reason.
     """
 
-    def __init__(self, engine: Engine, shell: TrackedShell, supervisor: Supervisor | None = None) -> None:
+    def __init__(self, engine: Engine, shell: TrackedShell, supervisor: Supervisor | None) -> None:
         self.rebuilds: dict[int, str] = {}
         self._engine = engine
         self._session = session = engine.session

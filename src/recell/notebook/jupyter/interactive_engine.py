@@ -7,7 +7,7 @@ import time
 from dataclasses import dataclass, field
 
 from recell.client.results import forbid_waiting
-from recell.client.session import start_session
+from recell.client.session import Session
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
@@ -24,6 +24,7 @@ from recell.notebook.outputs import has_timings
 from recell.notebook.records import Message
 from recell.notebook.report import CellReport
 from recell.tracing.scope import suspend_thread
+from recell.tracing.seccomp.launcher import Supervisor
 
 # A cell waits this many seconds for its tasks, which is enough for saved ones, before it returns.
 TASK_GRACE_PERIOD = 0.2
@@ -49,8 +50,9 @@ class InteractiveEngine:
     between cells, by widget callbacks or threads, become steps of their own.
     """
 
-    def __init__(self, shell: KernelShell, directory: str) -> None:
-        session = start_session(directory)
+    def __init__(
+        self, shell: KernelShell, session: Session, directory: str, supervisor: Supervisor | None
+    ) -> None:
         session.on_notice = self._add_notice
         self.notebook = SavedNotebook(directory)
         self.name = os.environ.get("RECELL_NAME") or get_default_name(session, self.notebook.path)

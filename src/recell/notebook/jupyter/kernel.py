@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -13,17 +14,19 @@ from recell.notebook.cell_execution import CellExecution
 from recell.notebook.cell_source import CellSource
 from recell.notebook.jupyter.interactive_engine import CellRequest, InteractiveEngine
 from recell.notebook.jupyter.magics import RecellMagic, is_magic_cell
+from recell.notebook.jupyter.pending_session import PendingSession
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.outputs import OutputRecorder
 from recell.notebook.report import CellReport
 from recell.tracing.scope import mark_volatile
+from recell.tracing.seccomp.launcher import Supervisor
 
 _IDENTIFIER = re.compile(r"(?<![\w.])[^\W\d]\w*")
 
 
 class RecellKernel(IPythonKernel):
-    """Connects to the cluster at the first cell, so that a connection error appears under that cell."""
+    """Starts connecting to the cluster at once. A connection error appears under the first cell."""
 
     implementation = "recell"
     shell_class = Type(KernelShell)
@@ -33,13 +36,17 @@ class RecellKernel(IPythonKernel):
         super().__init__(**options)  # type: ignore[no-untyped-call]
         self.shows_status = os.environ.get("RECELL_STATUS") != "off"
         self._directory = os.getcwd()
+        self._supervisor = Supervisor.start() if sys.platform == "linux" else None
+        self._pending_session = PendingSession(self._directory)
         self._interactive: InteractiveEngine | None = None
         self.shell.register_magic_function(RecellMagic(self).run_command, "line", "recell")
         self.shell.Completer.custom_matchers.append(self._match_unloaded_names)
 
     def get_interactive_engine(self) -> InteractiveEngine:
         if self._interactive is None:
-            self._interactive = InteractiveEngine(self.shell, self._directory)
+            self._interactive = InteractiveEngine(
+                self.shell, self._pending_session.get_session(), self._directory, self._supervisor
+            )
         return self._interactive
 
     @contextlib.contextmanager

@@ -58,7 +58,7 @@ class InteractiveEngine:
         self.name = os.environ.get("RECELL_NAME") or get_default_name(session, self.notebook.path)
         document = self.notebook.load_document()
         self.engine = Engine(session, self.name, document.namespace if document else "", self._add_notice)
-        self.executor = Executor(self.engine, shell)
+        self.executor = Executor(self.engine, shell, supervisor)
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
         self.background_cells: list[RunningCell] = []
         self._shell = shell

@@ -79,6 +79,12 @@ class Batch(ResultColumn):
     def get_keywords(self) -> dict[str, Argument]:
         return {name: resolve_argument(argument) for name, argument in self.keywords.items()}
 
+    def require_versions(self, versions: dict[str, str]) -> None:
+        """Send later calls only to workers that also have `versions` of optional dependencies."""
+        group = self.get_group()
+        if not versions.items() <= group.environment.items():
+            self._group = msgspec.structs.replace(group, environment=versions | group.environment)
+
     def get_arguments(
         self, indices: Sequence[int], is_for_identity: bool = False
     ) -> list[tuple[Argument, ...]]:

@@ -18,6 +18,7 @@ from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
+from recell.tracing.library_inputs import find_required_versions
 from recell.tracing.scope import suspend_thread
 
 if TYPE_CHECKING:
@@ -211,6 +212,8 @@ class Resolver:
             else:
                 if candidate.lost_entry:
                     lost_entries.append((_TASK_PREFIX + batch.fingerprints[index], candidate.lost_entry))
+                elif candidate.is_executed:
+                    batch.require_versions(find_required_versions(candidate.changes))
                 if len(batch.changed_observations) < MAX_EXPLAINED_CHANGES:
                     batch.changed_observations += candidate.changes[:1]
                 misses.setdefault(batch, {})[index] = tuple(candidate.rejected_variants)

@@ -5,7 +5,6 @@ source, for tracebacks and `inspect`. It is stored beside a payload and is part 
 """
 
 import contextlib
-import functools
 import importlib
 import linecache
 import marshal
@@ -46,6 +45,9 @@ _FIELDS = (
 _TEMPLATE = compile("", "<saved code>", "exec")
 # Line table entry: one code unit, on the same line as the previous one, with no columns.
 _SAME_LINE_ENTRY = b"\xe8\x00"
+
+# The code that this process has loaded, by encoding. It is a cache and may be cleared.
+decoded_code: dict[bytes, types.CodeType] = {}
 
 _encodings: "weakref.WeakKeyDictionary[types.CodeType, bytes]" = weakref.WeakKeyDictionary()
 
@@ -131,7 +133,7 @@ def _encode_fields(code: types.CodeType) -> bytes:
     return bytes(encoder.build_payload().frames[0])
 
 
-@functools.lru_cache(maxsize=4096)
 def _decode_fields(encoding: bytes) -> types.CodeType:
-    code: types.CodeType = pickle.loads(encoding)
-    return code
+    if encoding not in decoded_code:
+        decoded_code[encoding] = pickle.loads(encoding)
+    return decoded_code[encoding]

@@ -3,6 +3,7 @@
 Versions come from the names of metadata directories, because importlib.metadata takes over 100 ms.
 """
 
+import contextlib
 import functools
 import os
 import re
@@ -12,11 +13,11 @@ from typing import NamedTuple
 
 from recell.formats.digest import hash_parts
 
+ALL_MODULES = "*"
 PYTHON = "python"
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
 _SITE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
-_DEVELOPMENT_EXTRA = re.compile(r"bench|build|dev|doc|lint|test|typ")
 _METADATA_SUFFIXES = (".dist-info", ".egg-info")
 
 
@@ -55,15 +56,29 @@ def get_environment(module_names: Iterable[str]) -> dict[str, str]:
     return dict(_compute_environment(packages - sys.stdlib_module_names - {"recell", "__main__"}))
 
 
-def find_optional_packages(distribution_names: Iterable[str]) -> set[str]:
-    """Return the loaded packages that `distribution_names` may use through their extras."""
-    packages = {package for name in distribution_names for package in _read_optional_packages(name)}
-    return packages & sys.modules.keys()
-
-
+@functools.cache
 def get_providers(package: str) -> list[str]:
     """Return the distributions that provide the top-level module `package`."""
-    return _index_packages().get(package, [])
+    name, entries = normalize_name(package), _find_module_entries(package)
+    if not entries and package not in sys.modules and name not in _scan_distributions():
+        return []
+    # Searching every distribution takes 20 ms. Unrelated ones share only a namespace package.
+    if package in get_packages(name) and any(
+        os.path.isfile(f"{entry}/__init__.py") or os.path.isfile(entry) for entry in entries
+    ):
+        return [other for other in _scan_distributions() if name in other and package in get_packages(other)]
+    return [other for other in _scan_distributions() if package in get_packages(other)]
+
+
+@functools.cache
+def get_packages(distribution_name: str) -> set[str]:
+    """Return the top-level modules of a distribution."""
+    if (distribution := _scan_distributions().get(distribution_name)) is None:
+        return set()
+    packages = _read_metadata(distribution, "top_level.txt").split() or re.findall(
+        r"\n(\w+)[/.]", "\n" + _read_metadata(distribution, "RECORD")
+    )
+    return set(packages) or {distribution_name.replace("-", "_")}
 
 
 @functools.cache
@@ -80,6 +95,31 @@ def get_version(distribution_name: str) -> str | None:
         return distribution.version
     code_lines = re.findall(r"(?m)^.*\.(?:py|so),.*$", _read_metadata(distribution, "RECORD"))
     return f"{distribution.version} (build {hash_parts(*map(str.encode, sorted(code_lines))).hex()[:12]})"
+
+
+def find_plugins(group: str) -> list[tuple[str, str]]:
+    """Return the distributions that have entry points in `group`, each with the text of those entries."""
+    return _read_entry_points().get(group, [])
+
+
+def list_module_files(package: str) -> list[str]:
+    """Return the files of the top-level module `package` in the library directories, without importing it."""
+    paths = []
+    for entry in _find_module_entries(package):
+        files = [os.path.join(parent, name) for parent, _, names in os.walk(entry) for name in names]
+        paths += files if os.path.isdir(entry) else [entry]
+    return sorted(path for path in paths if "/__pycache__/" not in path)
+
+
+def hash_module(package: str) -> bytes:
+    """Identify a top-level module by its files if it has no version. Return b"" if it is not installed."""
+    if package == ALL_MODULES:
+        return hash_parts(repr(get_installed_versions()).encode())
+    if not _find_module_entries(package):
+        return b""
+    from recell.fingerprint.files import hash_file
+
+    return hash_parts(*map(hash_file, [] if get_providers(package) else list_module_files(package)))
 
 
 def get_installed_versions() -> dict[str, str]:
@@ -107,10 +147,11 @@ def refresh_environment() -> None:
     get_library_directories.cache_clear()
     get_version.cache_clear()
     _scan_distributions.cache_clear()
-    _index_packages.cache_clear()
+    get_providers.cache_clear()
+    get_packages.cache_clear()
     _compute_environment.cache_clear()
     _read_requirements.cache_clear()
-    _read_optional_packages.cache_clear()
+    _read_entry_points.cache_clear()
 
 
 @functools.cache
@@ -133,21 +174,8 @@ def _scan_distributions() -> dict[str, _Distribution]:
             if entry.endswith(_METADATA_SUFFIXES):
                 name, version, *_ = *entry.rpartition(".")[0].split("-"), "unknown"
                 distribution = _Distribution(version, os.path.join(directory, entry))
-                distributions.setdefault(_normalize_name(name), distribution)
+                distributions.setdefault(normalize_name(name), distribution)
     return distributions
-
-
-@functools.cache
-def _index_packages() -> dict[str, list[str]]:
-    """Map each top-level module name to the distributions that provide it."""
-    index: dict[str, list[str]] = {}
-    for name, distribution in _scan_distributions().items():
-        packages = _read_metadata(distribution, "top_level.txt").split() or re.findall(
-            r"\n(\w+)[/.]", "\n" + _read_metadata(distribution, "RECORD")
-        )
-        for package in set(packages) or {name.replace("-", "_")}:
-            index.setdefault(package, []).append(name)
-    return index
 
 
 @functools.cache
@@ -157,13 +185,33 @@ def _read_requirements(distribution_name: str) -> list[str]:
 
 
 @functools.cache
-def _read_optional_packages(distribution_name: str) -> list[str]:
-    names = {
-        name
-        for name, marker in _parse_requirements(distribution_name)
-        if "extra" in marker and not _DEVELOPMENT_EXTRA.search(marker)
-    }
-    return [package for package, providers in _index_packages().items() if not names.isdisjoint(providers)]
+def _read_entry_points() -> dict[str, list[tuple[str, str]]]:
+    groups: dict[str, list[tuple[str, str]]] = {}
+    for name, distribution in sorted(_scan_distributions().items()):
+        for section in re.split(r"(?m)^\s*\[", _read_metadata(distribution, "entry_points.txt"))[1:]:
+            group, _, entries = section.partition("]")
+            groups.setdefault(group.strip(), []).append((name, "".join(entries.split())))
+    return groups
+
+
+@functools.lru_cache(maxsize=32)
+def _index_directory(directory: str, modification_time: int) -> dict[str, list[str]]:
+    """Map the name of each top-level module in `directory` to its entries."""
+    index: dict[str, list[str]] = {}
+    for entry in sorted(_list_directory(directory)):
+        if entry.isidentifier() or entry.endswith((".py", ".pyc", ".so")):
+            index.setdefault(entry.partition(".")[0], []).append(os.path.join(directory, entry))
+        elif match := re.match(r"(?:__editable__\.|_editable_impl_|_)?(\w+).*\.pth$", entry):
+            index.setdefault(match[1], []).append(os.path.join(directory, entry))
+    return index
+
+
+def _find_module_entries(package: str) -> list[str]:
+    for directory in get_library_directories()[:-1]:
+        with contextlib.suppress(OSError):
+            if entries := _index_directory(directory, os.stat(directory).st_mtime_ns).get(package):
+                return entries
+    return []
 
 
 def _parse_requirements(distribution_name: str) -> list[tuple[str, str]]:
@@ -172,15 +220,20 @@ def _parse_requirements(distribution_name: str) -> list[tuple[str, str]]:
     distribution = distributions.get(distribution_name)
     metadata = _read_metadata(distribution, "METADATA") if distribution else ""
     return [
-        (_normalize_name(name), marker)
+        (normalize_name(name), marker)
         for name, marker in re.findall(r"\nRequires-Dist: *([\w.-]+)[^;\n]*;?(.*)", metadata)
-        if _normalize_name(name) in distributions and name != "recell"
+        if normalize_name(name) in distributions and name != "recell"
     ]
 
 
 def _evaluate_marker(marker: str) -> bool:
     if not marker or "extra" in marker:
         return not marker
+    # Importing `packaging.markers` takes 30 ms, and most markers are one comparison.
+    if match := re.fullmatch(r"\s*sys_platform *([=!])= *['\"](\w+)['\"]\s*", marker):
+        return (sys.platform == match[2]) == (match[1] == "=")
+    if match := re.fullmatch(r"\s*python_(?:full_)?version *(<|>=) *['\"]3\.(\d+)['\"]\s*", marker):
+        return (sys.version_info.minor < int(match[2])) == (match[1] == "<")
     from packaging.markers import InvalidMarker, Marker
 
     try:
@@ -189,7 +242,7 @@ def _evaluate_marker(marker: str) -> bool:
         return True
 
 
-def _normalize_name(name: str) -> str:
+def normalize_name(name: str) -> str:
     return name.lower().replace("_", "-").replace(".", "-")
 
 

@@ -14,6 +14,7 @@ class View(msgspec.Struct, frozen=True):
     """How one client sees files and the environment. It is sent to workers and never stored.
 
     `directory` is the notebook's directory, `roots` maps data root names to absolute paths.
+    `replaced_variables` has the previous value of each variable that a library set while it was imported.
     """
 
     directory: str
@@ -22,6 +23,7 @@ class View(msgspec.Struct, frozen=True):
     ignored_paths: list[str] = []
     immutable_url_prefixes: list[str] = []
     environ: dict[str, str] = {}
+    replaced_variables: dict[str, str | None] = {}
 
 
 class ObservationKind(enum.IntEnum):
@@ -37,6 +39,12 @@ class ObservationKind(enum.IntEnum):
     URL_LISTING = 10
     METADATA = 11
     IDENTITY = 12
+    MODULE = 13  # a top-level module that no distribution provides
+    PLUGINS = 14  # a group of entry points
+    LIBRARY_VARIABLES = 15  # the variables that match space-separated names and "PREFIX*" patterns
+    BINARY_VARIABLES = 16  # the variables that a binary or its shared libraries name
+    SHARED_LIBRARIES = 17  # those of a binary
+    LIBRARIES = 18  # `state` is an encoded list of a task's observations of libraries
 
 
 class Observation(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):

@@ -6,7 +6,7 @@ import sys
 import threading
 from dataclasses import dataclass, field
 
-from recell.fingerprint.environment import find_optional_packages, get_environment
+from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.errors import SerializationError
 from recell.formats.trace import (
@@ -14,7 +14,6 @@ from recell.formats.trace import (
     Observation,
     ObservationKind,
     View,
-    observe_versions,
 )
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.cell_source import CellSource
@@ -34,6 +33,8 @@ from recell.notebook.variable_capture import VariableChanges, capture_variables
 from recell.tracing.access_log import AccessLog
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
+from recell.tracing.library_inputs import LibraryInputs
 from recell.tracing.resolution import Trace, observe_location, resolve_trace
 
 # Methods through which pandas and xarray use matplotlib without a variable that references it.
@@ -69,6 +70,8 @@ class CellExecution:
         self._setup = SetupRecorder(runtime.variables, self.tracker, source.digest)
         self._initial_threads = set(threading.enumerate())
         self._reads: set[Read] = set()
+        self._observed_imports: set[str] = set()
+        take_imports()
         runtime.shell.namespace.set_listener(self.tracker)
 
     def handle_statement(self, statement: ast.stmt) -> None:
@@ -149,7 +152,7 @@ class CellExecution:
             local_modules, values.values(), trace.observations, trace.volatile_reasons
         )
         observations = runtime.library_caches.inherit_observations(modules, observations, view)
-        trace.observations = [*observations, *self._observe_process(environment, outputs, view)]
+        trace.observations = [*observations, *self._observe_process(modules, outputs, view)]
         record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
         return CellCapture(record, variables, trace, messages)
 
@@ -212,9 +215,17 @@ class CellExecution:
             modules.update(variable.modules)
             if variable.has_notebook_code:
                 imported.update(variable.modules)
+        imported |= self._find_library_usage(modules).local_modules
         closure = find_import_closure(imported)
         self._reads.update(Read(ReadKind.LOCAL_MODULE, name) for name in closure)
         return modules, closure
+
+    def _find_library_usage(self, modules: set[str]) -> Usage:
+        self._observed_imports.update(
+            name for importer, name in take_imports() if not importer.startswith("recell.")
+        )
+        subpackages = find_subpackages(modules, self.tracker.attributes)
+        return find_usage(frozenset(modules | subpackages | self._observed_imports))
 
     def _capture_variables(
         self, read_names: set[str], local_modules: set[str], uses_plots: bool
@@ -270,16 +281,12 @@ class CellExecution:
         self._reads.update(Read(ReadKind.SETTING, name) for name in read_settings)
         return dict(sorted((settings | cumulative_settings).items()))
 
-    def _observe_process(
-        self, environment: dict[str, str], outputs: list[bytes], view: View
-    ) -> list[Observation]:
+    def _observe_process(self, modules: set[str], outputs: list[bytes], view: View) -> list[Observation]:
         """Return the inputs that the cell used without a traced access."""
         observations = [
             Observation(ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ))
         ]
-        # The use of matplotlib and of the shell is detected directly.
-        optional_packages = find_optional_packages(environment) - {"IPython", "matplotlib", "mpl_toolkits"}
-        observations += observe_versions((environment | get_environment(optional_packages)).items())
+        observations += LibraryInputs(view).observe_subjects(self._find_library_usage(modules).subjects)
         directory = os.fsencode(view.directory)
         if view.directory not in self._source.text and any(directory in output for output in outputs):
             observations.append(observe_location(view))

@@ -27,6 +27,7 @@ class NoteKind(enum.IntEnum):
     IDENTITY = 15  # a subject of identity.py was used
     WORKING_DIRECTORY = 16  # any code obtained the working directory
     SUBMISSION = 17  # the work submitted tasks, which must see the files that it wrote
+    LIBRARY_INPUT = 18  # the subject is an input of the ObservationKind named in `detail`
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):

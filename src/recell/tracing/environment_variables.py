@@ -1,18 +1,24 @@
 """Which environment variables are inputs, and their observed states."""
 
+import functools
 import re
 from collections.abc import Mapping
 
 from recell.formats.digest import hash_parts
+from recell.formats.trace import View
 
 _HOST_VARIABLE = re.compile(
-    r"(RECELL|SLURM|SLURMD|PBS|LD|DYLD|CONDA|MAMBA|XDG|MALLOC|KMP|OMP|PYENV)_\w*|PYTHON\w*"
+    r"(RECELL|SLURM|SLURMD|PBS|LD|DYLD|CONDA|MAMBA|XDG|MALLOC|KMP|OMP|PYENV)_\w*|_?PYTHON\w*"
     r"|\w*_(NUM|MAX|MAXIMUM)_THREADS|TMPDIR|TEMP|TMP|HOSTNAME|VIRTUAL_ENV|CUDA_VISIBLE_DEVICES"
+    r"|(OPENBLAS|GOTOBLAS)_\w*|NUMPY_MADVISE_HUGEPAGE"
 )
 _SESSION_VARIABLE = re.compile(
     r"(JUPYTER|JPY|IPYTHON|SSH|LC|TERM|VSCODE|PYTEST|PYDEVD|AWS|BOTO|FSSPEC|SSL|REQUESTS|CURL|TTY)\w*"
     r"|\w*_(PROXY|proxy)|\w*COLOR\w*|HOME|USER|USERNAME|LOGNAME|LNAME|PATH|PWD|OLDPWD|SHELL|SHLVL|_"
     r"|LANG|LANGUAGE|COLUMNS|LINES|DISPLAY|WAYLAND_DISPLAY|MPLBACKEND|MPLCONFIGDIR|\w*PAGER|EDITOR"
+    r"|MAIL|HIST[A-Z]*|PS\d|PROMPT_\w*|BASH_\S*|ENV|INPUTRC|MANPATH|LESS\w*|VISUAL|HOST|RUST_BACKTRACE"
+    # These do not affect results. Dask's array and dataframe settings decide the chunks, and so the sums.
+    r"|HDF5_USE_FILE_LOCKING|SOURCE_DATE_EPOCH|DASK_(?!ARRAY|DATAFRAME)\w*"
 )
 
 
@@ -21,9 +27,24 @@ def is_host_variable(name: str) -> bool:
     return _HOST_VARIABLE.fullmatch(name) is not None
 
 
+@functools.lru_cache(maxsize=4096)
 def is_session_variable(name: str) -> bool:
     """Return whether `name` differs between logins. It is an input only if user code reads it by name."""
     return is_host_variable(name) or _SESSION_VARIABLE.fullmatch(name) is not None
+
+
+def select_library_variables(view: View) -> dict[str, str]:
+    """Return the variables that count if a library reads them, as they were before any library set them.
+
+    A path into the Python environment, such as conda's GDAL_DATA, is covered by the packages' versions.
+    """
+    installations = tuple(filter(None, map(view.environ.get, ("CONDA_PREFIX", "VIRTUAL_ENV"))))
+    return {
+        name: value
+        for name, value in {**view.environ, **view.replaced_variables}.items()
+        if value is not None
+        and not (is_session_variable(name) or value.startswith(installations) or "/site-packages/" in value)
+    }
 
 
 def get_variable_state(subject: str, environ: Mapping[str, str]) -> bytes:

@@ -8,7 +8,6 @@ from typing import Any
 
 from recell.fingerprint.environment import get_environment, get_providers
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.paths import PathMapper
 from recell.tracing.scope import is_recording, make_absolute
@@ -18,8 +17,6 @@ _NON_CACHING_PACKAGES = (sys.stdlib_module_names - {"gettext", "mimetypes", "zon
     *("numpy", "scipy", "pandas", "xarray", "dask", "zarr", "fsspec", "pyarrow", "h5py", "h5netcdf"),
     *("netCDF4", "PIL", "matplotlib", "openpyxl", "joblib", "toolz", "tqdm", "IPython", "recell"),
 }
-# Dask reads these at import. They decide the chunks, and so the order of floating-point sums.
-_DASK_VARIABLES = ("DASK_ARRAY_*", "DASK_DATAFRAME_*")
 
 
 class LibraryCaches:
@@ -53,13 +50,6 @@ class LibraryCaches:
         for package, cached in self._observations_by_package.items():
             if package in packages or get_environment(packages).keys() & get_providers(package):
                 result |= cached
-        if "dask" in packages or ("xarray" in packages and "dask" in sys.modules):
-            result.update(
-                Observation(
-                    ObservationKind.ENVIRONMENT_VARIABLE, name, get_variable_state(name, view.environ)
-                )
-                for name in _DASK_VARIABLES
-            )
         return result
 
     def _record_open(self, path: Any, frame: FrameType | None) -> None:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.identity import WORKING_DIRECTORY, observe_identity
+from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, unpack_observations
 from recell.tracing.path_origins import match_origin
 from recell.tracing.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.resolution import Trace, observe_location
@@ -32,9 +33,17 @@ def merge_observations(
         subject = mapper.to_subject(path, root)
         return subject if subject != path and (root or trace.knows_location) else None
 
-    for item in nested:
-        if item.kind is ObservationKind.ENVIRONMENT_VARIABLE:
-            # The task saw another value only if the work assigned it.
+    members = list(nested)
+    libraries = LibraryInputs(view)
+    for item in members:
+        if item.kind is ObservationKind.LIBRARIES:
+            members += unpack_observations(item)
+            continue
+        # The task saw other values of variables only if the work assigned them.
+        if item.kind in VARIABLE_KINDS and item.signature != libraries.signature:
+            with suspend_tracing():
+                (item,) = libraries.observe_subjects([(item.kind, item.subject)])
+        elif item.kind is ObservationKind.ENVIRONMENT_VARIABLE:
             item = replace(item, state=get_variable_state(item.subject, view.environ))
         path = strip_selector(item.subject)
         if subject := find_derived_subject(path):

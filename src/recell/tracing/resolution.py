@@ -12,6 +12,7 @@ from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.identity import hash_location, observe_identity
+from recell.tracing.library_inputs import PROGRAM_PREFIX, LibraryInputs
 from recell.tracing.paths import (
     NOTEBOOK_ROOT,
     PathMapper,
@@ -75,6 +76,7 @@ class _Resolver:
     def resolve_log(self, outputs: Sequence[Buffer] | None) -> Trace:
         log, view = self._log, self._view
         observations = [*self._resolve_contents(), *self._resolve_metadata(), *self._resolve_urls()]
+        observations += self._resolve_libraries(observations)
         names = {note.subject for note in log.notes if note.kind == NoteKind.VARIABLE}
         observations += [
             Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, get_variable_state(name, view.environ))
@@ -153,6 +155,27 @@ class _Resolver:
         changes = Validator(self._view, self._digests).find_changes(observations) if observations else []
         self._reasons += [f"read {get_url(item.subject)}, which then changed" for item in changes]
         return list(set(observations).difference(changes))
+
+    def _resolve_libraries(self, observations: list[Observation]) -> list[Observation]:
+        """Observe what the work searched the installation for, and the inputs of its binaries."""
+        notes = (note for note in self._log.notes if note.kind == NoteKind.LIBRARY_INPUT)
+        subjects = {(ObservationKind[note.detail], note.subject) for note in notes}
+        programs = {command[0] for command in self._log.commands}
+        names = {*map(os.path.basename, programs), *map(self._to_subject, programs)}
+        binaries = {subject for kind, subject in subjects if kind is ObservationKind.BINARY_VARIABLES}
+        for item in observations:
+            if item.kind is ObservationKind.PROGRAM and item.subject in names:
+                binaries.add(PROGRAM_PREFIX + item.subject)
+            elif item.kind is ObservationKind.FILE and (item.subject in names or ".so" in item.subject[-12:]):
+                binaries.add(item.subject)
+        if not subjects and not binaries:
+            return []
+        subjects.update((ObservationKind.BINARY_VARIABLES, subject) for subject in binaries)
+        hash_libraries = Validator(self._view, self._digests).hash_shared_libraries
+        return LibraryInputs(self._view).observe_subjects(subjects) + [
+            Observation(ObservationKind.SHARED_LIBRARIES, subject, hash_libraries(subject))
+            for subject in binaries
+        ]
 
     def _depends_on_location(self, outputs: Sequence[Buffer] | None) -> bool:
         if Note(NoteKind.LOCATION) in self._log.notes:

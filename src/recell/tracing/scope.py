@@ -52,6 +52,7 @@ class TracingState:
         self.value_origins: dict[str, str] = {}
         # Whether a module in the notebook's directory may build paths from its `__file__`.
         self.has_module_location = False
+        self.replaced_variables: dict[str, str | None] = {}
 
 
 state = TracingState()

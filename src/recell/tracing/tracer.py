@@ -12,6 +12,7 @@ from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.identity import install_identity_hooks
 from recell.tracing.hooks.imports import install_import_hooks
+from recell.tracing.hooks.installation import install_installation_hooks
 from recell.tracing.hooks.libraries import install_library_hooks
 from recell.tracing.hooks.metadata import install_metadata_hooks
 from recell.tracing.hooks.network import install_network_hooks
@@ -118,6 +119,7 @@ def install_hooks() -> None:
     tempfile.gettempdir()
     install_environ_hooks()
     install_import_hooks()
+    install_installation_hooks()
     install_path_hooks()
     install_library_hooks()
     install_network_hooks()

@@ -3,8 +3,10 @@
 import os
 from collections.abc import Iterable
 
+from recell.formats.digest import hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.binaries import list_shared_libraries
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests, map_file_operation
 from recell.tracing.file_states import (
@@ -17,6 +19,13 @@ from recell.tracing.file_states import (
     read_link,
 )
 from recell.tracing.identity import hash_location, observe_identity
+from recell.tracing.library_inputs import (
+    LIBRARY_KINDS,
+    VARIABLE_KINDS,
+    LibraryInputs,
+    find_binaries,
+    unpack_observations,
+)
 from recell.tracing.paths import PathMapper, format_subject, split_listing_subject
 from recell.tracing.programs import find_program
 from recell.tracing.scope import suspend_tracing
@@ -40,6 +49,7 @@ class Validator:
         self._view = view
         self._digests = digests
         self._mapper = PathMapper(view)
+        self._libraries = LibraryInputs(view)
         self._assumed_states: dict[tuple[ObservationKind, str], list[bytes]] = {}
         for item in assumed:
             self._assumed_states.setdefault((item.kind, item.subject), []).append(item.state)
@@ -85,9 +95,22 @@ class Validator:
                 return f"{get_url(subject)} {'version' if kind == ObservationKind.URL else 'listing'}"
             case ObservationKind.LOCATION:
                 return "absolute path of the notebook directory"
-            case ObservationKind.DISTRIBUTION:
-                versions = (observation.state, self._get_state(observation))
-                return f"{subject} " + " -> ".join(version.decode() or "absent" for version in versions)
+            case ObservationKind.SHARED_LIBRARIES:
+                return f"shared libraries of {format_subject(subject)}"
+            case ObservationKind.LIBRARIES:
+                return ", ".join(map(self.describe_change, self._find_member_changes(observation)))
+        with suspend_tracing():
+            return self._libraries.describe_change(observation)
+
+    def hash_shared_libraries(self, subject: str) -> bytes:
+        """Return the state of a SHARED_LIBRARIES observation."""
+        paths = list_shared_libraries(find_binaries(subject, self._view), self._view.environ)
+        digests = [version.digest for version in self._digests.get_versions(paths) if version]
+        return hash_parts(*digests) if digests else ABSENT
+
+    def _find_member_changes(self, observation: Observation) -> list[Observation]:
+        with suspend_tracing():
+            return [item for item in unpack_observations(observation) if self._get_state(item) != item.state]
 
     def _get_content_states(self, observations: list[Observation]) -> list[bytes]:
         paths = [self._find_file(item) or "" for item in observations]
@@ -123,10 +146,14 @@ class Validator:
                     return observe_identity(subject, self._view).state
                 case ObservationKind.LOCATION:
                     return hash_location(self._view)
-                case ObservationKind.DISTRIBUTION:
-                    from recell.fingerprint.environment import get_version
-
-                    return (get_version(subject) or "").encode()
+                case ObservationKind.SHARED_LIBRARIES:
+                    return self.hash_shared_libraries(subject)
+                case ObservationKind.LIBRARIES:
+                    return _UNAVAILABLE if self._find_member_changes(observation) else observation.state
+                case _ if kind in VARIABLE_KINDS and observation.signature == self._libraries.signature:
+                    return observation.state
+                case _ if kind in LIBRARY_KINDS:
+                    return self._libraries.get_state(kind, subject)
                 case _:
                     return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()
         except (OSError, InvalidInputError, VersionUnavailableError):

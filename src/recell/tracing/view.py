@@ -9,7 +9,10 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.environment_variables import is_host_variable
 from recell.tracing.paths import is_utf8, name_working_directory
-from recell.tracing.scope import suspend_tracing
+from recell.tracing.scope import state, suspend_tracing
+
+# Part of every fingerprint, so that a task that uses only numpy needs no observations.
+IMPLICIT_VARIABLES = ("TZ", "NPY_PROMOTION_STATE")
 
 _ROOT_NAME = re.compile(r"\w[\w.-]*")
 
@@ -30,6 +33,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
             ignored_paths=[_make_absolute(path, directory) for path in ignored_paths if path.strip()],
             immutable_url_prefixes=environ.get("RECELL_IMMUTABLE_URLS", "").replace(",", " ").split(),
             environ=environ,
+            replaced_variables=dict(state.replaced_variables),
         )
 
 
@@ -40,9 +44,10 @@ def apply_view(view: View) -> None:
     """
     with suspend_tracing():
         for name in os.environ.keys() - view.environ.keys():
-            if not is_host_variable(name):
+            if not is_host_variable(name) and state.replaced_variables.get(name, "") is not None:
                 del os.environ[name]
-        os.environ.update({name: value for name, value in view.environ.items() if not is_host_variable(name)})
+        changed = view.environ.items() - os.environ.items()
+        os.environ.update({name: value for name, value in changed if not is_host_variable(name)})
         time.tzset()
         if os.path.isdir(view.working_directory):
             os.chdir(view.working_directory)
@@ -50,7 +55,8 @@ def apply_view(view: View) -> None:
 
 def hash_settings(view: View) -> Digest:
     """Return the digest of the settings that work uses with no observable access."""
-    return hash_parts(view.environ.get("TZ", "").encode(), os.fsencode(name_working_directory(view)))
+    values = (view.environ.get(name, "").encode() for name in IMPLICIT_VARIABLES)
+    return hash_parts(*values, os.fsencode(name_working_directory(view)))
 
 
 def _parse_roots(text: str, directory: str) -> dict[str, str]:

@@ -112,8 +112,7 @@ class RunBatch(msgspec.Struct, array_like=True):
 class TaskDetails(msgspec.Struct, omit_defaults=True):
     """The parts of a TaskRecord that a pure, silent, successful task lacks.
 
-    `observations` and `effects` are those of its nested tasks. `packages` are the libraries that it
-    used and that its group does not list.
+    `observations` and `effects` are those of its nested tasks and its libraries.
     """
 
     log: AccessLog | None = None
@@ -124,7 +123,6 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     observations: list[Observation] = []
     effects: list[FileEffect] = []
     volatile_reasons: list[str] = []
-    packages: set[str] = set()
 
 
 class TaskRecord(msgspec.Struct, array_like=True, gc=False):
@@ -142,10 +140,14 @@ class Started(_Message):
 
 
 class BatchFinished(_Message):
-    """If `is_exiting`, the process is not reusable, and `imported_modules` are worth preloading."""
+    """If `is_exiting`, the process is not reusable, and `imported_modules` are worth preloading.
+
+    It ran no task if its libraries read `outdated_variables` with other values than the group has.
+    """
 
     is_exiting: bool
     imported_modules: list[str]
+    outdated_variables: list[str]
 
 
 class SetBlocked(_Message):

@@ -47,9 +47,9 @@ def _is_mapped_input(descriptor: int) -> bool:
     return sys.platform == "linux" and os.readlink(f"/dev/fd/{descriptor}").endswith(CONTENT_FILE_SUFFIX)
 
 
-def release_files(log: AccessLog, packages: Set[str], initial_files: Set[int]) -> bool:
-    """Close the cached handles of a task that used `packages`. Return whether no file data can remain."""
-    if not packages <= NON_CACHING_PACKAGES:
+def release_files(log: AccessLog, modules: Set[str], initial_files: Set[int]) -> bool:
+    """Close the cached handles of a task that used `modules`. Return whether no file data can remain."""
+    if not NON_CACHING_PACKAGES.issuperset(name.partition(".")[0] for name in modules if name in sys.modules):
         return False
     if (fsspec := sys.modules.get("fsspec")) and not _NON_CACHING_FSSPEC_PROTOCOLS.issuperset(
         fsspec.registry

@@ -17,7 +17,7 @@ from typing import NamedTuple, NoReturn
 import msgspec
 
 from recell.execution.child import channel
-from recell.execution.child.libraries import discard_imports, install_import_recorder
+from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.task_loop import TaskLoop
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
@@ -48,7 +48,7 @@ class ForkServer:
         signal.signal(signal.SIGTERM, _ignore_signal)
         signal.siginterrupt(signal.SIGTERM, False)
         install_hooks()
-        install_import_recorder()
+        cache_library_states()
 
     def serve_requests(self) -> None:
         """Serve until the worker exits, then kill every task process."""
@@ -135,7 +135,7 @@ def _import_modules(modules: list[str]) -> None:
     if plugins := sys.modules.get("xarray.backends.plugins"):
         with contextlib.suppress(Exception):
             plugins.list_engines()  # Scans every installed distribution once per process.
-    discard_imports()
+    cache_library_states()
     sys.stdout.flush()
     sys.stderr.flush()
 

@@ -1,73 +1,97 @@
-"""Records the libraries that a task's arguments need, and those that its code imports at run time."""
+"""The libraries that a task uses: those of its code and arguments, and those that it imports at run time."""
 
-import builtins
-import importlib
+import os
 import sys
-from collections.abc import Mapping, Sequence
-from types import ModuleType
 
+from recell.execution.child.library_changes import watch_loaded_libraries
+from recell.execution.messages import TaskGroup
 from recell.fingerprint import environment
 from recell.fingerprint.modules import is_user_module
-from recell.tracing.hooks.patching import Function, wrap_function
+from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.environment_variables import select_library_variables
+from recell.tracing.library_graph import Usage, find_usage, list_libraries, pending_imports, take_imports
+from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, list_changed_names, pack_observations
+from recell.tracing.library_state.packages import get_package
+from recell.tracing.view import IMPLICIT_VARIABLES
 
 _SERIALIZER_PREFIX = "recell.fingerprint."
 _ADAPTER_PREFIX = "recell.fingerprint.adapters."
 
-# The names of the importing and the imported module, and whether the importer was itself being imported.
-_imports: set[tuple[object, str, bool]] = set()
+# The view under which the libraries of this process were imported and used.
+_library_view = View("/", "/", environ=dict(os.environ))
 
 
-def install_import_recorder() -> None:
-    """Record every import, also of a module that is already loaded. Unpickling a class counts as one."""
-    original_import, original_import_module = builtins.__import__, importlib.import_module
+class GroupLibraries:
+    """Follows the imports of the tasks of one group.
 
-    def record_import(
-        name: str,
-        globals: Mapping[str, object] | None = None,
-        locals: Mapping[str, object] | None = None,
-        fromlist: Sequence[str] | None = (),
-        level: int = 0,
-    ) -> ModuleType:
-        if not level:
-            frame = sys._getframe(1)
-            _imports.add((frame.f_globals.get("__name__"), name, frame.f_code.co_name == "<module>"))
-        return original_import(name, globals, locals, fromlist, level)
-
-    def import_module(name: str, package: str | None = None) -> ModuleType:
-        _imports.add((sys._getframe(1).f_globals.get("__name__"), package or name, False))
-        return original_import_module(name, package)
-
-    # The serializer finds a library function by its module and name.
-    import_module.__module__, import_module.__qualname__ = "importlib", "import_module"
-    builtins.__import__, importlib.import_module = record_import, import_module
-    wrap_function("xarray.backends.plugins", "get_backend", _record_backend)
-
-
-def _record_backend(original: Function, engine: object) -> object:
-    """A task uses the plugin that opens its dataset, such as cfgrib, without importing it."""
-    backend = original(engine)
-    _imports.add(("__main__", type(backend).__module__, False))
-    return backend
-
-
-def take_used_packages() -> set[str]:
-    """Return the libraries that user code or the serializer imported since the last call.
-
-    An optional dependency counts if a function of the library that declares it imported it.
+    `direct_modules` are those that the code or the arguments of any task so far referred to.
+    `modules` are the group's and those that the latest task imported, also through a library.
     """
-    packages = set()
-    while _imports:
-        importer, name, is_module_body = _imports.pop()
-        package = name.removeprefix(_ADAPTER_PREFIX).partition(".")[0]
-        is_serializer = str(importer).startswith(_SERIALIZER_PREFIX) and importer != environment.__name__
-        if is_user_module(importer) or (is_serializer and not is_module_body):
-            packages.add(package)
-        elif not is_module_body and package not in sys.stdlib_module_names:
-            library = str(importer).partition(".")[0]
-            if library not in (package, "recell"):
-                packages |= {package} & environment.find_optional_packages(environment.get_providers(library))
-    return {package for package in packages if package in sys.modules and not is_user_module(package)}
+
+    def __init__(self, group: TaskGroup) -> None:
+        self._group = group
+        self.direct_modules = set(group.preload_modules)
+        self.modules = self._group_modules = frozenset(group.preload_modules)
+        self._observations: dict[Usage, list[Observation]] = {}
+        take_imports()
+
+    def begin_task(self) -> None:
+        self.modules = self._group_modules
+        if pending_imports:
+            self.collect_imports(is_loading=True)
+
+    def collect_imports(self, is_loading: bool = False) -> None:
+        for importer, name in take_imports() if pending_imports else ():
+            is_serializer = importer.startswith(_SERIALIZER_PREFIX) and importer != environment.__name__
+            name = name.removeprefix(_ADAPTER_PREFIX)
+            if (
+                name.startswith("recell.")
+                or name == "standard_library"
+                or (name in sys.modules and is_user_module(name))
+            ):
+                continue
+            if is_serializer and is_loading:
+                self.direct_modules.add(name)
+            elif importer and is_user_module(importer):
+                if is_loading or get_package(name) not in map(get_package, self.direct_modules):
+                    self.direct_modules.add(name)
+            elif importer.startswith("recell.") and not is_serializer:
+                continue
+            self.modules |= {name}
+
+    def observe_task(self) -> list[Observation]:
+        """Return what the task that just ran depends on through libraries, besides its group's versions."""
+        self.collect_imports()
+        if not self.modules:
+            return []
+        if (usage := find_usage(self.modules)) not in self._observations:
+            self._observations[usage] = self._observe_usage(usage)
+        return self._observations[usage]
+
+    def _observe_usage(self, usage: Usage) -> list[Observation]:
+        known = {
+            (ObservationKind.DISTRIBUTION, name) for name in (environment.PYTHON, *self._group.environment)
+        }
+        known.update((ObservationKind.LIBRARY_VARIABLES, name) for name in IMPLICIT_VARIABLES)
+        observations = LibraryInputs(self._group.view).observe_subjects(usage.subjects - known)
+        return [pack_observations(observations)] if observations else []
 
 
-def discard_imports() -> None:
-    _imports.clear()
+def cache_library_states() -> None:
+    """Read the metadata and state of the loaded libraries, so that forked processes need not."""
+    take_imports()
+    watch_loaded_libraries()
+    LibraryInputs(_library_view).observe_subjects(find_usage(list_libraries()).subjects)
+
+
+def switch_library_view(view: View) -> list[str]:
+    """Return the variables that a loaded library may have read with another value than that of `view`."""
+    global _library_view
+    previous, _library_view = _library_view, view
+    names = list_changed_names(select_library_variables(previous), select_library_variables(view))
+    subjects = find_usage(list_libraries()).subjects if names else ()
+    inputs = LibraryInputs(view)
+    read_names = (
+        inputs.select_read_variables(*item, names) for item in subjects if item[0] in VARIABLE_KINDS
+    )
+    return sorted(set().union(*read_names))

@@ -1,6 +1,7 @@
 """Detects the process-wide changes that one task would pass on to the next."""
 
 import _thread
+import contextlib
 import ctypes
 import posix
 import random
@@ -10,13 +11,20 @@ import warnings
 from collections.abc import Callable
 from typing import Any
 
+from recell.execution.child.libraries import GroupLibraries
+from recell.execution.child.library_changes import LibraryChanges
+from recell.execution.messages import TaskGroup
+from recell.fingerprint.code import decoded_code
+from recell.tracing.library_graph import find_usage
+from recell.tracing.library_state.packages import get_package
+from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.syscalls import AT_EMPTY_PATH, AT_FDCWD
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
-    "os": lambda os: os.environ._data,
+    "os": lambda os: [os.environ._data, _read_umask()],
     "decimal": lambda decimal: (decimal.getcontext().prec, decimal.getcontext().rounding),
-    "_locale": lambda locale: locale.setlocale(locale.LC_ALL),
+    "locale": lambda locale: locale.setlocale(locale.LC_ALL),
     "numpy": lambda numpy: [numpy.geterr(), numpy.get_printoptions()],
     "pandas._config.config": lambda config: config._global_config,
     "xarray.core.options": lambda options: options.OPTIONS,
@@ -33,22 +41,29 @@ _STATX_INO = 0x100
 
 
 class ProcessState:
-    """The settings of this process at construction, and the attributes of the modules in `used_modules`."""
+    """The settings and the library state of this process, as far as the tasks of `group` can reach them."""
 
-    def __init__(self, used_modules: list[str]) -> None:
+    _library_changes: LibraryChanges
+
+    def __init__(self, group: TaskGroup) -> None:
+        self.libraries = GroupLibraries(group)
+        self._warning_filters = list(warnings.filters)
+        self._counts: tuple[int, int] | None = None
+        decoded_code.clear()
+
+    def begin_call(self) -> None:
+        """Extend the record to what a task can reach, after its function and arguments were loaded."""
+        libraries = self.libraries
+        libraries.begin_task()
+        if self._counts == (counts := (len(libraries.direct_modules), len(decoded_code))):
+            return
+        self._counts = counts
+        with suspend_tracing():
+            self._library_changes = LibraryChanges(libraries.direct_modules)
+            self._readers = self._select_readers()
+            self._settings = _copy_containers(self._read_settings())
         self._module_names = _SETTINGS_READERS.keys() & sys.modules.keys()
         self._module_count = len(sys.modules)
-        self._warning_filters = list(warnings.filters)
-        self._readers = []
-        for name in self._module_names:
-            try:
-                _SETTINGS_READERS[name](sys.modules[name])
-            except AttributeError:  # This version of the library keeps its settings elsewhere.
-                continue
-            self._readers.append((_SETTINGS_READERS[name], sys.modules[name]))
-        self._namespaces = [vars(sys.modules[name]) for name in used_modules if name in sys.modules]
-        self._attributes = [dict(namespace) for namespace in self._namespaces]
-        self._settings = _copy_containers(self._read_settings())
 
     def restore_warning_filters(self) -> None:
         """Libraries add filters in ordinary calls, so a change is undone instead of ending the process."""
@@ -57,14 +72,38 @@ class ProcessState:
             warnings.filters = list(self._warning_filters)
 
     def has_changed(self) -> bool:
+        libraries = self.libraries
+        libraries.collect_imports()
+        if self._counts is None or self._counts[0] != len(libraries.direct_modules):
+            return True  # The task reached a module whose initial state is unknown.
+        if not libraries.direct_modules:
+            return False
         if len(sys.modules) != self._module_count:
             self._module_count = len(sys.modules)
             if self._module_names != _SETTINGS_READERS.keys() & sys.modules.keys():
                 return True
         try:
-            return self._read_settings() != self._settings or self._namespaces != self._attributes
+            return self._read_settings() != self._settings or self._library_changes.has_changed(
+                find_usage(libraries.modules).packages
+            )
         except Exception:  # A setting now has a value that cannot be compared, such as an array.
             return True
+
+    def _select_readers(self) -> list[tuple[Callable[[Any], object], object]]:
+        modules = frozenset(self.libraries.direct_modules)
+        packages = {*find_usage(modules).packages, *map(get_package, modules)}
+        if packages - sys.stdlib_module_names or "sys" in packages:
+            packages |= {"os", "decimal", "locale"}
+        if packages - sys.stdlib_module_names - {"numpy", "scipy"}:
+            packages.add("matplotlib")  # pandas and xarray draw without depending on it.
+        readers: list[tuple[Callable[[Any], object], object]] = []
+        for name in _SETTINGS_READERS.keys() & sys.modules.keys():
+            # Another version of the library may keep its settings elsewhere.
+            with contextlib.suppress(AttributeError):
+                if get_package(name) in packages:
+                    _SETTINGS_READERS[name](sys.modules[name])
+                    readers.append((_SETTINGS_READERS[name], sys.modules[name]))
+        return readers
 
     def _read_settings(self) -> list[object]:
         settings = [_identify_working_directory(), sys.path, sys.stdout, sys.stderr, _count_threads()]
@@ -106,6 +145,11 @@ def _identify_working_directory() -> object:
     if _statx is None or _statx(AT_FDCWD, b"", AT_EMPTY_PATH, _STATX_INO, _statx_buffer):
         return posix.getcwd()
     return _statx_buffer[32:40], _statx_buffer[136:144]  # stx_ino, stx_dev_major and stx_dev_minor
+
+
+def _read_umask() -> int:
+    posix.umask(mask := posix.umask(0o077))
+    return mask
 
 
 def _count_threads() -> int:

@@ -14,7 +14,7 @@ from recell.execution.child import channel
 from recell.execution.child.channel import TaskDetails, TaskRecord
 from recell.execution.child.failures import describe_failure
 from recell.execution.child.file_retention import list_open_files, release_files
-from recell.execution.child.libraries import discard_imports, take_used_packages
+from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.output import OutputCapture
 from recell.execution.child.process_state import (
     ProcessState,
@@ -47,7 +47,6 @@ from recell.tracing.view import apply_view
 # after every task once one has used them, and after tasks that took at least this many seconds.
 RANDOM_CHECK_DURATION = 0.5e-3
 
-_VERSIONLESS_PACKAGES = sys.stdlib_module_names | {"recell"}
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
 _GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
 
@@ -56,7 +55,6 @@ class TaskLoop:
     """Runs batches until a task leaves something behind that could affect a later one."""
 
     _group: TaskGroup
-    _group_packages: set[str]
     _state: ProcessState
 
     def __init__(self, descriptors: channel.Descriptors, supervisor: Supervisor | None) -> None:
@@ -72,6 +70,7 @@ class TaskLoop:
         self._contents: dict[Content, channel.LocalContent] = {}
         self._initial_files = list_open_files()
         self._is_reusable = True
+        self._outdated_variables: list[str] = []
         self._should_check_random = True
         count_entropy_reads()
         reseed_generators()
@@ -89,18 +88,23 @@ class TaskLoop:
                 if not self._is_reusable or not self._take_token():
                     break
                 self._write_record(self._run_task(arguments))
-            self._store.send_message(channel.BatchFinished(not self._is_reusable, self._list_new_libraries()))
+            self._store.send_message(
+                channel.BatchFinished(
+                    not self._is_reusable, self._list_new_libraries(), self._outdated_variables
+                )
+            )
 
     def _adopt_group(self, group: TaskGroup) -> None:
         previous: TaskGroup | None = getattr(self, "_group", None)
         self._group, self._function, self._should_check_random = group, None, True
         if previous is None or previous.view != group.view:
+            self._outdated_variables = switch_library_view(group.view)
+            self._is_reusable = not self._outdated_variables
             os.chdir(self._initial_directory)
             apply_view(group.view)
             sys.path[:] = [group.view.directory, *self._library_path]
             set_file_resolver(ViewFileResolver(group.view, FileDigests(self._store)))
-        self._group_packages = {name.partition(".")[0] for name in group.preload_modules}
-        self._state = ProcessState(group.preload_modules)
+        self._state = ProcessState(group)
 
     def _run_task(self, arguments: Sequence[Argument]) -> TaskRecord:
         group, tracer = self._group, self._tracer
@@ -112,8 +116,6 @@ class TaskLoop:
         set_task_context(context)
         values: list[Any] = []
         keywords: dict[str, Any] = {}
-        packages = None
-        discard_imports()
         try:
             with tracer.observe(group.view, stage_writes=True):
                 if self._function is None:
@@ -125,11 +127,11 @@ class TaskLoop:
                 if names := group.call_keywords:
                     keywords.update(zip(names, values[-len(names) :], strict=True))
                     del values[-len(names) :]
+                self._state.begin_call()
                 start_time = time.perf_counter()
                 value = function(*values, **keywords)
                 record.duration = time.perf_counter() - start_time
-            packages = take_used_packages()
-            details.packages = packages - self._group_packages - _VERSIONLESS_PACKAGES
+            details.observations += self._state.libraries.observe_task()
             self._save_result(serialize_many((value,))[0], record)
             for finalize in context.finalizers:
                 finalize()
@@ -150,12 +152,12 @@ class TaskLoop:
             self._is_reusable = False
         elif details.log and details.log.touched_files:
             value, values, keywords = None, [], {}  # These may hold open files.
-            self._is_reusable = packages is not None and self._release_files(details.log, packages)
+            self._is_reusable = not details.failure and self._release_files(details.log)
         return record
 
-    def _release_files(self, log: AccessLog, packages: set[str]) -> bool:
+    def _release_files(self, log: AccessLog) -> bool:
         try:
-            return release_files(log, packages | self._group_packages, self._initial_files)
+            return release_files(log, self._state.libraries.modules, self._initial_files)
         except Exception:  # A handle failed to close, or a library changed its private interface.
             return False
 

@@ -2,10 +2,8 @@
 
 import contextlib
 import os
-from collections.abc import Collection, Mapping
 
-from recell.fingerprint.environment import get_environment, get_library_directories, refresh_environment
-from recell.formats.trace import Observation, observe_versions
+from recell.fingerprint.environment import get_library_directories, refresh_environment
 
 
 class EnvironmentWatcher:
@@ -20,12 +18,6 @@ class EnvironmentWatcher:
         self._modification_times = modification_times
         refresh_environment()
         return True
-
-
-def observe_packages(packages: Collection[str], known: Mapping[str, str]) -> list[Observation]:
-    """Return the versions of the distributions that `packages` need, except the `known` ones."""
-    versions = get_environment(packages) if packages else {}
-    return observe_versions((name, version) for name, version in versions.items() if name not in known)
 
 
 def _read_modification_times() -> list[int]:

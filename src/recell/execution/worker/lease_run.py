@@ -105,7 +105,7 @@ class LeaseRun:
         group, processes = self._group, self._resources.processes
         start_time = None
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + OVERRUN_DURATION):
-            process = processes.acquire_process(group.id, group.definition.preload_modules)
+            process = processes.acquire_process(group.id, group.definition)
             try:
                 await process.idle
                 start_time = start_time or self._loop.time()

@@ -1,33 +1,49 @@
 """Keeps task processes ready, so that no task waits for a fork."""
 
-import functools
 import logging
 import signal
 from collections import Counter
 
+from recell.execution.messages import TaskGroup
 from recell.execution.protocol import GroupId
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.task_process import TaskProcess
+from recell.formats.trace import View
+
+MAX_INACTIVE_FORK_SERVERS = 3
+
+# The variables in which a fork server's environment differs from the worker's. None unsets one.
+_Overrides = frozenset[tuple[str, str | None]]
 
 _logger = logging.getLogger(__name__)
 
 
 class ProcessPool:
-    """A process that a task made unusable is replaced by a fresh fork. Its imports are preloaded first."""
+    """A process that a task made unusable is replaced by a fresh fork. Its imports are preloaded first.
+
+    Libraries read environment variables while they are imported. Clients that differ in such a variable
+    get separate fork servers.
+    """
 
     def __init__(
         self, slot_count: int, scratch_directory: str, environ: dict[str, str], counters: Counter[str]
     ) -> None:
         self._slot_count = slot_count
-        self._start_fork_client = functools.partial(ForkClient, slot_count, scratch_directory, environ)
+        self._scratch_directory = scratch_directory
+        self._environ = environ
+        self._variable_names: set[str] = set()
+        self._overrides: _Overrides = frozenset()
+        self._inactive: dict[_Overrides, ForkClient] = {}
         self._counters = counters
         self._fork_client = self._start_fork_client()
         self._replaced: list[ForkClient] = []
         self._can_preload = True
         self._idle = [self._fork_process()]
 
-    def acquire_process(self, group_id: GroupId, modules: list[str]) -> TaskProcess:
-        """Return a process that has imported `modules`. It may still be starting."""
+    def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
+        """Return a process that has imported the modules of `group`. It may still be starting."""
+        modules = group.preload_modules
+        self._select_fork_server(group.view)
         self._preload_modules(modules)
         required = self._fork_client.modules.intersection(modules)
         while self._idle:
@@ -43,6 +59,7 @@ class ProcessPool:
             self._idle.append(process)
             return
         process.close()
+        self._variable_names.update(process.outdated_variables)
         self._preload_modules(process.imported_modules)
         for outdated in [
             idle for idle in self._idle if idle.preloaded_modules is not self._fork_client.modules
@@ -57,7 +74,8 @@ class ProcessPool:
         """Make later tasks import every library anew. Running tasks finish first."""
         while self._idle:
             self._idle.pop().close()
-        self._replaced.append(self._fork_client)
+        self._replaced += [self._fork_client, *self._inactive.values()]
+        self._inactive.clear()
         self._fork_client = self._start_fork_client()
 
     def remove_replaced_servers(self) -> None:
@@ -67,8 +85,28 @@ class ProcessPool:
             client.kill_if_idle()
 
     def close(self) -> None:
-        for client in (*self._replaced, self._fork_client):
+        for client in (*self._replaced, *self._inactive.values(), self._fork_client):
             client.close()
+
+    def _select_fork_server(self, view: View) -> None:
+        values = {
+            name: view.replaced_variables.get(name, view.environ.get(name)) for name in self._variable_names
+        }
+        overrides = frozenset(item for item in values.items() if item[1] != self._environ.get(item[0]))
+        if overrides == self._overrides:
+            return
+        while self._idle:
+            self._idle.pop().close()
+        self._inactive[self._overrides], self._overrides = self._fork_client, overrides
+        is_running = overrides in self._inactive
+        self._fork_client = self._inactive.pop(overrides) if is_running else self._start_fork_client()
+        if len(self._inactive) > MAX_INACTIVE_FORK_SERVERS:
+            self._replaced.append(self._inactive.pop(next(iter(self._inactive))))
+
+    def _start_fork_client(self) -> ForkClient:
+        variables = {**self._environ, **dict(self._overrides)}
+        environ = {name: value for name, value in variables.items() if value is not None}
+        return ForkClient(self._slot_count, self._scratch_directory, environ)
 
     def _fork_process(self) -> TaskProcess:
         self._counters["forks_total"] += 1

@@ -17,7 +17,6 @@ from recell.execution.protocol import (
     VolatileResult,
     get_task_key,
 )
-from recell.execution.worker.environment import observe_packages
 from recell.execution.worker.queue_links import QueueLinks
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import decode_blob, encode_blob
@@ -105,8 +104,7 @@ class ResultWriter:
             written = save_effects(trace.writes, self._store)
         except OSError as error:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
-        versions = observe_packages(details.packages, group.environment)
-        observations = sorted({*trace.observations, *details.observations, *versions})
+        observations = sorted({*trace.observations, *details.observations})
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
         entry = Entry(
             compute_variant(observations),

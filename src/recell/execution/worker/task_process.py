@@ -39,6 +39,7 @@ class TaskProcess:
     def __init__(self, fork_client: ForkClient) -> None:
         self.preloaded_modules = fork_client.modules
         self.imported_modules: list[str] = []
+        self.outdated_variables: list[str] = []
         self.group_id: GroupId = b""
         self.is_reusable = True
         self.has_died = False
@@ -144,6 +145,7 @@ class TaskProcess:
         elif isinstance(message, channel.BatchFinished):
             self.is_reusable &= not message.is_exiting
             self.imported_modules = message.imported_modules
+            self.outdated_variables = message.outdated_variables
             self._set_idle()
         elif self._listener is None:
             raise ConnectionAbortedError("the process sent a request between batches")

@@ -9,6 +9,7 @@ from types import CodeType, FrameType
 from recell.fingerprint.environment import get_library_directories
 
 _HOOKS_PACKAGE = __name__.rpartition(".")[0]
+_TRANSPARENT_PACKAGES = sys.stdlib_module_names | {"importlib_metadata", "cffi", "donfig"}
 
 
 @functools.cache
@@ -25,6 +26,21 @@ def is_user_call(transparent_modules: Container[str]) -> bool:
         if module_name not in transparent_modules and not module_name.startswith(_HOOKS_PACKAGE):
             return not is_library_code(frame.f_code)
     return False
+
+
+def find_caller() -> tuple[str, bool]:
+    """Return the nearest calling module outside the standard library, and whether it is library code."""
+    for frame in _iterate_frames():
+        module_name = str(dict.get(frame.f_globals, "__name__"))
+        if not is_library_code(frame.f_code):
+            return module_name, False
+        is_wrapper = frame.f_back is not None and frame.f_back.f_code.co_name == "call_function"
+        if not (
+            module_name.partition(".")[0] in _TRANSPARENT_PACKAGES
+            or module_name.startswith("recell." if is_wrapper else _HOOKS_PACKAGE)
+        ):
+            return module_name, True
+    return "", True
 
 
 def is_library_import() -> bool:

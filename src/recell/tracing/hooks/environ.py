@@ -4,10 +4,12 @@ import os
 from collections.abc import Iterator
 from typing import Any
 
+from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.environment_variables import is_session_variable
-from recell.tracing.hooks.callers import is_library_import, is_user_call
-from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
+from recell.tracing.hooks.patching import Function, wrap_permanently
+from recell.tracing.library_graph import add_library_input
 from recell.tracing.scope import add_note, is_recording, state
 
 _MAPPING_MODULES = frozenset(
@@ -19,34 +21,48 @@ _iterated_keys: dict[str | bytes, str | bytes] = {}
 
 
 def install_environ_hooks() -> None:
-    wrap_function("os", "_Environ.__getitem__", _get_variable)
-    wrap_function("os", "_Environ.__setitem__", _set_variable)
-    wrap_function("os", "_Environ.__iter__", _iterate_variables)
+    wrap_permanently("os", "_Environ.__getitem__", _get_variable)
+    wrap_permanently("os", "_Environ.__setitem__", _set_variable)
+    wrap_permanently("os", "_Environ.__iter__", _iterate_variables)
 
 
 def _get_variable(original: Function, environ: Any, key: Any) -> Any:
-    if (
-        isinstance(key, str | bytes)
-        and (len(key) < 2 or _iterated_keys.get(key) is not key)
-        and is_recording()
-    ):
+    if isinstance(key, str | bytes) and (len(key) < 2 or _iterated_keys.get(key) is not key):
         name = os.fsdecode(key)
-        if name != "_" and (
-            is_user_call(_MAPPING_MODULES) or not (is_session_variable(name) or is_library_import())
+        is_setting = not is_session_variable(name)
+        if is_setting:
+            caller, is_library = find_caller()
+            if is_library:
+                add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, name)
+        if (
+            name != "_"
+            and is_recording()
+            and (is_user_call(_MAPPING_MODULES) or (is_setting and not is_library_import()))
         ):
             add_note(NoteKind.VARIABLE, name)
     return original(environ, key)
 
 
 def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> None:
+    previous = environ._data.get(environ.encodekey(key))
     original(environ, key, value)
+    name = os.fsdecode(key)
+    if is_library_import():
+        state.replaced_variables.setdefault(
+            name, None if previous is None else previous.decode(errors="replace")
+        )
+    else:
+        state.replaced_variables.pop(name, None)
     # Later reads return the work's own value, so they are not reported.
-    state.sent_notes.add(Note(NoteKind.VARIABLE, os.fsdecode(key)))
+    state.sent_notes.add(Note(NoteKind.VARIABLE, name))
 
 
 def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:
     keys = list(original(environ))
     _iterated_keys.update(zip(keys, keys, strict=True))
-    if is_recording() and is_user_call(_MAPPING_MODULES):
+    caller, is_library = find_caller()
+    if is_library:
+        add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, caller.partition(".")[0].upper() + "_*")
+    elif is_recording() and is_user_call(_MAPPING_MODULES):
         add_note(NoteKind.VARIABLE, "*")
     return iter(keys)

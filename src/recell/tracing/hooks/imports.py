@@ -19,7 +19,6 @@ _IMPORT_MODULES = frozenset(
     {
         *("importlib", "importlib.util", "importlib._bootstrap", "importlib._bootstrap_external"),
         *("_frozen_importlib", "_frozen_importlib_external", "recell.tracing.import_hooks"),
-        "recell.execution.child.libraries",
     }
 )
 

@@ -19,12 +19,20 @@ def wrap_function(module_name: str, qualified_name: str, wrapper: Function) -> N
     It takes effect when the module is imported. A name that this version of the module lacks is
     skipped. The wrapper of a coroutine function must be one too.
     """
+    _patch_function(module_name, qualified_name, wrapper, is_permanent=False)
 
+
+def wrap_permanently(module_name: str, qualified_name: str, wrapper: Function) -> None:
+    """As `wrap_function`, but also between observations."""
+    _patch_function(module_name, qualified_name, wrapper, is_permanent=True)
+
+
+def _patch_function(module_name: str, qualified_name: str, wrapper: Function, is_permanent: bool) -> None:
     def patch_module(module: ModuleType) -> None:
         class_name, _, name = qualified_name.rpartition(".")
         owner = getattr(module, class_name, None) if class_name else module
         if original := getattr(owner, name, None):
-            replacement = _create_replacement(original, wrapper)
+            replacement = _create_replacement(original, wrapper, is_permanent)
             if inspect.isbuiltin(original):
                 # Pickling by name must find the replacement, not the original in the C module.
                 replacement.__module__ = module_name
@@ -42,9 +50,11 @@ def call_untraced(original: Function, /, *args: Any, **kwargs: Any) -> Any:
         return original(*args, **kwargs)
 
 
-def _create_replacement(original: Function, wrapper: Function) -> Function:
+def _create_replacement(original: Function, wrapper: Function, is_permanent: bool) -> Function:
     def call_function(*args: Any, **kwargs: Any) -> Any:
-        return original(*args, **kwargs) if state.view is None else wrapper(original, *args, **kwargs)
+        if state.view is None and not is_permanent:
+            return original(*args, **kwargs)
+        return wrapper(original, *args, **kwargs)
 
     async def call_coroutine(*args: Any, **kwargs: Any) -> Any:
         return await call_function(*args, **kwargs)

@@ -1,0 +1,213 @@
+"""Observes imports, also of loaded modules, and searches for modules, plugins and shared libraries."""
+
+import builtins
+import os
+import sys
+from collections.abc import Sequence
+from types import ModuleType
+from typing import Any
+
+from recell.fingerprint.environment import ALL_MODULES, normalize_name
+from recell.formats.trace import ObservationKind
+from recell.tracing.access_log import NoteKind
+from recell.tracing.binaries import is_platform_library
+from recell.tracing.hooks.callers import find_caller, is_user_call
+from recell.tracing.hooks.patching import Function, wrap_permanently
+from recell.tracing.library_graph import (
+    VERSIONLESS_PACKAGES,
+    add_dynamic_import,
+    add_library_input,
+    add_module,
+    pending_imports,
+)
+from recell.tracing.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX
+from recell.tracing.scope import add_note, is_recording
+
+# The variables that the compiled code of common packages reads. The files of others are searched.
+_NATIVE_VARIABLES = {
+    **dict.fromkeys(("netCDF4", "h5py"), "HDF5_* NETCDF_* NCZARR_* NCRCENV_*"),
+    **dict.fromkeys(("numcodecs", "blosc2"), "BLOSC_*"),
+    "pyarrow": "ARROW_*",
+    **dict.fromkeys(
+        """
+        numpy scipy pandas sklearn cftime bottleneck matplotlib PIL kiwisolver contourpy fontTools llvmlite
+        yaml markupsafe msgpack msgspec lz4 zstandard google_crc32c psutil tornado zmq uvloop blake3 cytoolz
+        aiohttp multidict yarl frozenlist propcache wrapt charset_normalizer rpds cryptography _cffi_backend
+        """.split(),  # noqa: SIM905
+        "",
+    ),
+}
+# xarray imports every installed backend to list them. Only the one that opens a dataset is used.
+_XARRAY_PLUGINS = "xarray.backends.plugins"
+_XARRAY_GROUP = "xarray.backends"
+_PREFERRED_ENGINES = {"netcdf4": "netCDF4", "h5netcdf": "h5netcdf", "scipy": "scipy"}
+
+# The modules whose bodies are executing, and whether each is compiled.
+_executing_modules: list[tuple[str, bool]] = []
+
+
+def install_installation_hooks() -> None:
+    original_import, add_import = builtins.__import__, pending_imports.add
+
+    def import_module(
+        name: str,
+        globals: Any = None,
+        locals: Any = None,
+        fromlist: Sequence[str] | None = (),
+        level: int = 0,
+    ) -> ModuleType:
+        if level:
+            pass
+        elif not isinstance(globals, dict) or not globals:
+            _add_dynamic_import(name)
+        else:
+            # C code, such as pickle's, passes a list and looks the module up again for every use.
+            is_kept = (
+                True if _executing_modules else False if type(fromlist) is list and not fromlist else None
+            )
+            add_import((importer := dict.get(globals, "__name__"), name, is_kept))
+            for item in fromlist if fromlist and "." not in name else ():
+                if _is_subpackage(name, item):
+                    add_import((importer, f"{name}.{item}", is_kept))
+        return original_import(name, globals, locals, fromlist, level)
+
+    # The serializer finds a library function by its module and name.
+    import_module.__module__, import_module.__qualname__ = "builtins", "__import__"
+    builtins.__import__ = import_module
+    wrap_permanently("importlib", "import_module", _import_by_name)
+    wrap_permanently("importlib.util", "find_spec", _find_module)
+    wrap_permanently("importlib.machinery", "SourceFileLoader.exec_module", _execute_source)
+    wrap_permanently("importlib.machinery", "ExtensionFileLoader.exec_module", _execute_extension)
+    wrap_permanently("pkgutil", "iter_modules", _list_modules)
+    for module_name in ("importlib.metadata", "importlib_metadata"):
+        wrap_permanently(module_name, "distribution", _find_distribution)
+        wrap_permanently(module_name, "distributions", _list_distributions)
+        wrap_permanently(module_name, "EntryPoints.select", _select_plugins)
+        wrap_permanently(module_name, "SelectableGroups.get", _select_plugins)
+        wrap_permanently(module_name, "SelectableGroups.__getitem__", _select_plugins)
+    wrap_permanently("ctypes", "CDLL.__init__", _load_library)
+    wrap_permanently("ctypes", "CDLL.__getitem__", _find_symbol)
+    wrap_permanently("cffi.api", "FFI.dlopen", _load_library)
+    wrap_permanently(_XARRAY_PLUGINS, "get_backend", _get_backend)
+    wrap_permanently(_XARRAY_PLUGINS, "guess_engine", _guess_engine)
+    sys.meta_path.insert(0, _ExtensionImportFinder())
+
+
+class _ExtensionImportFinder:
+    """Finds nothing. Cython's imports bypass `builtins.__import__`, but consult the finders."""
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        for importer, is_compiled in _executing_modules[-1:]:
+            if is_compiled:
+                pending_imports.add((importer, name, True))
+
+
+def _is_subpackage(package: str, name: str) -> bool:
+    """Return False if `name` is known to be another kind of attribute of `package`."""
+    return type(getattr(sys.modules.get(package), "__dict__", {}).get(name, sys)) is ModuleType
+
+
+def _add_input(kind: ObservationKind, subject: str) -> None:
+    caller, is_library = find_caller()
+    if not is_library:
+        _add_work_input(kind, subject)
+    else:
+        add_library_input(caller, kind, subject)
+
+
+def _add_work_input(kind: ObservationKind, subject: str) -> None:
+    if is_recording():
+        add_note(NoteKind.LIBRARY_INPUT, subject, kind.name)
+
+
+def _add_dynamic_import(name: str) -> None:
+    add_dynamic_import(find_caller()[0], name, bool(_executing_modules))
+
+
+def _import_by_name(original: Function, name: str, package: str | None = None) -> Any:
+    _add_dynamic_import(package if package and name.startswith(".") else name)
+    return original(name, package)
+
+
+def _find_module(original: Function, name: str, package: str | None = None) -> Any:
+    if (top_level_name := name.partition(".")[0]) not in VERSIONLESS_PACKAGES:
+        _add_input(ObservationKind.MODULE, top_level_name)
+    return original(name, package)
+
+
+def _execute_source(original: Function, loader: Any, module: ModuleType, is_compiled: bool = False) -> None:
+    entry = (loader.name, is_compiled)
+    add_module(loader.name, (loader.name.partition(".")[0], False) in _executing_modules)
+    _executing_modules.append(entry)
+    try:
+        original(loader, module)
+    finally:
+        _executing_modules.remove(entry)
+
+
+def _execute_extension(original: Function, loader: Any, module: ModuleType) -> None:
+    _execute_source(original, loader, module, is_compiled=True)
+    package = loader.name.partition(".")[0]
+    values = getattr(module, "__dict__", {}).values()
+    pending_imports.update((package, value.__name__, True) for value in values if type(value) is ModuleType)
+    if package not in _NATIVE_VARIABLES:
+        add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)
+    for pattern in _NATIVE_VARIABLES.get(package, "").split():
+        add_library_input(package, ObservationKind.LIBRARY_VARIABLES, pattern)
+
+
+def _list_modules(original: Function, path: Any = None, prefix: str = "") -> Any:
+    # The path of a regular package is a list. Any distribution can extend that of a namespace package.
+    if type(path) is not list:
+        _add_input(ObservationKind.MODULE, ALL_MODULES)
+    return original(path, prefix)
+
+
+def _find_distribution(original: Function, distribution_name: str) -> Any:
+    if distribution_name and distribution_name != "recell":
+        _add_input(ObservationKind.DISTRIBUTION, normalize_name(distribution_name))
+    return original(distribution_name)
+
+
+def _list_distributions(original: Function, **filters: Any) -> Any:
+    if sys._getframe(2).f_code.co_name != "entry_points":
+        _add_input(ObservationKind.MODULE, ALL_MODULES)
+    return original(**filters)
+
+
+def _select_plugins(original: Function, entry_points: Any, *args: Any, **kwargs: Any) -> Any:
+    if group := args[0] if args else kwargs.get("group"):
+        _add_input(ObservationKind.PLUGINS, str(group))
+    return original(entry_points, *args, **kwargs)
+
+
+def _load_library(original: Function, loader: Any, name: Any, *args: Any, **kwargs: Any) -> Any:
+    if isinstance(name, str | os.PathLike) and not is_platform_library(file_name := os.path.basename(name)):
+        _add_input(ObservationKind.BINARY_VARIABLES, LIBRARY_PREFIX + file_name)
+        caller, is_library = find_caller()
+        if is_library and (package := caller.partition(".")[0]) not in _NATIVE_VARIABLES:
+            add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)
+    return original(loader, name, *args, **kwargs)
+
+
+def _find_symbol(original: Function, library: Any, name: Any) -> Any:
+    if name in ("getenv", "secure_getenv") and is_recording() and is_user_call(("ctypes",)):
+        add_note(NoteKind.VARIABLE, "*")
+    return original(library, name)
+
+
+def _get_backend(original: Function, engine: object) -> object:
+    backend = original(engine)
+    pending_imports.add(("xarray.backends", type(backend).__module__, False))
+    return backend
+
+
+def _guess_engine(original: Function, *args: Any, **kwargs: Any) -> Any:
+    """The choice depends on the engines that are tried before the chosen one."""
+    engine = original(*args, **kwargs)
+    for name, module_name in _PREFERRED_ENGINES.items():
+        if name == engine:
+            return engine
+        _add_work_input(ObservationKind.MODULE, module_name)
+    _add_work_input(ObservationKind.PLUGINS, _XARRAY_GROUP)
+    return engine

@@ -1,0 +1,177 @@
+"""What the installed libraries of this process have imported, searched for and read.
+
+A library keeps the answer to `try: import bottleneck`, so all later work that uses the library depends on
+that answer, although only the first asks. The hooks that report here stay active between observations.
+"""
+
+import functools
+import sys
+from collections.abc import Container, Iterable
+from typing import NamedTuple
+
+from recell.fingerprint.environment import get_environment, get_packages, get_providers
+from recell.fingerprint.modules import is_local_module, is_user_module
+from recell.formats.trace import ObservationKind
+from recell.tracing.library_state.packages import get_package
+
+Subject = tuple[ObservationKind, str]
+
+VERSIONLESS_PACKAGES = sys.stdlib_module_names | {"recell", "__main__", "__mp_main__", ""}
+# Their functions import an optional dependency in every call that uses it, and a subpackage that is not
+# imported with them, such as dask.dataframe, is used only by code that names it.
+_MODULAR_PACKAGES = frozenset(
+    {"numpy", "scipy", "pandas", "pyarrow", "xarray", "dask", "sklearn", "matplotlib"}
+)
+_REIMPORTING_MODULES = frozenset({"pandas.compat._optional", "xarray.core.utils"})
+# _MODULAR_PACKAGES look these up only to draw, to schedule, to name tasks or to recognize their types.
+_INCIDENTAL_PACKAGES = frozenset(
+    {"bokeh", "ipywidgets", "jinja2", "matplotlib", "mpl_toolkits", "nc_time_axis", "rich", "distributed"}
+    | {"psutil", "tblib", "cityhash", "mmh3", "xxhash", "cupy", "cupyx", "cython", "uarray"}
+)
+# xarray's backends count when one opens a dataset, and Dask's arrays when work has one.
+_INCIDENTAL_XARRAY_PROBES = frozenset({"dask", "h5netcdf", "netCDF4", "pydap", "scipy", "zarr"})
+_INCIDENTAL_IMPORTERS = frozenset(
+    {
+        "numpy._core.function_base",
+        "numpy.core.function_base",
+        "xarray.backends.plugins",
+        "xarray.namedarray.pycompat",
+    }
+)
+_SHELL_PACKAGES = frozenset({"IPython", "ipykernel", "matplotlib_inline"})
+
+
+class Usage(NamedTuple):
+    """`packages` are the loaded libraries that work can reach, and `local_modules` their local plugins."""
+
+    subjects: frozenset[Subject]
+    packages: frozenset[str]
+    local_modules: frozenset[str]
+
+
+# The importing module, the imported one, and whether the importer may keep it (None: by its package).
+pending_imports: set[tuple[object, str, bool | None]] = set()
+
+# A unit is a top-level package or one of `_separate_subpackages`.
+_imports_by_unit: dict[str, set[str]] = {}
+_subjects_by_unit: dict[str, set[Subject]] = {}
+_separate_subpackages: set[str] = set()
+_usages: dict[frozenset[str], Usage] = {}
+
+
+def add_module(name: str, is_package_executing: bool) -> None:
+    """Record that the module `name` starts to execute."""
+    if not is_package_executing and name.count(".") == 1 and get_package(name) in _MODULAR_PACKAGES:
+        _separate_subpackages.add(name)
+    _usages.clear()
+
+
+def add_dynamic_import(importer: str, name: str, is_importing: bool) -> None:
+    """Record an import by name. `is_importing` says that a module body is executing."""
+    is_repeated = importer in _REIMPORTING_MODULES or get_package(importer) == "recell"
+    pending_imports.add((importer, name, is_importing or not is_repeated))
+
+
+def add_library_input(module_name: str, kind: ObservationKind, subject: str) -> None:
+    """Make `subject` an input of all work that uses the library of `module_name` from now on."""
+    subjects = _subjects_by_unit.setdefault(_get_unit(module_name), set())
+    if (kind, subject) in subjects or module_name in _INCIDENTAL_IMPORTERS:
+        return
+    package = get_package(module_name)
+    if kind is not ObservationKind.MODULE or not (
+        _is_ignored(package, subject) or (package == "xarray" and subject in _INCIDENTAL_XARRAY_PROBES)
+    ):
+        subjects.add((kind, subject))
+        _usages.clear()
+
+
+def take_imports() -> list[tuple[str, str]]:
+    """Return (importer, module) for the new imports that affect only the work that made them.
+
+    The importer is "" for compiled code that user code called.
+    """
+    imports, is_user_code = [], functools.cache(is_user_module)
+    while pending_imports:
+        importer, name, is_kept = pending_imports.pop()
+        if not isinstance(importer, str) or not isinstance(name, str):
+            continue
+        package = get_package(importer)
+        if package == "recell":
+            imports += [] if is_kept else [(importer, name)]
+        elif package in sys.stdlib_module_names or importer in _INCIDENTAL_IMPORTERS:
+            continue
+        elif package not in _MODULAR_PACKAGES and is_user_code(importer):
+            imports.append(("" if is_kept is False else importer, name))
+        elif _is_ignored(package, get_package(name)) or _get_unit(name) == (unit := _get_unit(importer)):
+            continue
+        elif (
+            package in _MODULAR_PACKAGES if is_kept is None else not is_kept or importer == get_package(name)
+        ):
+            imports.append((importer, name))
+        elif name not in _imports_by_unit.setdefault(unit, set()):
+            _imports_by_unit[unit].add(name)
+            _usages.clear()
+    return imports
+
+
+def find_usage(module_names: frozenset[str]) -> Usage:
+    """Return what work that uses `module_names` depends on. Call `take_imports` first."""
+    if (usage := _usages.get(module_names)) is None:
+        usage = _usages[module_names] = _compute_usage(module_names)
+    return usage
+
+
+def find_subpackages(module_names: Iterable[str], attribute_names: Container[str]) -> set[str]:
+    """Return the subpackages that code reaches from `module_names` through `attribute_names`."""
+    packages = set(map(get_package, module_names))
+    pairs = (name.split(".") for name in _separate_subpackages)
+    return {f"{package}.{name}" for package, name in pairs if package in packages and name in attribute_names}
+
+
+def list_libraries() -> frozenset[str]:
+    """Return the packages and subpackages that have imported or read something."""
+    return frozenset({*_imports_by_unit, *_subjects_by_unit} - VERSIONLESS_PACKAGES)
+
+
+def _compute_usage(module_names: frozenset[str]) -> Usage:
+    subjects: set[Subject] = set()
+    names, visited = set(module_names), set[str]()
+    while True:
+        environment = get_environment(names)
+        packages = {*map(get_package, names)} - VERSIONLESS_PACKAGES
+        required = {package for name in environment for package in get_packages(name)} & sys.modules.keys()
+        units = {*packages, *required, *map(_get_unit, names)} - VERSIONLESS_PACKAGES - visited
+        if not units:
+            break
+        visited |= units
+        for unit in units:
+            subjects.update(_subjects_by_unit.get(unit, ()))
+            names.update(_imports_by_unit.get(unit, ()))
+    libraries = {name for name in packages if not _is_loaded_locally(name)}
+    subjects.update((ObservationKind.DISTRIBUTION, name) for name in environment)
+    subjects.update((ObservationKind.MODULE, name) for name in libraries)
+    for kind, name in list(subjects):
+        if kind is ObservationKind.MODULE and (providers := get_providers(name)):
+            subjects.remove((kind, name))
+            subjects.update((ObservationKind.DISTRIBUTION, provider) for provider in providers)
+    loaded = {name for name in libraries | required if name in sys.modules and not is_local_module(name)}
+    return Usage(
+        frozenset(subjects), frozenset(loaded), frozenset(filter(_is_loaded_locally, names - module_names))
+    )
+
+
+def _get_unit(module_name: str) -> str:
+    parts = module_name.split(".", 2)
+    return subpackage if (subpackage := ".".join(parts[:2])) in _separate_subpackages else parts[0]
+
+
+def _is_loaded_locally(name: str) -> bool:
+    return name in sys.modules and is_local_module(name)
+
+
+def _is_ignored(importing_package: str, package: str) -> bool:
+    return (
+        package in VERSIONLESS_PACKAGES
+        or package in _SHELL_PACKAGES
+        or (package in _INCIDENTAL_PACKAGES and importing_package in _MODULAR_PACKAGES - {package})
+    )

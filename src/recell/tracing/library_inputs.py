@@ -1,0 +1,140 @@
+"""Observations of the installed software, and of the environment variables that it reads."""
+
+import functools
+import os
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from recell.fingerprint import environment
+from recell.formats.digest import hash_parts
+from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.binaries import find_library, list_shared_libraries, select_variables
+from recell.tracing.environment_variables import select_library_variables
+from recell.tracing.paths import PathMapper
+from recell.tracing.programs import find_program
+
+# A binary is named by a path subject, or by one of these and a name.
+PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX = "package ", "program ", "library "
+
+VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.BINARY_VARIABLES})
+LIBRARY_KINDS = VARIABLE_KINDS | {
+    ObservationKind.DISTRIBUTION,
+    ObservationKind.MODULE,
+    ObservationKind.PLUGINS,
+}
+
+
+class LibraryInputs:
+    """Computes the states of LIBRARY_KINDS under one view. The caller suspends tracing."""
+
+    def __init__(self, view: View) -> None:
+        self._view = view
+
+    @functools.cached_property
+    def _variables(self) -> dict[str, str]:
+        return select_library_variables(self._view)
+
+    @functools.cached_property
+    def signature(self) -> bytes:
+        """Identifies all the variables. An observation of VARIABLE_KINDS that has it still holds."""
+        return hash_parts(msgspec.msgpack.encode(sorted(self._variables.items())))[:16]
+
+    def observe_subjects(self, subjects: Iterable[tuple[ObservationKind, str]]) -> list[Observation]:
+        """Return the observations of `subjects`, with one for all of LIBRARY_VARIABLES."""
+        distinct = set(subjects)
+        if patterns := {item for item in distinct if item[0] is ObservationKind.LIBRARY_VARIABLES}:
+            distinct -= patterns
+            distinct.add((ObservationKind.LIBRARY_VARIABLES, " ".join(sorted(name for _, name in patterns))))
+        return [
+            Observation(
+                kind, name, self.get_state(kind, name), self.signature if kind in VARIABLE_KINDS else b""
+            )
+            for kind, name in sorted(distinct)
+        ]
+
+    def get_state(self, kind: ObservationKind, subject: str) -> bytes:
+        if kind is ObservationKind.DISTRIBUTION:
+            return (environment.get_version(subject) or "").encode()
+        if kind is ObservationKind.MODULE:
+            return environment.hash_module(subject)
+        if kind is ObservationKind.PLUGINS:
+            plugins = environment.find_plugins(subject)
+            return hash_parts(msgspec.msgpack.encode(plugins)) if plugins else b""
+        names = sorted(self.select_read_variables(kind, subject, self._variables.keys()))
+        digests = (hash_parts(f"{name}={self._variables[name]}".encode())[:16] for name in names)
+        return msgspec.msgpack.encode(dict(zip(names, digests, strict=True)))
+
+    def select_read_variables(self, kind: ObservationKind, subject: str, names: Iterable[str]) -> set[str]:
+        """Return the `names` that a `subject` of VARIABLE_KINDS covers."""
+        if kind is ObservationKind.LIBRARY_VARIABLES:
+            patterns = subject.split()
+            prefixes = tuple(pattern[:-1] for pattern in patterns if pattern.endswith("*"))
+            return {name for name in names if name in patterns or name.startswith(prefixes)}
+        paths = find_binaries(subject, self._view)
+        paths += list_shared_libraries(paths, self._view.environ)
+        return {name for path in paths for name in select_variables(path, names)}
+
+    def describe_change(self, observation: Observation) -> str:
+        kind, subject = observation.kind, observation.subject
+        states = (observation.state, self.get_state(kind, subject))
+        if kind is ObservationKind.DISTRIBUTION:
+            return f"{subject} " + " -> ".join(version.decode() or "absent" for version in states)
+        if kind is ObservationKind.PLUGINS:
+            return f"plugins of {subject}"
+        if kind is ObservationKind.MODULE:
+            change = "changed" if all(states) else "removed" if states[0] else "installed"
+            return (
+                "installed packages" if subject == environment.ALL_MODULES else f"module {subject} {change}"
+            )
+        previous, present = (msgspec.msgpack.decode(state, type=dict[str, bytes]) for state in states)
+        return "environment variable " + ", ".join(list_changed_names(previous, present))
+
+
+def list_changed_names(previous: Mapping[str, object], present: Mapping[str, object]) -> list[str]:
+    return sorted({name for name, _ in previous.items() ^ present.items()})
+
+
+def find_binaries(subject: str, view: View) -> list[str]:
+    """Return the paths of the compiled files that `subject` names."""
+    name = subject.partition(" ")[2]
+    if subject.startswith(PACKAGE_PREFIX):
+        return [path for path in environment.list_module_files(name) if ".so" in os.path.basename(path)]
+    if subject.startswith(PROGRAM_PREFIX):
+        path = find_program(name, view.environ)
+    elif subject.startswith(LIBRARY_PREFIX):
+        path = find_library(name, view.environ)
+    else:
+        path = PathMapper(view).to_path(subject)
+    return [path] if path else []
+
+
+def pack_observations(observations: list[Observation]) -> Observation:
+    """Return one observation that holds if all of `observations` do. The tasks of a map share it."""
+    members = [Observation(item.kind, item.subject, item.state) for item in observations]
+    signature = max(item.signature for item in observations)
+    return Observation(ObservationKind.LIBRARIES, "", msgspec.msgpack.encode(members), signature)
+
+
+def unpack_observations(observation: Observation) -> list[Observation]:
+    """Invert `pack_observations`."""
+    return [
+        msgspec.structs.replace(item, signature=observation.signature)
+        if item.kind in VARIABLE_KINDS
+        else item
+        for item in msgspec.msgpack.decode(observation.state, type=list[Observation])
+    ]
+
+
+def find_required_versions(changes: Iterable[Observation]) -> dict[str, str]:
+    """Return this process's version, or "" for none, of each distribution behind a task's `changes`."""
+    names = set()
+    packed = (item for item in changes if item.kind is ObservationKind.LIBRARIES)
+    for item in (member for change in packed for member in unpack_observations(change)):
+        if item.kind is ObservationKind.DISTRIBUTION:
+            names.add(item.subject)
+        elif item.kind is ObservationKind.MODULE:
+            names.update(environment.get_providers(item.subject))
+        elif item.kind is ObservationKind.PLUGINS:
+            names.update(name for name, _ in environment.find_plugins(item.subject))
+    return {name: environment.get_version(name) or "" for name in sorted(names)}

@@ -1,0 +1,189 @@
+"""Failure catalogue S11, S13 and S14: what installed libraries import, read and keep."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from tests.support.notebooks import Project
+from tests.support.serialization import install_library, run_script
+
+OPTIONAL_IMPORT = "try:\n    from solver import k\nexcept ImportError:\n    k = 0\ndef get_value(): return k"
+LOOKUPS = {
+    "at_import": OPTIONAL_IMPORT,
+    "cached_import": (
+        "import functools, importlib\n@functools.cache\ndef get_value():\n"
+        "    try: return importlib.import_module('solver').k\n    except ImportError: return 0"
+    ),
+    "probe": "import importlib.util\nk = bool(importlib.util.find_spec('solver'))\ndef get_value(): return k",
+    "entry_points": (
+        "from importlib.metadata import entry_points\n"
+        "plugins = [item.load() for item in entry_points(group='solvers')]\ndef get_value(): return plugins"
+    ),
+    "name_convention": (
+        "import pkgutil\nnames = [item.name for item in pkgutil.iter_modules() if item.name == 'solver']\n"
+        "def get_value(): return names"
+    ),
+}
+STATEFUL_LIBRARY = """
+import functools, itertools
+factors, counter = [], itertools.count()
+class Model:
+    _offset = 0
+def calibrate(): Model._offset += 1; return Model._offset
+def draw(): return next(counter)
+"""
+# The body of a task that returns a different value if it ran before in its process.
+STATE_CHANGES = {
+    "call": "return stateful.calibrate()",
+    "iterator": "return stateful.draw()",
+    "container": "stateful.factors.append(1); return len(stateful.factors)",
+    "imported by name": "return __import__('STATEFUL'.lower()).calibrate()",
+    "class attribute": "xr.Dataset.seen = getattr(xr.Dataset, 'seen', 0) + 1; return xr.Dataset.seen",
+    "class of a value": "cls = type(xr.Dataset().coords); cls.seen = hasattr(cls, 'seen'); return cls.seen",
+    "audited container": "np.typecodes['All'] += '!'; return np.typecodes['All']",
+    "registry": "names = csv.list_dialects(); csv.register_dialect('semicolon', delimiter=';'); return names",
+    "native setting": "return csv.field_size_limit(csv.field_size_limit() + 1)",
+    "private setting": "day = calendar.firstweekday(); calendar.setfirstweekday(day + 1); return day",
+    "option": "return np.seterr(all='raise')",
+    "working directory": "os.chdir('..'); return len(os.getcwd())",
+    "umask": "return os.umask(0o077)",
+}
+
+
+@pytest.fixture
+def site_directory(tmp_path, monkeypatch):
+    directory = tmp_path / "site-packages"
+    directory.mkdir()
+    monkeypatch.setenv("PYTHONPATH", str(directory))
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    return directory
+
+
+@pytest.fixture
+def private_cluster(site_directory, create_cluster, monkeypatch):
+    cluster = create_cluster(stores=1, workers=1)
+    monkeypatch.setenv("RECELL_CLUSTER", str(cluster.cluster_file))
+    return cluster
+
+
+def test_s11_undeclared_dependencies_count_when_installed_or_upgraded(
+    tmp_path, site_directory, private_cluster
+):
+    for name, source in LOOKUPS.items():
+        install_library(site_directory, name, "1.0", source)
+    cells = [f"import recell, {', '.join(LOOKUPS)}", OPTIONAL_IMPORT + "\nprint(k)"]
+    for name in LOOKUPS:
+        call = f"{name}.get_value()"
+        cells += [
+            f"print({call})",
+            f"print(recell.task(lambda _: COUNT('') and {call}).map([1, 2]).result())",
+        ]
+    project = Project(tmp_path)
+    project.check(cells)
+    install_library(site_directory, "unrelated", "1.0")
+    project.check(cells, executed=[1, len(cells) - 1, len(cells)])
+    for version in (1, 2):
+        install_library(site_directory, "solver", version, f"k = {version}")
+        (site_directory / f"solver-{version}.dist-info/entry_points.txt").write_text(
+            "[solvers]\na = solver:k"
+        )
+        project.check(cells)
+
+
+def test_s11_module_without_metadata_counts_by_content(tmp_path, site_directory, cluster):
+    project = Project(tmp_path)
+    for value in (1, 2):
+        (site_directory / "copied.py").write_text(f"k = {value}")
+        project.check(["import copied", "print(copied.k)"], executed=[1, 2])
+
+
+def test_s11_local_plugin_counts_for_later_cells(tmp_path, site_directory, cluster):
+    install_library(site_directory, "regrid", "1.0", OPTIONAL_IMPORT)
+    project = Project(tmp_path)
+    for value in (1, 2):
+        project.write_file("solver.py", f"k = {value}")
+        project.check(["import regrid", "print(regrid.get_value())"])
+
+
+def test_s11_task_needs_a_worker_with_the_same_optional_dependencies(
+    tmp_path, site_directory, private_cluster
+):
+    install_library(site_directory, "regrid", "1.0", OPTIONAL_IMPORT)
+    install_library(tmp_path / "client/site-packages", "solver", "1.0", "k = 1")
+    project = Project(tmp_path)
+    project.environment["PYTHONPATH"] = f"{site_directory}:{tmp_path}/client/site-packages"
+    script = """
+        import recell, regrid
+        try: print(recell.task(lambda: regrid.get_value()).submit().result())
+        except recell.TaskError as error: print(error)
+    """
+    assert "solver is not installed, expected 1.0" in run_script(project, script)
+
+
+def test_s14_variables_that_libraries_read_at_import_rerun(tmp_path, site_directory, private_cluster):
+    sources = {
+        "named": "import os\nk = os.environ.setdefault('METHOD', 'default')",
+        "scanned": "import os\nk = [item for item in os.environ.items() if item[0].startswith('SCANNED_')]",
+    }
+    cells = ["import recell, named, scanned"]
+    for name, source in sources.items():
+        install_library(site_directory, name, "1.0", source)
+        cells += [f"print({name}.k)", f"print(recell.task(lambda: COUNT('') and {name}.k).submit().result())"]
+    project = Project(tmp_path)
+    project.check(cells)
+    project.environment["UNRELATED"] = "1"
+    project.check(cells, executed=[])
+    project.environment["METHOD"] = "bilinear"
+    assert "environment variable METHOD" in project.check(cells, executed=[1, 2, 3]).get_reason(2)
+    project.environment["SCANNED_ORDER"] = "2"
+    project.check(cells, executed=[1, 4, 5])
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="cc is not installed")
+def test_s14_compiled_library_reads_variables_and_keeps_state(tmp_path, site_directory, private_cluster):
+    source = (
+        '#include <stdlib.h>\nint count; int get_value(void) { return atoi(getenv("SCENARIO")) + count++; }'
+    )
+    (site_directory / "model").mkdir()
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", site_directory / "model/core.so"]
+    subprocess.run(command, input=source, text=True, check=True)
+    install_library(
+        site_directory, "model", "1.0", "import ctypes\ncore = ctypes.CDLL(__path__[0] + '/core.so')"
+    )
+    (site_directory / "model.py").rename(site_directory / "model/__init__.py")
+    project = Project(tmp_path)
+    script = (
+        "import recell, model\nprint(recell.task(lambda _: model.core.get_value()).map(range(3)).result())"
+    )
+    for value in (10, 20):
+        project.environment["SCENARIO"] = str(value)
+        assert run_script(project, script) == f"{[value] * 3}\n"
+
+
+def test_library_state_does_not_reach_later_tasks(tmp_path, site_directory, private_cluster):
+    install_library(site_directory, "stateful", "1.0", STATEFUL_LIBRARY)
+    script = "import calendar, csv, os, recell, stateful, numpy as np, xarray as xr\n"
+    for name, body in STATE_CHANGES.items():
+        script += f"def change(_): {body}\n"
+        script += "results = recell.task(change).map(range(4)).result()\n"
+        script += f"if results != results[:1] * 4: print({name!r}, results)\n"
+    assert run_script(Project(tmp_path), script) == ""
+
+
+def test_tasks_that_change_no_library_state_share_a_process(tmp_path, site_directory, private_cluster):
+    install_library(site_directory, "stateful", "1.0", STATEFUL_LIBRARY)
+    script = """
+        import os, recell, stateful, numpy as np, pandas as pd, xarray as xr
+        xr.Dataset({"t": ("x", [1.0])}).to_netcdf("t.nc")
+        def read(_):
+            from scipy import ndimage
+            with xr.open_dataset(os.path.join(".", "t.nc")) as dataset:
+                values = np.sqrt(dataset.t)
+            values.name = "root"
+            pd.concat([values.to_series()]).mean()
+            return os.getpid()
+        functions = [read, lambda _: len(stateful.factors) + os.getpid()]
+        print(max(len(set(recell.task(function).map(range(12)).result())) for function in functions))
+    """
+    assert int(run_script(Project(tmp_path), script)) <= 3

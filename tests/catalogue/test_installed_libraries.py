@@ -106,19 +106,24 @@ def test_s11_local_plugin_counts_for_later_cells(tmp_path, site_directory, clust
         project.check(["import regrid", "print(regrid.get_value())"])
 
 
-def test_s11_task_needs_a_worker_with_the_same_optional_dependencies(
-    tmp_path, site_directory, private_cluster
+def test_s11_tasks_move_to_a_worker_with_the_same_optional_dependencies(
+    tmp_path, site_directory, create_cluster, monkeypatch
 ):
     install_library(site_directory, "regrid", "1.0", OPTIONAL_IMPORT)
-    install_library(tmp_path / "client/site-packages", "solver", "1.0", "k = 1")
+    install_library(tmp_path / "extended/site-packages", "solver", "1.0", "k = 1")
+    extended_path = f"{site_directory}:{tmp_path}/extended/site-packages"
+    cluster = create_cluster(stores=1, workers=2)
+    cluster.kill_nodes("worker-1")
+    monkeypatch.setenv("PYTHONPATH", extended_path)
+    cluster.start_nodes("worker-1")
     project = Project(tmp_path)
-    project.environment["PYTHONPATH"] = f"{site_directory}:{tmp_path}/client/site-packages"
     script = """
-        import recell, regrid
-        try: print(recell.task(lambda: regrid.get_value()).submit().result())
-        except recell.TaskError as error: print(error)
+        import recell, regrid, time
+        print(set(recell.task(lambda _: time.sleep(0.02) or regrid.get_value()).map(range(40)).result()))
     """
-    assert "solver is not installed, expected 1.0" in run_script(project, script)
+    for expected, path in enumerate([str(site_directory), extended_path]):
+        project.environment |= {"PYTHONPATH": path, "RECELL_CLUSTER": str(cluster.cluster_file)}
+        assert run_script(project, script) == f"{{{expected}}}\n"
 
 
 def test_s14_variables_that_libraries_read_at_import_rerun(tmp_path, site_directory, private_cluster):

@@ -310,7 +310,7 @@ def test_random_events_give_each_call_one_outcome(driver, seed):
             case 3:
                 driver.queue.release_claims(worker, [task_id])
             case 4:
-                driver.queue.reclaim_tasks(worker, [task_id])
+                driver.queue.reclaim_tasks(worker, {task_id: driver.batch_count << 32})
             case 5:
                 seen_task_ids += driver.pull_tasks(worker, size=3)
             case _:

@@ -109,6 +109,62 @@ def test_append_repeated_after_a_lost_worker_fails_the_call(create_client):
     assert script.returncode == 1
 
 
+GATED_APPEND = """
+    @recell.task(cache={cache})
+    def append_index(index):
+        if {opens_first}:
+            open("series.txt", "a").close()
+        wait_for_gate(0)
+        with open("series.txt", "a") as file:
+            file.write(str(index))
+
+    append_index.map(range({count})).result()
+"""
+
+
+@pytest.mark.parametrize("cache", [True, False])
+def test_queue_failover_appends_running_and_queued_calls_once(create_client, cache):
+    cluster, client = create_client(stores=1, workers=1)
+    script = client.start_script(GATED_APPEND.format(cache=cache, opens_first=cache, count=5))
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.kill_nodes("store-0")
+    client.open_gate()
+    cluster.start_nodes("store-0")
+    read_output(script)
+    assert sorted((client.directory / "series.txt").read_text()) == list("01234")
+
+
+def test_attempt_that_opened_a_file_without_modifying_it_is_retried(cluster, tmp_path):
+    source = """
+        @recell.task(retries=1)
+        def append_on_retry():
+            with open("series.txt", "a") as file:
+                if not os.path.exists("signals/gate"):
+                    open("signals/gate", "w").close()
+                    raise ValueError("first attempt")
+                file.write("1")
+
+        append_on_retry.submit().result()
+    """
+    read_output(Client(cluster, tmp_path).start_script(source))
+    assert (tmp_path / "series.txt").read_text() == "1"
+
+
+def test_expired_attempt_that_had_not_opened_its_file_never_appends(create_client):
+    cluster, client = create_client(stores=1, workers=2)
+    cluster.kill_nodes("worker-1")
+    script = client.start_script(GATED_APPEND.format(cache=True, opens_first=False, count=1))
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.pause_node("worker-0")
+    cluster.start_nodes("worker-1")
+    client.open_gate()
+    read_output(script)
+    cluster.resume_node("worker-0")
+    os.kill(cluster.get_pid("worker-0"), signal.SIGTERM)
+    wait_until(lambda: cluster.get_pid("worker-0") is None)
+    assert (client.directory / "series.txt").read_text() == "0"
+
+
 def test_c27_paused_worker_cannot_replace_the_first_committed_result(create_client):
     cluster, client = create_client(stores=1, workers=2)
     cluster.kill_nodes("worker-1")

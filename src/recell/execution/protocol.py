@@ -78,8 +78,6 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
 
     `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
     package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
-    `modified_in_place` has the index of each volatile call that appended to or updated a file, and whether
-    an earlier attempt of it was lost with its worker.
     """
 
     batch_id: int
@@ -88,7 +86,6 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     blocked_reason: str = ""
     has_environment_mismatch: bool = False
     error: bytes = b""
-    modified_in_place: dict[int, bool] = {}
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
@@ -215,7 +212,8 @@ PULL = Method("queue.pull", PullRequest, None)
 GET_GROUP = Method("queue.get_group", GroupId, bytes)
 COMPLETE = Method("queue.complete", Completion, None)
 RELEASE = Method("queue.release", list[TaskId], None)
-RECLAIM = Method("queue.reclaim", list[TaskId], None)
+RECLAIM = Method("queue.reclaim", dict[TaskId, int], None)
+"""Names each task with the id of the call for which it was leased."""
 SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])

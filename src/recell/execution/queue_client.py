@@ -170,8 +170,6 @@ class QueueClient:
         batch.running_count = update.running_count
         self._windows[submission.group.id].record_progress(started_count, len(indexes))
         self._fill_window(submission.group.id)
-        if update.modified_in_place:
-            submission.fail_repeated_modifications(outcomes, update.modified_in_place)
         if indexes:
             batch.indexes.difference_update(indexes)
             submission.pending_count -= len(indexes)
@@ -212,8 +210,6 @@ class QueueClient:
         batches = list(filter(self._is_active, batches))
         self._withdraw_batches(batches, interrupt=False)
         for batch in batches:
-            if batch.connection is not None:
-                batch.submission.resubmitted_indexes |= batch.indexes
             self._background.start_task(self._resubmit_calls(batch.submission, batch.indexes, error))
 
     async def _resubmit_calls(self, submission: Submission, indexes: set[int], error: RecellError) -> None:

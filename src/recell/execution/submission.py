@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
-from recell.execution.messages import Call, Failed, Failure, Outcomes, TaskGroup
+from recell.execution.messages import Call, Outcomes, TaskGroup
 from recell.execution.protocol import EncodedGroup
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
@@ -46,7 +46,6 @@ class Submission(msgspec.Struct, eq=False):
     batches: dict[int, RoutedBatch] = {}
     failure_time: float | None = None
     blockage_time: float | None = None
-    resubmitted_indexes: set[int] = set()
     notices: set[str] = set()
 
     @property
@@ -58,21 +57,6 @@ class Submission(msgspec.Struct, eq=False):
         if self.on_notice and notice not in self.notices:
             self.notices.add(notice)
             self.on_notice(notice)
-
-    def fail_repeated_modifications(self, outcomes: Outcomes, modified_in_place: dict[int, bool]) -> None:
-        """Turn each in-place modification that a lost attempt may already have made into a failure."""
-        repeated = {
-            index
-            for index, was_lost in modified_in_place.items()
-            if was_lost or index in self.resubmitted_indexes
-        }
-        failure = Failure(
-            f"Task {self.group.name} modified a file in place, and was started again after a node failure, "
-            "so the change may have been applied twice. Check the file before running it again. "
-            "If the file is a log, put its directory in RECELL_IGNORE_PATHS"
-        )
-        outcomes.volatile = [outcome for outcome in outcomes.volatile if outcome.index not in repeated]
-        outcomes.failed += [Failed(index, failure) for index in sorted(repeated)]
 
     def cancel(self) -> None:
         """Deliver nothing more, and stop the tasks for which no other call waits."""

@@ -23,6 +23,7 @@ from recell.tracing.import_hooks import call_after_import
 from recell.tracing.policy import PathPolicy
 from recell.tracing.recorder import Recorder
 from recell.tracing.scope import Mode, ThreadModes, is_recording, make_absolute, suspend_tracing
+from recell.tracing.update_gate import UpdateGate
 
 # Packages whose extension modules open files only through Python or through an adapter below.
 _ACCOUNTED_PACKAGES = frozenset(
@@ -60,7 +61,8 @@ _FLAGS_BY_MODE = {
 class AuditBackend:
     """Feeds a recorder in this process. Audit hooks cannot be removed, so create at most one."""
 
-    def __init__(self) -> None:
+    def __init__(self, gate: UpdateGate | None) -> None:
+        self._gate = gate
         self.thread_modes: ThreadModes = collections.defaultdict(int)
         self._lock = threading.RLock()
         self._recorder: Recorder | None = None
@@ -98,7 +100,7 @@ class AuditBackend:
         self._needs_staging = bool(staging_prefix)
 
     def begin_observation(self, number: int) -> None:
-        self._recorder = Recorder(self._policy)
+        self._recorder = Recorder(self._policy, gate=self._gate)
 
     def end_observation(self) -> AccessLog | None:
         with self._lock:

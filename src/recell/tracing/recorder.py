@@ -29,6 +29,7 @@ from recell.tracing.paths import (
 )
 from recell.tracing.policy import PathPolicy
 from recell.tracing.programs import uses_file_times
+from recell.tracing.update_gate import UpdateGate
 
 _PATH_NOTE_KINDS = (NoteKind.READ, NoteKind.PROBE, NoteKind.LINK, NoteKind.GLOB, NoteKind.ANCHOR)
 _DNS_PORT = 53
@@ -44,13 +45,16 @@ class Recorder:
     is not an input.
     """
 
-    def __init__(self, policy: PathPolicy, staging_directory: str = "") -> None:
+    def __init__(
+        self, policy: PathPolicy, staging_directory: str = "", gate: UpdateGate | None = None
+    ) -> None:
         self.policy = policy
         self.overlay = Overlay(staging_directory)
         self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
         self.log = AccessLog()
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
+        self._gate = gate
         self.signatures_before_update: dict[str, bytes] = {}
         self._first_statuses: dict[str, os.stat_result] = {}
         self._is_overwriting: dict[str, bool] = {}
@@ -197,6 +201,9 @@ class Recorder:
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
                 self.record_read(path)
+            if self._gate:
+                self._gate.wait_for_permission()
+                self._gate = None
             self.signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
         return None
 

@@ -25,6 +25,7 @@ from recell.tracing.policy import PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
 from recell.tracing.seccomp.backend import SeccompBackend
 from recell.tracing.seccomp.launcher import Supervisor
+from recell.tracing.update_gate import UpdateGate
 
 _EMPTY_LOG = AccessLog()
 
@@ -99,7 +100,7 @@ class Tracer:
 _tracer: Tracer | None = None
 
 
-def start_tracer(supervisor: Supervisor | None = None) -> Tracer:
+def start_tracer(supervisor: Supervisor | None = None, gate: UpdateGate | None = None) -> Tracer:
     """Return this process's tracer, starting it on the first call.
 
     It observes the calling thread and the threads and processes that descend from it, for as long as
@@ -108,7 +109,7 @@ def start_tracer(supervisor: Supervisor | None = None) -> Tracer:
     """
     global _tracer
     if _tracer is None:
-        _tracer = _create_tracer(supervisor)
+        _tracer = _create_tracer(supervisor, gate)
     return _tracer
 
 
@@ -128,7 +129,7 @@ def install_hooks() -> None:
     install_identity_hooks()
 
 
-def _create_tracer(supervisor: Supervisor | None) -> Tracer:
+def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tracer:
     install_hooks()
     choice = os.environ.get("RECELL_TRACER") or "seccomp"
     if choice not in ("seccomp", "audit"):
@@ -139,12 +140,12 @@ def _create_tracer(supervisor: Supervisor | None) -> Tracer:
             raise OSError("RECELL_TRACER is 'audit'")
         if supervisor is None or not supervisor.is_running():
             supervisor = Supervisor.start()
-        backend = SeccompBackend(supervisor)
+        backend = SeccompBackend(supervisor, gate)
         tracer = Tracer(backend, supervisor.staging_root)
     except OSError as error:
         from recell.tracing.audit import AuditBackend
 
-        backend = AuditBackend()
+        backend = AuditBackend(gate)
         tracer = Tracer(backend, os.devnull, str(error))
     state.thread_modes = backend.thread_modes
     state.send_note = backend.send_note

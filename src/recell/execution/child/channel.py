@@ -52,10 +52,11 @@ class Descriptors(NamedTuple):
 
     The process takes one byte from the `tokens` pipe before each task, so the worker revokes unstarted
     tasks atomically by draining it. It appends each TaskRecord to the `spool` file, which does not wake
-    the worker, but survives a crash and can be read while a later task runs.
+    the worker, but survives a crash and can be read while a later task runs. `updates` is its UpdateGate.
     """
 
     connection: int
+    updates: int
     tokens: int
     spool: int
     stdout: int

@@ -41,6 +41,7 @@ from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
+from recell.tracing.update_gate import UpdateGate
 from recell.tracing.view import apply_view
 
 # Reading the generators' state costs as much as a no-op task. It is read after a group's first task,
@@ -62,7 +63,7 @@ class TaskLoop:
         self._connection = socket.socket(fileno=descriptors.connection)
         self._store = WorkerStore(self._connection)
         self._output = OutputCapture(descriptors.stdout, descriptors.stderr)
-        self._tracer = start_tracer(supervisor)
+        self._tracer = start_tracer(supervisor, UpdateGate(descriptors.updates, os.getpid()))
         self._library_path = list(sys.path)
         self._initial_directory = os.getcwd()
         self._preloaded_module_count = len(sys.modules)

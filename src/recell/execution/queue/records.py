@@ -64,7 +64,8 @@ class TaskSet(msgspec.Struct, eq=False):
     """Tasks that have the same history and whose calls are in the same batches.
 
     `lookup` is the only one that may end CHECKING, because an earlier one may have missed an entry.
-    `owner` is the waiter whose group and view the claimant received.
+    `owner` is the waiter whose group and view the claimant received. While a failover or a reconnect
+    separates the claim from its calls, `owner_call_ids` identifies them.
     """
 
     ids: dict[TaskId, None]
@@ -73,9 +74,16 @@ class TaskSet(msgspec.Struct, eq=False):
     lookup: Lookup | None = None
     claimant: "WorkerRecord | None" = None
     owner: Waiter | None = None
+    owner_call_ids: dict[TaskId, int] | None = None
     failure_count: int = 0
     crash_count: int = 0
     lost_worker_count: int = 0
+
+    def restore_owner(self) -> None:
+        if (call_ids := self.owner_call_ids) and self.owner is None:
+            for waiter in self.waiters:
+                if all(call.id == call_ids[task_id] for task_id, call in waiter.calls.items()):
+                    self.owner = waiter
 
     def get_gc_epoch(self) -> int:
         return max((waiter.batch.gc_epoch for waiter in self.waiters), default=0)

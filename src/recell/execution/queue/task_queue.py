@@ -211,13 +211,15 @@ class TaskQueue:
                 self.costs.discard_cost(tasks.owner.batch.lane.group.id)
             self._restart_tasks(tasks)
 
-    def reclaim_tasks(self, peer: Hashable, task_ids: Sequence[TaskId]) -> None:
+    def reclaim_tasks(self, peer: Hashable, call_ids: dict[TaskId, int]) -> None:
         """Record that `peer` is running tasks that it claimed before a failover or a reconnect."""
         if worker := self.workers.get(peer):
-            self.table.create_tasks(task_ids)
-            for tasks in self.table.select_tasks(task_ids):
+            self.table.create_tasks(call_ids)
+            for tasks in self.table.select_tasks(call_ids):
                 if tasks.state is not _CLAIMED:
                     self._claim_tasks(tasks, worker, owner=None)
+                    tasks.owner_call_ids = call_ids
+                    tasks.restore_owner()
 
     def select_awaited(self, peer: Hashable, task_ids: Iterable[TaskId]) -> list[TaskId]:
         """Return the tasks that `peer` still claims on behalf of a call that still waits."""
@@ -344,14 +346,11 @@ class TaskQueue:
         """Answer the owner, and give every other call an execution of its own."""
         if owner := task.owner:
             index = owner.get_index(result.task_id)
-            if result.has_modified_in_place:
-                self._outbox.get_update(owner.batch).modified_in_place[index] = task.lost_worker_count > 0
             self._answer_waiter(owner).volatile.append(Volatile(index, result.entry, result.reasons))
         self.table.set_state(task, _FINISHED)
         for waiter in list(task.waiters):
             call = waiter.calls[result.task_id]
             self._add_calls(waiter.batch, {get_unique_task_id(call): call})
-            self.table.sets[get_unique_task_id(call)].lost_worker_count = task.lost_worker_count
             self._remove_waiter(waiter)
 
     def _record_failure(self, task: TaskSet, failure: TaskFailure) -> None:
@@ -384,6 +383,7 @@ class TaskQueue:
     def _deliver_entries(
         self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
     ) -> None:
+        self.table.set_state(tasks, _FINISHED)
         is_attributed = False
         for waiter in list(tasks.waiters):
             executed = not is_attributed and waiter.batch.lane.group.id == group_id
@@ -393,7 +393,6 @@ class TaskQueue:
                 Saved(call.id - first_id, entries_by_id[task_id], executed)
                 for task_id, call in waiter.calls.items()
             ]
-        self.table.set_state(tasks, _FINISHED)
 
     def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:
         """Fail the calls that share the group of `owner`. In another view the tasks may succeed."""

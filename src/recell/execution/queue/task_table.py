@@ -48,7 +48,8 @@ class TaskTable:
             _uncount_calls(waiter)
         if tasks.claimant is not None:
             del tasks.claimant.claims[tasks]
-        tasks.state, tasks.claimant, tasks.owner, tasks.lookup = state, claimant, None, None
+        tasks.state, tasks.claimant = state, claimant
+        tasks.owner = tasks.owner_call_ids = tasks.lookup = None
         if claimant is not None:
             claimant.claims[tasks] = None
         for waiter in tasks.waiters:
@@ -61,6 +62,7 @@ class TaskTable:
     def add_waiter(self, batch: Batch, tasks: TaskSet, calls: dict[TaskId, Call]) -> None:
         self.call_count += len(calls)
         _count_calls(_link_waiter(batch, tasks, calls))
+        tasks.restore_owner()
 
     def remove_waiter(self, waiter: Waiter) -> None:
         self.call_count -= len(waiter.calls)
@@ -68,6 +70,7 @@ class TaskTable:
         del waiter.tasks.waiters[waiter], waiter.batch.waiters[waiter]
         if waiter.tasks.owner is waiter:
             waiter.tasks.owner = None
+            waiter.tasks.owner_call_ids = {task_id: call.id for task_id, call in waiter.calls.items()}
 
     def _split_tasks(self, tasks: TaskSet, ids: dict[TaskId, None]) -> TaskSet:
         """Return a set of just `ids`, which are all in `tasks`."""

@@ -89,6 +89,12 @@ class LeaseRun:
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
         return await self._resources.store.serve_request(request, self._report.uploads)
 
+    async def authorize_update(self) -> bool:
+        if self._process:
+            self._collect_records(self._process)
+        task_ids = self._lease.task_ids
+        return not task_ids or await self._resources.links.authorize_update(task_ids[0])
+
     async def _fetch_inputs(self) -> dict[Content, channel.LocalContent]:
         """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_INPUT_SIZE."""
         while True:
@@ -139,11 +145,12 @@ class LeaseRun:
     async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""
         timeout, memory_limit = self._group.definition.timeout, self._resources.memory_limit
-        task_start_time = self._loop.time()
+        task_start_time, finished_count = self._loop.time(), self._finished_count
         while not (await asyncio.wait([process.idle], timeout=LIMIT_CHECK_INTERVAL))[0]:
             now = self._loop.time()
-            if self._collect_records(process):
-                task_start_time = now
+            self._collect_records(process)
+            if self._finished_count > finished_count:
+                task_start_time, finished_count = now, self._finished_count
             reason = ""
             if timeout and now - task_start_time > timeout:
                 reason = f"exceeded its timeout of {timeout:g} s"

@@ -29,6 +29,9 @@ class BatchListener(Protocol):
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse: ...
 
+    async def authorize_update(self) -> bool:
+        """Return whether the running task may open a file for update. If not, kill its process."""
+
 
 class TaskProcess:
     """Forks a process, which then runs one batch at a time.
@@ -52,8 +55,12 @@ class TaskProcess:
         os.set_blocking(self._token_reader, False)
         self._spool, self._stdout, self._stderr = (_create_anonymous_file() for _ in range(3))
         connection, remote = socket.socketpair()
+        updates, remote_updates = socket.socketpair()
         shared = map(os.dup, (self._token_reader, self._spool, self._stdout, self._stderr))
-        self._number, self._exit = fork_client.fork_process(channel.Descriptors(remote.detach(), *shared))
+        descriptors = channel.Descriptors(remote.detach(), remote_updates.detach(), *shared)
+        self._number, self._exit = fork_client.fork_process(descriptors)
+        self._update_task = asyncio.create_task(self._serve_update_gate(updates))
+        self._update_task.add_done_callback(lambda _: updates.close())
         self._reader_task = asyncio.create_task(self._read_messages(connection))
 
     def start_batch(self, group_id: GroupId, batch: channel.RunBatch, listener: BatchListener) -> None:
@@ -113,6 +120,7 @@ class TaskProcess:
     def kill(self) -> None:
         self.is_reusable = False
         self.fork_client.kill_process(self._number)
+        self._update_task.cancel()
 
     def close(self) -> None:
         self.kill()
@@ -137,6 +145,14 @@ class TaskProcess:
             self._set_idle()
         finally:
             self._writer.close()
+
+    async def _serve_update_gate(self, updates: socket.socket) -> None:
+        updates.setblocking(False)
+        with contextlib.suppress(ConnectionError):
+            while await asyncio.get_running_loop().sock_recv(updates, 1):
+                if self._listener and not await self._listener.authorize_update():
+                    return
+                updates.send(b"\0")
 
     async def _handle_message(self, message: channel.ProcessMessage) -> None:
         if isinstance(message, channel.Started):

@@ -30,6 +30,7 @@ from recell.tracing.seccomp.protocol import (
     Collect,
     Configure,
 )
+from recell.tracing.update_gate import UpdateGate
 
 _LOG_DECODER = msgspec.msgpack.Decoder(AccessLog)
 
@@ -41,11 +42,11 @@ class SupervisorExitedError(RecellError):
 class SeccompBackend:
     """Filters the calling thread. Raises OSError, with no filter installed, if tracing cannot work."""
 
-    def __init__(self, supervisor: Supervisor) -> None:
+    def __init__(self, supervisor: Supervisor, gate: UpdateGate | None) -> None:
         kernel.check_support()
         kernel.allow_memory_access(supervisor.process.pid)
         self._supervisor = supervisor
-        self._channel = _open_channel(supervisor)
+        self._channel = _open_channel(supervisor, gate)
         # The supervisor proves that it can read this process's memory before the filter depends on it.
         self._channel.send_message(msgspec.msgpack.encode([os.getpid(), id(self)]))
         if (reply := self._channel.receive_message()) != SUCCESS:
@@ -102,12 +103,15 @@ class SeccompBackend:
         return reply
 
 
-def _open_channel(supervisor: Supervisor) -> Channel:
+def _open_channel(supervisor: Supervisor, gate: UpdateGate | None) -> Channel:
     connection, remote_connection = socket.socketpair()
     memory_descriptor = os.memfd_create("recell-tracing")
     os.ftruncate(memory_descriptor, SHARED_MEMORY_SIZE)
     channel = Channel(connection, memory_descriptor)
-    _send_descriptors(supervisor.connection, [remote_connection.detach(), memory_descriptor])
+    gate_descriptors = [os.dup(gate.descriptor)] if gate else []
+    _send_descriptors(
+        supervisor.connection, [remote_connection.detach(), memory_descriptor, *gate_descriptors]
+    )
     return channel
 
 

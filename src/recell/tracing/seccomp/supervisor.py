@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import socket
+import weakref
 
 import msgspec
 
@@ -20,6 +21,7 @@ from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.kernel import Listener
 from recell.tracing.seccomp.protocol import NOTE_PREFIX, SUCCESS, TOUCHED, Channel, Collect, Configure
 from recell.tracing.seccomp.update_journal import UpdateJournal
+from recell.tracing.update_gate import UpdateGate
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Configure | Collect)
 _PATH_CACHE_LENGTH = 1024
@@ -29,7 +31,10 @@ _REDUNDANT_COMPONENT = re.compile(r"/\.{0,2}(/|$)")
 class _Tracee:
     """One traced process and its descendants. Raises OSError if the handshake fails."""
 
-    def __init__(self, connection_descriptor: int, memory_descriptor: int, staging_root: str) -> None:
+    def __init__(self, descriptors: list[int], staging_root: str) -> None:
+        connection_descriptor, memory_descriptor, *gate_descriptors = descriptors
+        for descriptor in gate_descriptors:
+            weakref.finalize(self, os.close, descriptor)
         self.channel = Channel(socket.socket(fileno=connection_descriptor), memory_descriptor)
         os.close(memory_descriptor)
         process_id, address = msgspec.msgpack.decode(self.channel.receive_message())
@@ -45,6 +50,7 @@ class _Tracee:
         self.listener = Listener(descriptors[0])
         self._handler: SyscallHandler | None = None
         self._handler_number = 0
+        self._gate = UpdateGate(gate_descriptors[0], process_id) if gate_descriptors else None
         self._update_journal = UpdateJournal(staging_root, process_id)
 
     def answer_notification(self) -> None:
@@ -111,7 +117,9 @@ class _Tracee:
         if self._handler is None or observation_number != self._handler_number:
             self._handler_number = observation_number
             prefix = self._configuration.staging_prefix
-            recorder = Recorder(self._configuration.policy, prefix and f"{prefix}{observation_number}")
+            recorder = Recorder(
+                self._configuration.policy, prefix and f"{prefix}{observation_number}", self._gate
+            )
             self._handler = SyscallHandler(recorder, self.listener, self.channel.thread_modes)
             with contextlib.suppress(ConnectionError):
                 self.channel.send_message(TOUCHED)
@@ -149,11 +157,11 @@ class _EventLoop:
                     continue
 
     def _attach_tracee(self) -> None:
-        descriptors = socket.recv_fds(self._attach_socket, 1, 2)[1]
+        descriptors = socket.recv_fds(self._attach_socket, 1, 3)[1]
         if not descriptors:
             self._close_descriptor(self._attach_socket.detach())
             return
-        tracee = _Tracee(descriptors[0], descriptors[1], self._staging_root)
+        tracee = _Tracee(descriptors, self._staging_root)
         for descriptor in (tracee.listener.descriptor, tracee.channel.connection.fileno()):
             self._tracees[descriptor] = tracee
             self._poller.register(descriptor, select.POLLIN)

@@ -80,6 +80,7 @@ class QueueLinks:
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
         self._claims: dict[TaskId, _Claim] = {}
         self._regranted: set[TaskId] = set()
+        pool.list_relays = store.list_relays
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.GRANT, self._handle_grant)
         pool.register(protocol.REVOKE, lambda task_ids, _: listener.on_revocation(set(task_ids)))

@@ -50,10 +50,11 @@ def start_nodes(workload):
 @main.command("beacon")
 @click.argument("receivers", nargs=-1)
 @click.option("--port", default=7400)
+@click.option("--interval", default=0.1, help="Seconds between beacons; closer events stay unordered.")
 @click.pass_context
-def run_beacon(context, receivers, port):
+def run_beacon(context, receivers, port, interval):
     """Record the order of events across machines. A machine with users lists every host as RECEIVERS."""
-    exchange_beacons(context.obj.history, context.meta["host"], receivers, port)
+    exchange_beacons(context.obj.history, context.meta["host"], receivers, port, interval)
 
 
 @main.command("users")

@@ -14,8 +14,6 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
 
-BEACON_INTERVAL = 0.1
-
 
 @dataclasses.dataclass(frozen=True)
 class History:
@@ -67,8 +65,10 @@ def read_events(path: Path) -> Iterator[Event]:
             yield Event(host, offset, sizes, fields)
 
 
-def exchange_beacons(history: History, host: str, receivers: Sequence[str], port: int) -> NoReturn:
-    """Send the size of `history` to `receivers` over UDP, and record the sizes that arrive."""
+def exchange_beacons(
+    history: History, host: str, receivers: Sequence[str], port: int, interval: float
+) -> NoReturn:
+    """Every `interval` seconds, send the size of `history` to `receivers` over UDP, and record theirs."""
     history.append("beacon", host=host, sizes={})
     with socket.socket(type=socket.SOCK_DGRAM) as channel:
         channel.bind(("", port))
@@ -84,4 +84,4 @@ def exchange_beacons(history: History, host: str, receivers: Sequence[str], port
                     sizes |= json.loads(channel.recv(1024))
             if sizes:
                 history.append("beacon", host=host, sizes=sizes)
-            time.sleep(BEACON_INTERVAL)
+            time.sleep(interval)

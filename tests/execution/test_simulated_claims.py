@@ -8,7 +8,7 @@ import pytest
 
 from recell.cluster.store_client import StoreClient
 from recell.execution.messages import Call, TaskGroup
-from recell.execution.protocol import TaskResult, WorkerInfo
+from recell.execution.protocol import TaskResult, VolatileResult, WorkerInfo
 from recell.execution.queue_client import QueueClient
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
@@ -44,21 +44,24 @@ class Workload:
         client.retry_timeout = float("inf")
         return client
 
+    async def run_task(self, task_id, links):
+        self.execution_counts[task_id] += 1
+        await asyncio.sleep(TASK_DURATION)
+        return TaskResult(task_id, Entry(b"", b"\0" + self.cluster.random.randbytes(8)))
+
+    def record_outcomes(self, calls, outcomes):
+        self.errors += outcomes.failed
+
     async def start_worker(self, name):
         client = await self.connect_client(name)
         process = client.pool.process
         running = []
 
         async def run_lease(lease):
-            self.execution_counts.update(lease.task_ids)
-            await asyncio.sleep(TASK_DURATION)
+            attempts = [await self.run_task(task_id, links) for task_id in lease.task_ids]
             running.remove(lease)
             request_leases()
-            results = [
-                TaskResult(key, Entry(b"", b"\0" + self.cluster.random.randbytes(8)))
-                for key in lease.task_ids
-            ]
-            await links.complete_attempts(lease.group_id, 0, results)
+            await links.complete_attempts(lease.group_id, 0, list(filter(None, attempts)))
 
         def start_lease(lease, queue):
             running.append(lease)
@@ -68,7 +71,7 @@ class Workload:
             links.request_leases(1 - len(running))
 
         pool = type(client.pool)(self.cluster.network, process, Identity(name, "worker"))
-        listener = QueueListener(start_lease, lambda task_ids: None, request_leases)
+        listener = QueueListener(start_lease, lambda task_ids: links.release_claims(task_ids), request_leases)
         links = QueueLinks(client, pool, WorkerInfo(name, 1, {}), listener, self.cluster.random)
         process.spawn(links.run())
         return process
@@ -79,7 +82,7 @@ class Workload:
         answered = set()
 
         def receive_outcomes(outcomes):
-            self.errors += outcomes.failed
+            self.record_outcomes(calls, outcomes)
             for saved in outcomes.saved:
                 if (
                     saved.index in answered
@@ -88,7 +91,7 @@ class Workload:
                     self.errors.append(saved)
                 answered.add(saved.index)
 
-        submit = QueueClient(client).submit
+        submit = QueueClient(client, generator=self.cluster.random).submit
         self.submissions.append(
             client.pool.process.call(submit, GROUP, calls, receive_outcomes, self.errors.append)
         )
@@ -97,33 +100,64 @@ class Workload:
         await wait_until(lambda: not any(item.pending_count for item in self.submissions), timeout=600)
         assert not self.errors
 
+    async def run_under_random_faults(self, users):
+        async with self.cluster as cluster:
+            workers = [await self.start_worker(f"worker-{index}") for index in range(6)]
+            for user in users:
+                await self.submit_tasks(user, 100)
+            faults = asyncio.create_task(FaultInjector(cluster).run(30))
+            while not faults.done():
+                await asyncio.sleep(cluster.random.random() * 5)
+                worker = cluster.random.choice(workers[1:])
+                cluster.random.choice([worker.pause, worker.resume, worker.kill])()
+            await faults
+            for worker in workers:
+                worker.resume()
+            await cluster.recover()
+            await self.wait_for_outcomes()
+
+
+class AppendingWorkload(Workload):
+    """`execution_counts` counts appends, and `successful_keys` are those of the calls that did not fail."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.successful_keys = []
+
+    async def run_task(self, task_id, links):
+        await asyncio.sleep(TASK_DURATION / 2)
+        if not await links.authorize_update(task_id):
+            return None
+        self.execution_counts[task_id] += 1
+        await asyncio.sleep(TASK_DURATION / 2)
+        return VolatileResult(task_id, Entry(b"", b"\0"), ["appends"], has_modified_in_place=True)
+
+    def record_outcomes(self, calls, outcomes):
+        self.successful_keys += [calls[outcome.index].key for outcome in outcomes.volatile]
+
 
 @pytest.mark.parametrize("seed", range(20))
 @simulated
 async def test_every_call_gets_the_one_result_under_random_faults(seed):
     workload = Workload(seed)
-    async with workload.cluster as cluster:
-        workers = [await workload.start_worker(f"worker-{index}") for index in range(6)]
-        for user in ("alice", "bob"):
-            await workload.submit_tasks(user, 100)
-        faults = asyncio.create_task(FaultInjector(cluster).run(30))
-        while not faults.done():
-            await asyncio.sleep(cluster.random.random() * 5)
-            worker = cluster.random.choice(workers[1:])
-            cluster.random.choice([worker.pause, worker.resume, worker.kill])()
-        await faults
-        for worker in workers:
-            worker.resume()
-        await cluster.recover()
-        await workload.wait_for_outcomes()
-        assert len(workload.results) == 100
+    await workload.run_under_random_faults(["alice", "bob"])
+    assert len(workload.results) == 100
 
 
+@pytest.mark.parametrize("seed", range(10))
+@simulated
+async def test_successful_call_appended_once_under_random_faults(seed):
+    workload = AppendingWorkload(seed)
+    await workload.run_under_random_faults(["alice"])
+    assert {workload.execution_counts[key] for key in workload.successful_keys} == {1}
+
+
+@pytest.mark.parametrize("workload_type", [Workload, AppendingWorkload])
 @pytest.mark.parametrize("is_silent", [False, True])
 @pytest.mark.parametrize("node_id", ["store-0", "store-1", "store-2"])
 @simulated
-async def test_store_failover_repeats_no_running_task(node_id, is_silent):
-    workload = Workload(seed=0)
+async def test_store_failover_repeats_no_running_task(node_id, is_silent, workload_type):
+    workload = workload_type(seed=0)
     async with workload.cluster as cluster:
         for index in range(10):
             await workload.start_worker(f"worker-{index}")

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-import os
+import random
 from collections.abc import Callable, Iterable, Sequence
 
 from recell.cluster.store_client import StoreClient
@@ -36,7 +36,13 @@ class EnvironmentMismatchError(ClusterError):
 class QueueClient:
     """Use it on the event loop of `store`, which can have only one QueueClient."""
 
-    def __init__(self, store: StoreClient, environment_timeout: float = ENVIRONMENT_TIMEOUT) -> None:
+    def __init__(
+        self,
+        store: StoreClient,
+        environment_timeout: float = ENVIRONMENT_TIMEOUT,
+        generator: random.Random | None = None,
+    ) -> None:
+        self._generator = generator or random.Random()
         self._store = store
         self._environment_timeout = environment_timeout
         self._batch_ids = itertools.count()
@@ -61,7 +67,7 @@ class QueueClient:
         """Deliver one outcome per call to `on_outcomes`, unless `on_error` ends the submission first."""
         if self._last_group is None or self._last_group[0] is not group:
             self._last_group = (group, encode_group(group))
-        for call_id, call in enumerate(calls, int.from_bytes(os.urandom(8)) >> 2):
+        for call_id, call in enumerate(calls, self._generator.getrandbits(62)):
             call.id = call_id
         submission = Submission(
             self._last_group[1], calls, on_outcomes, on_error, on_notice, self._end_submission, len(calls)

@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import shutil
 import sys
 import tempfile
@@ -42,6 +43,13 @@ import recell, zlib
 state = recell.load_checkpoint({NAME!r})
 assert zlib.crc32(state["fields"][-1].result()) == state["checksums"][-1]
 """
+WAIT_SCRIPT = """
+import time
+from recell.client.session import get_session
+session = get_session()
+while any(record.is_attached for record in session.store.run(session.catalog.list_imports())):
+    time.sleep(0.2)
+"""
 CHECK_SCRIPT = f"""
 import recell, zlib
 state = recell.load_checkpoint({NAME!r})
@@ -57,16 +65,48 @@ def run_json(arguments, environment):
     return round(seconds, 2), json.loads(document), int(peak_size) // 1024
 
 
-def produce_results(directory, field_count, data_kind, environment):
-    cells = [
-        "import numpy, recell, zlib\n@recell.task\ndef generate(index):\n"
-        f"    rng = numpy.random.default_rng([{time.time_ns()}, index])\n"
-        f"    return {DATA_EXPRESSIONS[data_kind]}",
-        f"fields = generate.map(range({field_count}))",
-        "checksums = recell.task(zlib.crc32).map(fields).result()",
-    ]
-    write_notebook(directory / "fields.ipynb", cells)
-    run_timed([*RECELL_COMMAND, "run", directory / "fields.ipynb", "--name", NAME], environment)
+def write_inputs(directory, options):
+    """Write the same input files at every site."""
+    (directory / "inputs").mkdir()
+    for index in range(options.input_count):
+        (directory / f"inputs/{index}").write_bytes(random.Random(index).randbytes(FIELD_SIZE))
+    evict_files(directory / "inputs")
+
+
+def run_notebook(directory, environment):
+    """Return the wall time of `recell run` and the statuses of its cells."""
+    report_path = directory / "report.json"
+    command = [*RECELL_COMMAND, "run", directory / "fields.ipynb", "--name", NAME, "--report", report_path]
+    seconds = round(run_timed(command, environment)[0], 2)
+    return seconds, {cell["status"] for cell in json.loads(report_path.read_text())["cells"]}
+
+
+def produce_results(directory, options, environment):
+    """Return the times of one run whose tasks write the fields, and of one whose tasks read them."""
+    stages = {
+        "write_results_s": [
+            "import numpy, recell, zlib\n@recell.task\ndef generate(index):\n"
+            f"    rng = numpy.random.default_rng([{time.time_ns()}, index])\n"
+            f"    return {DATA_EXPRESSIONS[options.data]}",
+            f"fields = generate.map(range({options.field_count}))",
+        ],
+        "read_results_s": ["checksums = recell.task(zlib.crc32).map(fields).result()"],
+    }
+    if options.small_tasks:
+        stages["small_tasks_s"] = [
+            f"labels = recell.task(lambda index: index + {time.time_ns()}).map(range({options.small_tasks}))"
+        ]
+    if options.input_count:
+        write_inputs(directory, options)
+        stages["read_inputs_s"] = [
+            f"headers = [open(f'inputs/{{index}}', 'rb').read(8) for index in range({options.input_count})]"
+        ]
+    cells, figures = [], {}
+    for name, sources in stages.items():
+        cells += sources
+        write_notebook(directory / "fields.ipynb", cells)
+        figures[name] = run_notebook(directory, environment)[0]
+    return figures
 
 
 def measure_export(bundle, environment):
@@ -74,23 +114,26 @@ def measure_export(bundle, environment):
     return {"export_s": seconds, "bundle_gb": round(report["bytes"] / 1e9, 2), "export_client_mb": peak_size}
 
 
-def measure_import(bundle, directory, should_attach, environment):
+def measure_rerun(directory, environment):
+    seconds, statuses = run_notebook(directory, environment)
+    check_equal("statuses", statuses, {"restored"})
+    return seconds
+
+
+def measure_import(bundle, directory, options, environment):
     start = time.perf_counter()
     seconds, _, peak_size = run_json(
-        ["import", bundle, "-o", directory, *["--attach"] * should_attach], environment
+        ["import", bundle, "-o", directory, *["--attach"] * options.attach], environment
     )
-    figures = {"attach_s" if should_attach else "import_s": seconds, "import_client_mb": peak_size}
+    figures = {"attach_s" if options.attach else "import_s": seconds, "import_client_mb": peak_size}
     figures["first_variable_s"] = run_timed([sys.executable, "-c", FIRST_VARIABLE_SCRIPT], environment)[0]
-    report_path = directory / "report.json"
-    command = [*RECELL_COMMAND, "run", directory / "fields.ipynb", "--name", NAME, "--report", report_path]
-    figures["first_rerun_s"] = run_timed(command, environment)[0]
-    check_equal(
-        "statuses", {cell["status"] for cell in json.loads(report_path.read_text())["cells"]}, {"restored"}
-    )
-    if should_attach:
-        while "attached" in run_timed([*RECELL_COMMAND, "list"], environment)[1]:
-            time.sleep(0.5)
+    figures["first_rerun_s"] = measure_rerun(directory, environment)
+    if options.attach:
+        run_timed([sys.executable, "-c", WAIT_SCRIPT], environment)
         figures["durable_s"] = time.perf_counter() - start
+    if options.input_count:
+        write_inputs(directory, options)
+        figures["rerun_hashing_inputs_s"] = measure_rerun(directory, environment)
     run_timed([sys.executable, "-c", CHECK_SCRIPT], environment)
     return {name: round(value, 2) for name, value in figures.items()}
 
@@ -106,14 +149,12 @@ def evict_files(directory):
 def measure_recell(scratch, options):
     with start_cluster(3, options.workers) as directory:
         environment = {"RECELL_CLUSTER": directory / "cluster/cluster.toml", "RECELL_HOME": directory}
-        produce_results(directory, options.field_count, options.data, environment)
+        figures = produce_results(directory, options, environment)
         evict_files(directory)
-        figures = measure_export(scratch / "bundle", environment)
+        figures |= measure_export(scratch / "bundle", environment)
     with start_cluster(3, options.workers) as directory:
         environment = {"RECELL_CLUSTER": directory / "cluster/cluster.toml", "RECELL_HOME": directory}
-        return figures | measure_import(
-            scratch / "bundle", directory / "project", options.attach, environment
-        )
+        return figures | measure_import(scratch / "bundle", directory / "project", options, environment)
 
 
 def measure_peers(scratch, options):
@@ -153,12 +194,15 @@ def main():
     parser.add_argument("bundle", nargs="?")
     parser.add_argument("--size-gb", type=float, default=4)
     parser.add_argument("--data", choices=DATA_EXPRESSIONS, default="random")
+    parser.add_argument("--small-tasks", type=int, default=0, help="Additional tasks with tiny results.")
+    parser.add_argument("--input-gb", type=float, default=0, help="Input files that both sites have.")
     parser.add_argument("--attach", action="store_true")
     parser.add_argument("--no-peers", action="store_true")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--workers", type=int, default=12)
     options = parser.parse_args()
     options.field_count = round(options.size_gb * 1e9 / FIELD_SIZE)
+    options.input_count = round(options.input_gb * 1e9 / FIELD_SIZE)
     samples = defaultdict(list)
     if options.stage == "local":
         for measure in [measure_recell, measure_peers][: 1 if options.no_peers else 2] * options.repeats:
@@ -169,10 +213,10 @@ def main():
     else:
         with tempfile.TemporaryDirectory(prefix="recell-benchmark-") as scratch:
             if options.stage == "export":
-                produce_results(Path(scratch), options.field_count, options.data, {})
-                figures = measure_export(options.bundle, {})
+                figures = produce_results(Path(scratch), options, {})
+                figures |= measure_export(options.bundle, {})
             else:
-                figures = measure_import(options.bundle, Path(scratch), options.attach, {})
+                figures = measure_import(options.bundle, Path(scratch), options, {})
     print_record(f"bundle_{options.stage}", **figures)
 
 

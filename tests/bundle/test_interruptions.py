@@ -30,14 +30,14 @@ from recell.cli.main import main
 
 signals = [signal.SIGSTOP]
 
-def distribute_packs(store, method, requests, run_locally, on_finish):
+def distribute_requests(store, method, requests, run_locally, on_finish, *options):
     def finish_pack(*arguments):
         on_finish(*arguments)
         if signals and len(requests) > 1:
             os.kill(os.getpid(), signals.pop())
-    return distribution.distribute_packs(store, method, requests, run_locally, finish_pack)
+    return distribution.distribute_requests(store, method, requests, run_locally, finish_pack, *options)
 
-writer.distribute_packs = ingestion.distribute_packs = distribute_packs
+writer.distribute_requests = ingestion.distribute_requests = distribute_requests
 writer.PACK_SIZE = 2**21
 main()
 """
@@ -47,7 +47,11 @@ main()
 def start_stopped(project, *arguments):
     """Yield a `recell` process that is stopped in the middle of its transfer. It is killed on exit."""
     command = [sys.executable, "-c", STOPPING_COMMAND, *map(str, arguments), "--json"]
-    with subprocess.Popen(command, env=os.environ | project.environment, stdout=subprocess.PIPE) as process:
+    environment = os.environ | project.environment | {"PYTHONFAULTHANDLER": "1"}
+    # The kernel sends SIGHUP to a process group that becomes orphaned while a member is stopped.
+    with subprocess.Popen(
+        command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, process_group=0
+    ) as process:
         try:
             assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
             yield process
@@ -57,7 +61,9 @@ def start_stopped(project, *arguments):
 
 def finish_stopped(process):
     process.send_signal(signal.SIGCONT)
-    return json.loads(process.communicate(timeout=300)[0])
+    output, error_output = process.communicate(timeout=300)
+    assert process.returncode == 0, error_output
+    return json.loads(output)
 
 
 def check_results_arrive(partner, bundle_path):

@@ -1,5 +1,6 @@
 """A partner imports a bundle on another cluster and carries on."""
 
+import asyncio
 import os
 import shutil
 
@@ -18,7 +19,7 @@ from tests.support.serialization import install_library
 def read_uncompressed(bundle_path):
     reader = BundleReader(str(bundle_path))
     parts = [path.read_bytes() for path in bundle_path.rglob("*.*")]
-    for pack in reader.manifest.packs:
+    for pack in asyncio.run(reader.list_packs()):
         blobs = read_records(reader.location, pack.footer.name, list_records(reader.location, pack.footer))
         parts += [decode_blob(blob).body for blob in blobs]
     return b"".join(parts)

@@ -145,7 +145,7 @@ class Exporter:
             self._location.url,
             digest,
             get_digest(manifest.checkpoint).hex(),
-            sum(manifest.get_file_sizes().values()),
+            manifest.size,
             writer.reused_size,
             manifest.task_count,
             selection.list_excluded_variables(),

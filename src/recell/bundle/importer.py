@@ -1,6 +1,7 @@
 """Import of a bundle into the index namespace that its digest names. The commit comes last."""
 
 import asyncio
+import contextlib
 import os
 from pathlib import Path
 
@@ -8,25 +9,25 @@ import msgspec
 
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.extraction import Extractor
-from recell.bundle.ingestion import confirm_contents, ingest_packs
+from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
 from recell.bundle.manifest import Pack, PackKind
 from recell.bundle.reader import BundleReader
 from recell.bundle.records import CheckpointRecords
 from recell.bundle.summary import VersionDifference, compare_environment
-from recell.bundle.transfer import CHECK_ACCESS, START_INGEST
-from recell.bundle.verification import check_entries, load_checked_records
+from recell.bundle.transfer import CHECK_ACCESS, START_INGEST, publish_entries
+from recell.bundle.verification import load_checked_records
 from recell.bundle.writer import ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord
-from recell.cluster.content_client import ContentClient
 from recell.cluster.embedded import get_home_directory
 from recell.cluster.store_client import StoreClient
-from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import get_digest
 from recell.formats.digest import hash_parts
-from recell.formats.entry import make_key
-from recell.formats.errors import InvalidInputError, RecellError, SessionExpiredError
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError, SessionExpiredError
 from recell.formats.trace import View
+
+# An attached bundle with more bytes of task entries has them published after the commit.
+MAX_EAGER_ENTRY_SIZE = 256 * 1024
 
 
 class ImportReport(msgspec.Struct):
@@ -112,20 +113,26 @@ class Importer:
     async def _try_commit(self, records: CheckpointRecords, is_attached: bool) -> bool:
         """Return False if the GC session expired, after which everything must be confirmed again."""
         reader, manifest = self._reader, self._reader.manifest
+        is_indexed = not is_attached or sum(item.size for item in manifest.entries) <= MAX_EAGER_ENTRY_SIZE
         await self._catalog.open_session()
         try:
-            await self._ingest_packs(
-                {PackKind.METADATA} if is_attached else {PackKind.METADATA, PackKind.DATA}
-            )
-            if not is_attached:
+            if is_attached:
+                await self._ingest_packs([pack for pack in manifest.packs if pack.kind is PackKind.METADATA])
+            else:
+                packs = await reader.list_packs()
+                await self._ingest_packs([pack for pack in packs if pack.kind is not PackKind.INPUT])
                 await reader.verify_table()
                 await confirm_contents(self._store, reader)
-            async for entries in reader.iterate_entries():
-                await check_entries(ContentClient(self._store), entries)
-                await self._publish_entries(entries)
-            await self._publish_entries(records.checkpoint.index_entries)
+            if is_indexed:
+                await ingest_entries(self._store, reader)
+            await publish_entries(self._store, reader.digest, records.checkpoint.index_entries)
             record = ImportRecord(
-                reader.digest, self._name, reader.location.url, manifest.details, is_attached
+                reader.digest,
+                self._name,
+                reader.location.url,
+                manifest.details,
+                is_attached,
+                is_indexed=is_indexed,
             )
             await self._catalog.commit(
                 self._name, manifest.checkpoint, reader.digest, reader.digest, import_record=record
@@ -134,8 +141,7 @@ class Importer:
             return False
         return True
 
-    async def _ingest_packs(self, kinds: set[PackKind]) -> None:
-        packs = [pack for pack in self._reader.manifest.packs if pack.kind in kinds]
+    async def _ingest_packs(self, packs: list[Pack]) -> None:
         total_size, finished_size = sum(pack.footer.end for pack in packs), 0
         self._journal_path.parent.mkdir(parents=True, exist_ok=True)
         with open(self._journal_path, "a", buffering=1) as journal:
@@ -149,12 +155,6 @@ class Importer:
 
             verified_names = set(self._journal_path.read_text().split())
             await ingest_packs(self._store, self._reader, packs, verified_names, finish_pack)
-
-    async def _publish_entries(self, entries: list[IndexedEntry]) -> None:
-        namespace = self._reader.digest
-        await self._store.publish(
-            [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries]
-        )
 
     async def _check_attachable(self, should_attach: bool) -> bool:
         """Return False if the bundle is already durable here. Raises if store nodes cannot serve it."""
@@ -170,13 +170,18 @@ class Importer:
                     f"The bundle is incomplete: first import the bundle that it extends, {base}"
                 )
         request = (reader.location.url, reader.digest)
+
+        async def check_node(address: str) -> None:
+            with contextlib.suppress(ClusterUnavailableError):
+                await self._store.connections.call(address, CHECK_ACCESS, request)
+
         try:
+            # A node that is down must not prevent attaching, but at least one must answer.
             await asyncio.gather(
-                *(
-                    self._store.connections.call(address, CHECK_ACCESS, request)
-                    for address in self._list_addresses()
-                )
+                self._store.call_any(CHECK_ACCESS, request), *map(check_node, self._list_addresses())
             )
+        except ClusterUnavailableError:
+            raise
         except RecellError as error:
             raise BundleAccessError(
                 f"A store node cannot read the bundle ({error}); import it without --attach"

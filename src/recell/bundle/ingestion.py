@@ -1,15 +1,25 @@
-"""Copying a bundle's packs into the store, and confirming that nothing it references is missing."""
+"""Copying a bundle's packs and entries into the store, and confirming that no referenced blob is missing."""
 
 import functools
 from collections.abc import Callable, Container, Sequence
 
-from recell.bundle.distribution import distribute_packs
+from recell.bundle.distribution import distribute_requests, find_replicas
 from recell.bundle.errors import InvalidBundleError
 from recell.bundle.manifest import Pack
 from recell.bundle.reader import BundleReader
 from recell.bundle.staging import StagingStore, list_required_contents
-from recell.bundle.transfer import INGEST_PACK, IngestRequest, ingest_pack
+from recell.bundle.transfer import (
+    INGEST_ENTRIES,
+    INGEST_PACK,
+    EntriesRequest,
+    IngestRequest,
+    ingest_entry_file,
+    ingest_pack,
+)
 from recell.cluster.store_client import StoreClient
+
+# Publishing is limited by the processor, not by latency.
+ENTRY_FILES_PER_NODE = 2
 
 
 async def ingest_packs(
@@ -21,19 +31,33 @@ async def ingest_packs(
 ) -> None:
     """Ingest `packs` under the GC session of `store`, calling `on_finish(pack, bytes added)` for each."""
     url = reader.location.url
+    replicas = await find_replicas(store, [pack.median_digest for pack in packs])
     requests = [
         (
-            pack.median_digest,
+            addresses[:1],
             IngestRequest(url, pack.footer, store.gc_epoch, pack.footer.name in verified_names),
         )
-        for pack in packs
+        for pack, addresses in zip(packs, replicas, strict=True)
     ]
-    await distribute_packs(
+    await distribute_requests(
         store,
         INGEST_PACK,
         requests,
         functools.partial(ingest_pack, store),
         lambda index, size: on_finish(packs[index], size),
+    )
+
+
+async def ingest_entries(store: StoreClient, reader: BundleReader) -> None:
+    """Check the task entries, and publish them under the GC session of `store`."""
+    addresses = tuple(store.routes.addresses.values())
+    requests = [
+        (addresses, EntriesRequest(reader.location.url, reader.digest, index, store.gc_epoch))
+        for index in range(len(reader.manifest.entries))
+    ]
+    run_locally = functools.partial(ingest_entry_file, store, reader)
+    await distribute_requests(
+        store, INGEST_ENTRIES, requests, run_locally, lambda *_: None, ENTRY_FILES_PER_NODE
     )
 
 

@@ -1,19 +1,36 @@
 """Blocking file access to the directory or fsspec URL of a bundle."""
 
+import asyncio
 import contextlib
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar, TypeVarTuple
 
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
+from recell.cluster.pipeline import map_concurrently
 from recell.formats.digest import Buffer
 from recell.formats.errors import InvalidInputError, RecellError
 from recell.storage.durability import sync_directory, write_file_durably
 
-# Concurrent small requests to one location.
+T = TypeVar("T")
+R = TypeVar("R")
+Arguments = TypeVarTuple("Arguments")
+
+# Concurrent requests of one process.
 MAX_REQUEST_COUNT = 64
-# The sizes of up to this many files are requested one by one, without listing their directories.
-MAX_UNLISTED_COUNT = 32
+
+_request_pool = ThreadPoolExecutor(MAX_REQUEST_COUNT, "recell-bundle")
+
+
+def run_request(function: Callable[[*Arguments], R], *arguments: *Arguments) -> asyncio.Future[R]:
+    """Call `function`, which blocks on a location, without occupying the event loop's few default threads."""
+    return asyncio.get_running_loop().run_in_executor(_request_pool, function, *arguments)
+
+
+async def map_requests(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
+    results = map_concurrently(lambda item: run_request(function, item), items, MAX_REQUEST_COUNT)
+    return [result async for result in results]
 
 
 class BundleLocation:
@@ -28,7 +45,9 @@ class BundleLocation:
             if "::" in url and "://" in url:
                 raise ValueError("chained URLs are not supported")
             self._file_system, root = (
-                fsspec.core.url_to_fs(url) if "://" in url else (LocalFileSystem(), os.path.abspath(url))
+                fsspec.core.url_to_fs(url, **_get_storage_options(url))
+                if "://" in url
+                else (LocalFileSystem(), os.path.abspath(url))
             )
         except (ImportError, ValueError) as error:
             raise InvalidInputError(f"Cannot use the bundle location {url}: {error}") from error
@@ -38,14 +57,10 @@ class BundleLocation:
 
     def read_file(self, name: str, max_size: int) -> bytes | None:
         """Return the content of `name`, or None if there is no such file."""
-        with self._translate_errors(name):
-            self._file_system.invalidate_cache()
-            try:
-                size = self._file_system.size(self._get_path(name))
-            except (FileNotFoundError, NotADirectoryError):
-                return None
-            if size > max_size:
-                raise InvalidBundleError(f"{self.url}/{name} has {size} bytes; the limit is {max_size}")
+        if (size := self.get_size(name)) is None:
+            return None
+        if size > max_size:
+            raise InvalidBundleError(f"{self.url}/{name} has {size} bytes; the limit is {max_size}")
         return self.read_range(name, 0, size)
 
     def read_range(self, name: str, offset: int, size: int) -> bytes:
@@ -59,21 +74,12 @@ class BundleLocation:
             )
         return data
 
-    def get_sizes(self, names: Sequence[str]) -> list[int | None]:
-        """Return the size of each file, or None if it is missing."""
-        listed: dict[str, int | None] = {}
-        for directory in {os.path.dirname(name) for name in names if len(names) > MAX_UNLISTED_COUNT}:
-            # An HTTP server may have no listing, or one without sizes.
-            with contextlib.suppress(BundleAccessError):
-                listed |= self.list_files(directory)
-
-        def get_size(name: str) -> int | None:
-            with self._translate_errors(name), contextlib.suppress(FileNotFoundError):
-                return listed.get(name) or int(self._file_system.size(self._get_path(name)))
-            return None
-
-        with ThreadPoolExecutor(MAX_REQUEST_COUNT) as pool:
-            return list(pool.map(get_size, names))
+    def get_size(self, name: str) -> int | None:
+        """Return None if there is no such file."""
+        with self._translate_errors(name), contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            self._file_system.invalidate_cache()
+            return int(self._file_system.size(self._get_path(name)))
+        return None
 
     def list_files(self, directory: str = "") -> dict[str, int]:
         """Return the sizes of the entries of `directory` by name, or {} if it does not exist."""
@@ -118,3 +124,13 @@ class BundleLocation:
             raise BundleAccessError(
                 f"Cannot access {self.url}/{name}: {type(error).__name__}: {error}"
             ) from error
+
+
+def _get_storage_options(url: str) -> dict[str, Any]:
+    """Raise botocore's limit of 10 connections, unless the user's fsspec configuration sets one."""
+    from fsspec.config import conf
+
+    if not url.startswith("s3://"):
+        return {}
+    configured = conf.get("s3", {}).get("config_kwargs", {})
+    return {"config_kwargs": {"max_pool_connections": MAX_REQUEST_COUNT, **configured}}

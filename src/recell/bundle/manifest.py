@@ -1,7 +1,8 @@
 """The manifest, which is written last and whose digest covers every other byte of a bundle."""
 
 import enum
-from typing import Annotated, TypeAlias
+from collections.abc import Iterable
+from typing import Annotated, TypeAlias, TypeVar
 
 import msgspec
 
@@ -10,6 +11,8 @@ from recell.bundle.location import BundleLocation
 from recell.formats.content import Content
 from recell.formats.digest import DIGEST_SIZE, hash_parts
 from recell.formats.errors import FormatVersionError
+
+T = TypeVar("T")
 
 BUNDLE_VERSION = 1
 MANIFEST_NAME = "manifest.json"
@@ -20,6 +23,7 @@ INDEX_DIRECTORY = "index"
 MAX_READ_SIZE = 256 * 1024 * 1024
 
 _FileName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A(packs|index)/[0-9a-f-]+\.[a-z]+\Z")]
+_Digest: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
 _Word: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.+!() -]*\Z")]
 
 
@@ -29,7 +33,7 @@ class Extent(msgspec.Struct, array_like=True, frozen=True):
     name: _FileName
     offset: Annotated[int, msgspec.Meta(ge=0)]
     size: Annotated[int, msgspec.Meta(ge=0, le=MAX_READ_SIZE)]
-    digest: bytes
+    digest: _Digest
 
     @property
     def end(self) -> int:
@@ -47,13 +51,15 @@ class Pack(msgspec.Struct, array_like=True, frozen=True):
 
     kind: PackKind
     footer: Extent
-    median_digest: Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
+    median_digest: _Digest
 
 
 class Manifest(msgspec.Struct):
     """`details` is a record of type ImportDetails. `bases` are the digests of the bundles that it extends.
 
     `contents` are the shards of the table of contents. Each of `entries` is a list of IndexedEntry.
+    `packs` has only the metadata packs and a sample of the others, so that a large bundle attaches as fast
+    as a small one. Each of `pack_lists` is a list of further Packs. `size` is that of all files but this one.
     """
 
     name: str
@@ -67,9 +73,12 @@ class Manifest(msgspec.Struct):
     packs: list[Pack] = []
     contents: list[Extent] = []
     entries: list[Extent] = []
+    pack_lists: list[Extent] = []
+    size: int = 0
 
-    def get_file_sizes(self) -> dict[str, int]:
-        extents = [*(pack.footer for pack in self.packs), *self.contents, *self.entries]
+    def get_file_sizes(self, packs: Iterable[Pack]) -> dict[str, int]:
+        """Return the size of each table and of each of `packs`, by file name."""
+        extents = [*(pack.footer for pack in packs), *self.contents, *self.entries, *self.pack_lists]
         return {extent.name: extent.end for extent in extents}
 
 
@@ -87,6 +96,21 @@ def read_extent(location: BundleLocation, extent: Extent) -> bytes:
             "do not match their digest"
         )
     return data
+
+
+def write_index_file(location: BundleLocation, suffix: str, value: object) -> Extent:
+    data = msgspec.msgpack.encode(value)
+    digest = hash_parts(data)
+    extent = Extent(f"{INDEX_DIRECTORY}/{digest.hex()}.{suffix}", 0, len(data), digest)
+    location.write_file(extent.name, [data])
+    return extent
+
+
+def read_index_file(location: BundleLocation, extent: Extent, value_type: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(read_extent(location, extent), type=value_type)
+    except msgspec.DecodeError as error:
+        raise InvalidBundleError(f"{location.url}/{extent.name} is corrupt: {error}") from error
 
 
 def write_manifest(location: BundleLocation, manifest: Manifest) -> str:

@@ -12,8 +12,9 @@ from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.errors import CorruptDataError
 from recell.formats.pack import PACK_HEADER, encode_record_header, get_record_size, parse_record
 
+PACK_ID_SIZE = 24
+_ID_PART_SIZE = PACK_ID_SIZE // 2
 _FOOTER_ROW = struct.Struct("<32sI")
-_NAME_DIGITS = 24
 
 
 class Record(NamedTuple):
@@ -31,7 +32,17 @@ class WrittenPack(NamedTuple):
 
 def get_name_prefix(digests: Sequence[Digest]) -> str:
     """Return how the name of the pack of `digests` starts, by which a resumed export finds it."""
-    return f"{PACK_DIRECTORY}/{hash_parts(b''.join(digests)).hex()[:_NAME_DIGITS]}"
+    return f"{PACK_DIRECTORY}/{_hash_digests(digests).hex()}"
+
+
+def get_pack_id(footer_data: bytes) -> bytes:
+    # Replicas may compress a blob differently, so the id also depends on the record sizes.
+    digests = [item.digest for item in parse_footer(footer_data)]
+    return _hash_digests(digests) + hash_parts(footer_data)[:_ID_PART_SIZE]
+
+
+def get_pack_name(pack_id: bytes) -> str:
+    return f"{PACK_DIRECTORY}/{pack_id.hex('-', _ID_PART_SIZE)}.pack"
 
 
 def write_pack(location: BundleLocation, blobs: Sequence[Blob]) -> WrittenPack:
@@ -92,10 +103,13 @@ def verify_blobs(blobs: Sequence[Blob]) -> None:
         decode_blob(blob)
 
 
+def _hash_digests(digests: Sequence[Digest]) -> bytes:
+    return hash_parts(b"".join(digests))[:_ID_PART_SIZE]
+
+
 def _describe_pack(footer_data: bytes) -> WrittenPack:
-    # Replicas may compress a blob differently, so the name also depends on the record sizes.
-    records, digest = list(parse_footer(footer_data)), hash_parts(footer_data)
-    name = f"{get_name_prefix([item.digest for item in records])}-{digest.hex()[:_NAME_DIGITS]}.pack"
+    *_, last = parse_footer(footer_data)
+    name = get_pack_name(get_pack_id(footer_data))
     return WrittenPack(
-        Extent(name, records[-1].offset + records[-1].size, len(footer_data), digest), footer_data
+        Extent(name, last.offset + last.size, len(footer_data), hash_parts(footer_data)), footer_data
     )

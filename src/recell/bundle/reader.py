@@ -1,35 +1,25 @@
 """Random access to a bundle's blobs and entries, with no cluster."""
 
-import asyncio
 import collections
+import contextlib
 import functools
-import random
-from collections.abc import AsyncGenerator, Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from typing import NoReturn, TypeVar
+from collections.abc import AsyncGenerator, Iterable, Iterator
+from typing import NoReturn
 
-import msgspec
-
-from recell.bundle.errors import InvalidBundleError
-from recell.bundle.location import MAX_REQUEST_COUNT, MAX_UNLISTED_COUNT, BundleLocation
-from recell.bundle.manifest import Extent, read_extent, read_manifest
+from recell.bundle.errors import BundleAccessError, InvalidBundleError
+from recell.bundle.location import BundleLocation, map_requests, run_request
+from recell.bundle.manifest import PACK_DIRECTORY, Pack, read_extent, read_index_file, read_manifest
 from recell.bundle.packs import Record, read_records
-from recell.bundle.table_of_contents import get_shard_index, parse_shard
+from recell.bundle.table_of_contents import get_shard_index, search_shard
 from recell.cluster.content_client import ContentClient
 from recell.cluster.pipeline import map_concurrently
 from recell.formats.blob import Blob
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.digest import Digest
 
-T = TypeVar("T")
-R = TypeVar("R")
-
-_LISTING_PAGE_SIZE = 1000
-_MAX_CACHED_SHARDS = 128
+_MAX_CACHED_SHARDS = 256
 # Reading a gap this large costs less than another request.
 _MAX_GAP_SIZE = 128 * 1024
-
-_request_pool = ThreadPoolExecutor(MAX_REQUEST_COUNT, "recell-bundle")
 
 
 class BundleReader:
@@ -43,16 +33,28 @@ class BundleReader:
         self.contents = ContentClient(self)
         self._load_shard = functools.lru_cache(_MAX_CACHED_SHARDS)(self._read_shard)
 
-    def check_files(self, is_sample: bool = False) -> None:
-        """Raise InvalidBundleError unless every file exists with the size that the manifest gives.
+    async def list_packs(self) -> list[Pack]:
+        lists = await map_requests(
+            lambda extent: read_index_file(self.location, extent, list[Pack]), self.manifest.pack_lists
+        )
+        return [pack for packs in (self.manifest.packs, *lists) for pack in packs]
 
-        With `is_sample`, a bundle too large for one listing request has only some of its files checked.
+    async def check_files(self, is_sample: bool = False) -> None:
+        """Raise InvalidBundleError unless every file exists with its recorded size.
+
+        With `is_sample`, only the files that the manifest itself names are checked.
         """
-        expected_sizes = self.manifest.get_file_sizes()
-        if is_sample and len(expected_sizes) > _LISTING_PAGE_SIZE:
-            expected_sizes = dict(random.sample(list(expected_sizes.items()), MAX_UNLISTED_COUNT))
-        sizes = self.location.get_sizes(list(expected_sizes))
-        for (name, expected_size), size in zip(expected_sizes.items(), sizes, strict=True):
+        packs, sizes = self.manifest.packs, dict[str, int | None]()
+        if self.manifest.pack_lists and not is_sample:
+            packs = await self.list_packs()
+            # An HTTP server may have no listing, or one without sizes.
+            with contextlib.suppress(BundleAccessError):
+                sizes |= await run_request(self.location.list_files, PACK_DIRECTORY)
+        expected_sizes = self.manifest.get_file_sizes(packs)
+        unlisted = [name for name in expected_sizes if not sizes.get(name)]
+        sizes.update(zip(unlisted, await map_requests(self.location.get_size, unlisted), strict=True))
+        for name, expected_size in expected_sizes.items():
+            size = sizes[name]
             path = f"{self.location.url}/{name}"
             if size is None:
                 raise InvalidBundleError(f"The bundle is incomplete: {path} is missing")
@@ -65,26 +67,25 @@ class BundleReader:
     async def verify_table(self) -> None:
         await map_requests(lambda index: len(self._read_shard(index)), range(len(self.manifest.contents)))
 
-    async def locate_blobs(self, digests: list[Digest]) -> list[tuple[int, Record] | None]:
-        """Return the pack index and record of each blob, or None if the bundle lacks it."""
+    async def locate_blobs(self, digests: list[Digest]) -> list[tuple[str, Record] | None]:
+        """Return the pack name and record of each blob, or None if the bundle lacks it."""
         by_shard = collections.defaultdict(list)
         for digest in digests if self.manifest.contents else ():
             by_shard[get_shard_index(digest, len(self.manifest.contents))].append(digest)
 
-        def search_shard(index: int) -> list[tuple[int, Record] | None]:
-            return list(map(self._load_shard(index).get, by_shard[index]))
+        def find_rows(index: int) -> list[tuple[str, Record] | None]:
+            shard = self._load_shard(index)
+            return [search_shard(shard, digest) for digest in by_shard[index]]
 
         found = {
-            row[1].digest: row for rows in await map_requests(search_shard, by_shard) for row in rows if row
+            row[1].digest: row for rows in await map_requests(find_rows, by_shard) for row in rows if row
         }
         return list(map(found.get, digests))
 
     async def get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
-        def read_run(run: tuple[int, list[Record]]) -> list[Blob]:
-            return read_records(self.location, self.manifest.packs[run[0]].footer.name, run[1])
-
         runs = _merge_adjacent(filter(None, await self.locate_blobs(digests)))
-        found = {blob.digest: blob for blobs in await map_requests(read_run, runs) for blob in blobs}
+        blob_lists = await map_requests(lambda run: read_records(self.location, *run), runs)
+        found = {blob.digest: blob for blobs in blob_lists for blob in blobs}
         return list(map(found.get, digests))
 
     async def confirm_blobs(self, digests: list[Digest]) -> list[Digest]:
@@ -96,36 +97,25 @@ class BundleReader:
 
     def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
         """Yield the task entries in batches."""
-        return map_concurrently(
-            lambda extent: asyncio.to_thread(self._read_entries, extent), self.manifest.entries, 4
+        return map_concurrently(self.read_entries, range(len(self.manifest.entries)), 4)
+
+    async def read_entries(self, index: int) -> list[IndexedEntry]:
+        return await run_request(
+            read_index_file, self.location, self.manifest.entries[index], list[IndexedEntry]
         )
 
-    def _read_entries(self, extent: Extent) -> list[IndexedEntry]:
-        try:
-            return msgspec.msgpack.decode(read_extent(self.location, extent), type=list[IndexedEntry])
-        except msgspec.DecodeError as error:
-            raise InvalidBundleError(f"{self.location.url}/{extent.name} is corrupt: {error}") from error
-
-    def _read_shard(self, index: int) -> dict[Digest, tuple[int, Record]]:
-        return parse_shard(
-            read_extent(self.location, self.manifest.contents[index]), len(self.manifest.packs)
-        )
+    def _read_shard(self, index: int) -> bytes:
+        return read_extent(self.location, self.manifest.contents[index])
 
 
-async def map_requests(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
-    """Apply `function`, which blocks on one small request to a location, to `items` concurrently."""
-    loop = asyncio.get_running_loop()
-    return await asyncio.gather(*(loop.run_in_executor(_request_pool, function, item) for item in items))
-
-
-def _merge_adjacent(rows: Iterable[tuple[int, Record]]) -> Iterator[tuple[int, list[Record]]]:
+def _merge_adjacent(rows: Iterable[tuple[str, Record]]) -> Iterator[tuple[str, list[Record]]]:
     run: list[Record] = []
-    run_index = -1
-    for index, record in sorted(set(rows), key=lambda row: (row[0], row[1].offset)):
-        if run and (index != run_index or record.offset > run[-1].offset + run[-1].size + _MAX_GAP_SIZE):
-            yield run_index, run
+    run_name = ""
+    for name, record in sorted(set(rows), key=lambda row: (row[0], row[1].offset)):
+        if run and (name != run_name or record.offset > run[-1].offset + run[-1].size + _MAX_GAP_SIZE):
+            yield run_name, run
             run = []
         run.append(record)
-        run_index = index
+        run_name = name
     if run:
-        yield run_index, run
+        yield run_name, run

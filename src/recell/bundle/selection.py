@@ -10,6 +10,7 @@ from recell.bundle.exclusions import Exclusions
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_record, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.cluster.catalog_messages import Run
+from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
@@ -164,6 +165,7 @@ class Selection:
         self, tasks: list[tuple[Digest, bytes, Content]]
     ) -> dict[tuple[Digest, bytes, Content], Entry]:
         found = {}
+        await wait_for_task_entries(self.staging.store, self._run.namespace)
         for namespace in dict.fromkeys([self._run.namespace, SHARED_NAMESPACE]):
             keys = [make_key(EntryKind.TASK, task[0], namespace) for task in tasks]
             for task, entries in zip(tasks, await self.staging.store.lookup(keys), strict=True):

@@ -4,27 +4,22 @@ import asyncio
 import contextlib
 import functools
 import logging
-import time
-
-import msgspec
 
 from recell.bundle import transfer
-from recell.bundle.ingestion import confirm_contents, ingest_packs
-from recell.bundle.manifest import PackKind
+from recell.bundle.attachment import Attachment
+from recell.bundle.location import run_request
 from recell.bundle.packs import WrittenPack
 from recell.bundle.reader import BundleReader
 from recell.bundle.store_clients import StoreClients
-from recell.cluster.catalog_client import CatalogClient
-from recell.cluster.catalog_messages import AuditEvent, ImportRecord
-from recell.cluster.catalog_tables import IMPORTS, SESSIONS, make_audit_write
+from recell.cluster.catalog_messages import ImportRecord
+from recell.cluster.catalog_tables import IMPORTS
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.content_client import BlobSource
 from recell.cluster.coordinator import Coordinator
-from recell.cluster.imports import FIND_ATTACHED_BLOBS, GET_ATTACHED_BLOBS
-from recell.cluster.store_client import StoreClient
+from recell.cluster.imports import FIND_ATTACHED_BLOBS, GET_ATTACHED_BLOBS, INDEX_IMPORT, get_driver_name
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
-from recell.formats.digest import Digest, hash_parts
+from recell.formats.digest import Digest
 from recell.formats.errors import ClusterError, RecellError
 from recell.formats.merkle import CHUNK_SIZE
 from recell.rpc.connection import Connection
@@ -49,11 +44,14 @@ class BundleService:
         self._read_local_blobs = read_local_blobs
         self._clients = StoreClients(config)
         self._has_new_import = asyncio.Event()
+        self._indexing_lock = asyncio.Lock()
         self._open_reader = functools.lru_cache(_MAX_CACHED_READERS)(BundleReader)
 
     def register(self, server: Server) -> None:
         server.register(transfer.EXPORT_PACK, self._export_pack)
         server.register(transfer.INGEST_PACK, self._ingest_pack)
+        server.register(transfer.INGEST_ENTRIES, self._ingest_entries)
+        server.register(INDEX_IMPORT, lambda namespace, peer: self._index_import(namespace))
         server.register(transfer.CHECK_ACCESS, self._check_access)
         server.register(transfer.START_INGEST, lambda request, peer: self._has_new_import.set())
         server.register(GET_ATTACHED_BLOBS, self._get_attached_blobs)
@@ -68,7 +66,7 @@ class BundleService:
                 for record in await self._list_imports():
                     try:
                         if record.is_attached:
-                            await self._ingest_bundle(record)
+                            await self._complete_import(record.namespace)
                     except Exception as error:
                         # A foreign bundle must not be able to stop a store node.
                         is_unexpected = not isinstance(error, RecellError)
@@ -79,15 +77,19 @@ class BundleService:
 
     async def _export_pack(self, request: transfer.ExportRequest, peer: Connection) -> WrittenPack:
         async with self._clients.borrow_client() as store:
-            sources = [self._read_local_blobs, store.get_blobs]
-            return await transfer.export_pack(functools.partial(_search_sources, sources), request)
+            return await transfer.export_pack(store.get_blobs, request, self._read_local_blobs)
 
     async def _ingest_pack(self, request: transfer.IngestRequest, peer: Connection) -> int:
         async with self._clients.borrow_client(request.gc_epoch) as store:
             return await transfer.ingest_pack(store, request)
 
+    async def _ingest_entries(self, request: transfer.EntriesRequest, peer: Connection) -> None:
+        reader = await run_request(self._open_reader, request.url, request.digest)
+        async with self._clients.borrow_client(request.gc_epoch) as store:
+            await transfer.ingest_entry_file(store, reader, request)
+
     async def _check_access(self, request: tuple[str, str], peer: Connection) -> None:
-        await asyncio.to_thread(self._open_reader, *request)
+        await run_request(self._open_reader, *request)
 
     async def _get_attached_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob | None]:
         if not (imports := await self._list_imports()):
@@ -116,45 +118,30 @@ class BundleService:
         for record in imports:
             if record.is_attached:
                 with contextlib.suppress(RecellError):
-                    readers.append(
-                        await asyncio.to_thread(self._open_reader, record.location, record.namespace)
-                    )
+                    readers.append(await run_request(self._open_reader, record.location, record.namespace))
         return readers
 
-    async def _ingest_bundle(self, record: ImportRecord) -> None:
-        async with self._clients.borrow_client() as router:
-            if router.get_primary(hash_parts(record.namespace.encode())) != self._address:
-                return
-        reader = await asyncio.to_thread(self._open_reader, record.location, record.namespace)
-        with contextlib.closing(await StoreClient.connect(self._config)) as store:
-            catalog = CatalogClient(store)
-            await catalog.open_session()
-            try:
-                packs = [pack for pack in reader.manifest.packs if pack.kind is not PackKind.INPUT]
-                await ingest_packs(store, reader, packs, reader.manifest.get_file_sizes(), lambda *_: None)
-                await confirm_contents(store, reader)
-                assert catalog.session is not None
-                await self._mark_durable(record, catalog.session.session_id)
-            finally:
-                await catalog.close_session()
+    async def _find_import(self, namespace: str) -> ImportRecord | None:
+        key = IMPORTS.make_key(namespace)
+        return IMPORTS.get_record(await self._coordinator.read(key), key)
 
-    async def _mark_durable(self, record: ImportRecord, session_id: str) -> None:
-        """As for a commit, the session that confirmed the content must still be registered."""
-        key, session_key = IMPORTS.make_key(record.namespace), SESSIONS.make_key(session_id)
-        event = AuditEvent(
-            time.time(), self._config.credential.user, "import finished", record.name, record.location
-        )
-        writes = {
-            key: msgspec.msgpack.encode(msgspec.structs.replace(record, is_attached=False)),
-            **make_audit_write(event),
-        }
-        while True:
-            snapshot = await self._coordinator.read(key, session_key)
-            if IMPORTS.get_record(snapshot, key) != record or snapshot.get_value(session_key) is None:
+    async def _open_attachment(self, record: ImportRecord) -> Attachment:
+        reader = await run_request(self._open_reader, record.location, record.namespace)
+        return Attachment(self._config, self._coordinator, reader, record)
+
+    async def _index_import(self, namespace: str) -> None:
+        while (record := await self._find_import(namespace)) and not record.is_indexed:
+            async with self._indexing_lock:
+                if await self._find_import(namespace) == record:
+                    await (await self._open_attachment(record)).index_entries()
+
+    async def _complete_import(self, namespace: str) -> None:
+        async with self._clients.borrow_client() as router:
+            if router.get_primary(get_driver_name(namespace)) != self._address:
                 return
-            revisions = {item: snapshot.get_revision(item) for item in (key, session_key)}
-            if await self._coordinator.transact(revisions, writes) is not None:
-                return
+        await self._index_import(namespace)
+        if (record := await self._find_import(namespace)) and record.is_attached and record.is_indexed:
+            await (await self._open_attachment(record)).ingest_results()
 
 
 async def _search_sources(sources: list[BlobSource], digests: list[Digest]) -> list[Blob | None]:

@@ -92,7 +92,7 @@ async def summarize_bundle(contents: ContentClient, manifest: Manifest) -> Bundl
         environment=manifest.environment,
         environment_differences=compare_environment(manifest.environment),
         bases=manifest.bases,
-        bytes=sum(manifest.get_file_sizes().values()),
+        bytes=manifest.size,
     )
 
 

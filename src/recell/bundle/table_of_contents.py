@@ -1,18 +1,19 @@
 """The table from digest to pack and offset. It is sharded, so finding one blob reads one small range."""
 
+import bisect
 import itertools
 import struct
 from collections.abc import Sequence
 
-from recell.bundle.errors import InvalidBundleError
 from recell.bundle.location import BundleLocation
 from recell.bundle.manifest import INDEX_DIRECTORY, Extent
-from recell.bundle.packs import Record, WrittenPack, parse_footer
-from recell.formats.digest import Digest, hash_parts
+from recell.bundle.packs import PACK_ID_SIZE, Record, WrittenPack, get_pack_id, get_pack_name, parse_footer
+from recell.formats.batches import split_by_length
+from recell.formats.digest import DIGEST_SIZE, Digest, hash_parts
 
-# digest, pack index, offset, size
-_ROW = struct.Struct("<32sIII")
-_SHARD_SIZE = 64 * 1024
+# digest, pack id, offset, size. The rows of a shard are sorted.
+_ROW = struct.Struct(f"<{DIGEST_SIZE}s{PACK_ID_SIZE}sII")
+_FOOTER_BYTES_PER_SHARD = 64 * 1024
 
 
 def get_shard_index(digest: Digest, shard_count: int) -> int:
@@ -20,11 +21,15 @@ def get_shard_index(digest: Digest, shard_count: int) -> int:
 
 
 def write_table(location: BundleLocation, packs: Sequence[WrittenPack]) -> list[Extent]:
-    """Write the table of `packs`, which are in the manifest's order, and return its shards."""
-    shards = [bytearray() for _ in range(sum(pack.footer.size for pack in packs) // _SHARD_SIZE + 1)]
-    for pack_index, pack in enumerate(packs):
+    """Write the table of `packs` and return its shards."""
+    shard_count = sum(pack.footer.size for pack in packs) // _FOOTER_BYTES_PER_SHARD + 1
+    shards = [bytearray() for _ in range(shard_count)]
+    for pack in packs:
+        pack_id = get_pack_id(pack.footer_data)
         for digest, offset, size in parse_footer(pack.footer_data):
-            shards[get_shard_index(digest, len(shards))] += _ROW.pack(digest, pack_index, offset, size)
+            shards[get_shard_index(digest, shard_count)] += _ROW.pack(digest, pack_id, offset, size)
+    for shard in shards:
+        shard[:] = b"".join(sorted(split_by_length(bytes(shard), _ROW.size)))
     digests = [hash_parts(bytes(shard)) for shard in shards]
     name = f"{INDEX_DIRECTORY}/{hash_parts(*digests).hex()}.contents"
     location.write_file(name, shards)
@@ -32,11 +37,11 @@ def write_table(location: BundleLocation, packs: Sequence[WrittenPack]) -> list[
     return [Extent(name, *fields) for fields in zip(offsets, map(len, shards), digests, strict=False)]
 
 
-def parse_shard(data: bytes, pack_count: int) -> dict[Digest, tuple[int, Record]]:
-    """Return the pack index and record of each blob in a shard."""
-    if len(data) % _ROW.size or any(row[1] >= pack_count for row in _ROW.iter_unpack(data)):
-        raise InvalidBundleError("The bundle's table of contents is corrupt")
-    return {
-        digest: (index, Record(digest, offset, size))
-        for digest, index, offset, size in _ROW.iter_unpack(data)
-    }
+def search_shard(shard: bytes, digest: Digest) -> tuple[str, Record] | None:
+    """Return the pack name and record of `digest`, or None if `shard` lacks it."""
+    offsets = range(0, len(shard) - _ROW.size + 1, _ROW.size)
+    index = bisect.bisect_left(offsets, digest, key=lambda offset: shard[offset : offset + DIGEST_SIZE])
+    if index == len(offsets):
+        return None
+    found_digest, pack_id, offset, size = _ROW.unpack_from(shard, offsets[index])
+    return (get_pack_name(pack_id), Record(digest, offset, size)) if found_digest == digest else None

@@ -1,15 +1,20 @@
-"""Copying one pack between the store and a bundle, in a store node or in the client."""
+"""Copying one pack or file of entries between the store and a bundle, in a store node or in the client."""
 
 import asyncio
 
 import msgspec
 
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
-from recell.bundle.location import BundleLocation
+from recell.bundle.location import BundleLocation, run_request
 from recell.bundle.manifest import MARKER_NAME, Extent
 from recell.bundle.packs import WrittenPack, list_records, read_records, verify_blobs, write_pack
+from recell.bundle.reader import BundleReader
+from recell.bundle.verification import check_entries
 from recell.cluster.content_client import BlobSource, BlobStore
+from recell.cluster.store_client import StoreClient
+from recell.formats.checkpoint import IndexedEntry
 from recell.formats.digest import Digest
+from recell.formats.entry import make_key
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.rpc.method import Method
 
@@ -33,36 +38,50 @@ class IngestRequest(msgspec.Struct):
     is_verified: bool
 
 
+class EntriesRequest(msgspec.Struct):
+    """`index` selects one of the manifest's `entries`."""
+
+    url: str
+    digest: str
+    index: int
+    gc_epoch: int
+
+
 EXPORT_PACK = Method("bundle.export_pack", ExportRequest, WrittenPack)
 INGEST_PACK = Method("bundle.ingest_pack", IngestRequest, int)
+INGEST_ENTRIES = Method("bundle.ingest_entries", EntriesRequest, None)
 # Takes a bundle's URL and digest, and raises unless the node can read it.
 CHECK_ACCESS = Method("bundle.check_access", tuple[str, str], None)
 # Makes the node look for attached imports now.
 START_INGEST = Method("bundle.start_ingest", None, None)
 
 
-async def export_pack(get_blobs: BlobSource, request: ExportRequest) -> WrittenPack:
-    location = await asyncio.to_thread(BundleLocation, request.url)
-    if (
-        await asyncio.to_thread(location.read_file, MARKER_NAME, MAX_MARKER_SIZE)
-        != request.export_id.encode()
-    ):
+async def export_pack(
+    get_blobs: BlobSource, request: ExportRequest, read_local_blobs: BlobSource | None = None
+) -> WrittenPack:
+    """`read_local_blobs` is tried first, and has verified the blobs that it returns."""
+    location = await run_request(BundleLocation, request.url)
+    if await run_request(location.read_file, MARKER_NAME, MAX_MARKER_SIZE) != request.export_id.encode():
         raise BundleAccessError(f"{request.url}/{MARKER_NAME} does not belong to export {request.export_id}")
-    blobs = [blob for blob in await get_blobs(request.digests) if blob]
-    if len(blobs) < len(request.digests):
-        raise ContentMissingError(f"The store lost {len(request.digests) - len(blobs)} blob(s); export again")
-    await asyncio.to_thread(verify_blobs, blobs)
-    return await asyncio.to_thread(write_pack, location, blobs)
+    local_blobs = await read_local_blobs(request.digests) if read_local_blobs else []
+    blobs = {blob.digest: blob for blob in local_blobs if blob}
+    if remote_digests := [digest for digest in request.digests if digest not in blobs]:
+        fetched = [blob for blob in await get_blobs(remote_digests) if blob]
+        if lost_count := len(remote_digests) - len(fetched):
+            raise ContentMissingError(f"The store lost {lost_count} blob(s); export again")
+        await asyncio.to_thread(verify_blobs, fetched)
+        blobs |= {blob.digest: blob for blob in fetched}
+    return await run_request(write_pack, location, [blobs[digest] for digest in request.digests])
 
 
 async def ingest_pack(store: BlobStore, request: IngestRequest) -> int:
     """Store the blobs of one pack that `store` lacks, and return their size in the pack."""
-    location, name = await asyncio.to_thread(BundleLocation, request.url), request.footer.name
-    records = await asyncio.to_thread(list_records, location, request.footer)
+    location, name = await run_request(BundleLocation, request.url), request.footer.name
+    records = await run_request(list_records, location, request.footer)
     missing = set(await store.confirm_blobs([item.digest for item in records]))
     new_records = [item for item in records if item.digest in missing]
     if records := new_records if request.is_verified else records:
-        blobs = await asyncio.to_thread(read_records, location, name, records)
+        blobs = await run_request(read_records, location, name, records)
         try:
             # Each replica verifies the digests of what it stores.
             await asyncio.gather(
@@ -72,3 +91,13 @@ async def ingest_pack(store: BlobStore, request: IngestRequest) -> int:
         except CorruptDataError as error:
             raise InvalidBundleError(f"{request.url}/{name} is corrupt: {error}") from error
     return sum(item.size for item in new_records)
+
+
+async def ingest_entry_file(store: StoreClient, reader: BundleReader, request: EntriesRequest) -> None:
+    entries = await reader.read_entries(request.index)
+    await check_entries(reader.contents, entries)
+    await publish_entries(store, reader.digest, entries)
+
+
+async def publish_entries(store: StoreClient, namespace: str, entries: list[IndexedEntry]) -> None:
+    await store.publish([(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries])

@@ -3,6 +3,7 @@
 import asyncio
 
 from recell.bundle.errors import InvalidBundleError
+from recell.bundle.location import run_request
 from recell.bundle.manifest import Pack
 from recell.bundle.packs import list_records, read_records, verify_blobs
 from recell.bundle.paths import check_effects, check_source
@@ -22,7 +23,7 @@ async def load_checked_records(
     reader: BundleReader, is_sample: bool = False
 ) -> tuple[CheckpointRecords, ImportDetails]:
     """Return the bundle's records, after checking the sizes of its files and that its paths are confined."""
-    size_check = asyncio.ensure_future(asyncio.to_thread(reader.check_files, is_sample))
+    size_check = asyncio.ensure_future(reader.check_files(is_sample))
     try:
         records, details = await asyncio.gather(
             load_checkpoint_records(reader.contents, reader.manifest.checkpoint),
@@ -55,5 +56,5 @@ async def verify_bundle(reader: BundleReader) -> None:
     await reader.verify_table()
     async for entries in reader.iterate_entries():
         await check_entries(reader.contents, entries)
-    async for _ in map_concurrently(lambda pack: asyncio.to_thread(verify_pack, pack), reader.manifest.packs):
+    async for _ in map_concurrently(lambda pack: run_request(verify_pack, pack), await reader.list_packs()):
         pass

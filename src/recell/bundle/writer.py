@@ -5,10 +5,8 @@ import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeAlias
 
-import msgspec
-
-from recell.bundle.distribution import distribute_packs
-from recell.bundle.location import BundleLocation
+from recell.bundle.distribution import distribute_requests, find_replicas
+from recell.bundle.location import BundleLocation, map_requests
 from recell.bundle.manifest import (
     INDEX_DIRECTORY,
     MANIFEST_NAME,
@@ -18,25 +16,27 @@ from recell.bundle.manifest import (
     Manifest,
     Pack,
     PackKind,
+    write_index_file,
     write_manifest,
 )
 from recell.bundle.packs import WrittenPack, get_name_prefix, recover_pack, write_pack
-from recell.bundle.reader import map_requests
 from recell.bundle.table_of_contents import write_table
 from recell.bundle.transfer import EXPORT_PACK, ExportRequest, export_pack
 from recell.cluster.content_client import BlobStore
 from recell.cluster.pipeline import map_concurrently
 from recell.cluster.store_client import StoreClient
-from recell.formats.batches import split_by_size
+from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Node, encode_blob
 from recell.formats.checkpoint import IndexedEntry
-from recell.formats.digest import Digest, hash_parts
+from recell.formats.digest import Digest
 from recell.formats.merkle import CHUNK_SIZE
 
 # Receives the bytes done and the estimated total.
 ProgressCallback: TypeAlias = Callable[[int, int], None]
 
 PACK_SIZE = 16 * CHUNK_SIZE
+SAMPLE_PACK_COUNT = 16
+_PACK_LIST_LENGTH = 16384
 _MIN_LARGE_BLOB_SIZE = CHUNK_SIZE // 4
 
 
@@ -59,10 +59,7 @@ class BundleWriter:
         }
 
     def write_entries(self, entries: list[IndexedEntry]) -> None:
-        data = msgspec.msgpack.encode(entries)
-        digest = hash_parts(data)
-        self._entries.append(Extent(f"{INDEX_DIRECTORY}/{digest.hex()}.entries", 0, len(data), digest))
-        self._location.write_file(self._entries[-1].name, [data])
+        self._entries.append(write_index_file(self._location, "entries", entries))
 
     async def write_metadata(self, source: BlobStore, sizes: Mapping[Digest, int]) -> None:
         async def write_batch(digests: list[Digest]) -> None:
@@ -76,12 +73,7 @@ class BundleWriter:
     async def write_data(
         self, store: StoreClient, sizes: Mapping[Digest, int], on_progress: ProgressCallback
     ) -> None:
-        # Small blobs keep the order of their tasks, so that reading consecutive results is one request.
-        small = [digest for digest, size in sizes.items() if size < _MIN_LARGE_BLOB_SIZE]
-        large = sorted(digest for digest, size in sizes.items() if size >= _MIN_LARGE_BLOB_SIZE)
-        batches = [
-            batch for items in (small, large) for batch in split_by_size(items, sizes.__getitem__, PACK_SIZE)
-        ]
+        batches = _plan_packs(sizes)
         total_estimate, finished_estimate, finished_size = sum(sizes.values()), 0, 0
 
         def finish_pack(digests: list[Digest], pack: WrittenPack) -> None:
@@ -98,10 +90,11 @@ class BundleWriter:
             else:
                 self.reused_size += pack.footer.end
                 finish_pack(digests, pack)
-        await distribute_packs(
+        replicas = await find_replicas(store, list(map(_get_median, remaining)))
+        await distribute_requests(
             store,
             EXPORT_PACK,
-            [(_get_median(digests), self._create_request(digests)) for digests in remaining],
+            list(zip(replicas, map(self._create_request, remaining), strict=True)),
             functools.partial(export_pack, store.get_blobs),
             lambda index, pack: finish_pack(remaining[index], pack),
         )
@@ -124,12 +117,21 @@ class BundleWriter:
         """Complete and write `manifest`, and return the bundle's digest."""
         location = self._location
         packs = [self._packs[name] for name in sorted(self._packs)]
-        manifest.packs, manifest.entries = [pack for pack, _ in packs], self._entries
+        manifest.entries = self._entries
         manifest.contents = write_table(location, [written for _, written in packs])
+        metadata_packs = [pack for pack, _ in packs if pack.kind is PackKind.METADATA]
+        other_packs = [pack for pack, _ in packs if pack.kind is not PackKind.METADATA]
+        manifest.packs = metadata_packs + other_packs[-SAMPLE_PACK_COUNT:]
+        manifest.pack_lists = [
+            write_index_file(location, "packs", batch)
+            for batch in split_by_length(other_packs[:-SAMPLE_PACK_COUNT], _PACK_LIST_LENGTH)
+        ]
+        file_sizes = manifest.get_file_sizes(metadata_packs + other_packs)
+        manifest.size = sum(file_sizes.values())
         location.remove_file(MANIFEST_NAME)
         # An earlier attempt with other options may have written content that is now excluded.
         present = location.list_files(PACK_DIRECTORY) | location.list_files(INDEX_DIRECTORY)
-        for name in present.keys() - manifest.get_file_sizes().keys():
+        for name in present.keys() - file_sizes.keys():
             location.remove_file(name)
         return write_manifest(location, manifest)
 
@@ -142,6 +144,14 @@ class BundleWriter:
 
     def _add_pack(self, kind: PackKind, digests: list[Digest], pack: WrittenPack) -> None:
         self._packs[pack.footer.name + kind.value] = (Pack(kind, pack.footer, _get_median(digests)), pack)
+
+
+def _plan_packs(sizes: Mapping[Digest, int]) -> list[list[Digest]]:
+    """Return the digests of each pack. They do not depend on the cluster, so a resumed export agrees."""
+    # Small blobs keep the order of their tasks, so that reading consecutive results is one request.
+    small = [digest for digest, size in sizes.items() if size < _MIN_LARGE_BLOB_SIZE]
+    large = sorted(digest for digest, size in sizes.items() if size >= _MIN_LARGE_BLOB_SIZE)
+    return [batch for items in (small, large) for batch in split_by_size(items, sizes.__getitem__, PACK_SIZE)]
 
 
 def _get_median(digests: Sequence[Digest]) -> Digest:

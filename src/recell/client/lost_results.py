@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.content_client import ContentClient
+from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.store_client import StoreClient
 from recell.formats.content import Content, get_digest
 from recell.formats.digest import DIGEST_SIZE, Digest
@@ -46,6 +47,8 @@ async def discard_tasks(client: StoreClient, tasks: TaskResults, namespaces: Ite
 
 async def find_entries(client: StoreClient, tasks: TaskResults, namespace: str) -> list[tuple[Key, Entry]]:
     """Return the entries in `namespace` that still have the results of `tasks`."""
+    if tasks:
+        await wait_for_task_entries(client, namespace)
     keys = [make_key(EntryKind.TASK, fingerprint, namespace) for fingerprint, _ in tasks]
     return [
         (key, entry)

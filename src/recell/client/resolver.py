@@ -13,6 +13,7 @@ from recell.client.failures import DeferredFailure, InputMismatchError
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
+from recell.cluster.imports import wait_for_task_entries
 from recell.execution.messages import Call, Outcomes
 from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
@@ -68,6 +69,7 @@ class Resolver:
             if batch.definition.group.cache:
                 keys += [_TASK_PREFIX + fingerprint for fingerprint in fingerprints]
                 if batch.namespace:
+                    await wait_for_task_entries(self._store.client, batch.namespace)
                     imported_keys += [
                         make_key(EntryKind.TASK, item, batch.namespace) for item in fingerprints
                     ]

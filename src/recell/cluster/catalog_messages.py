@@ -83,6 +83,8 @@ class ImportRecord(msgspec.Struct, frozen=True):
     is_attached: bool = False
     checkpoint: Content = NO_CONTENT
     """The imported checkpoint, which is also a GC root. The catalog sets it at the first commit."""
+    is_indexed: bool = True
+    """False until the index has the task entries of an attached bundle."""
 
 
 class AuditEvent(msgspec.Struct, frozen=True):

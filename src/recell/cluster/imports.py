@@ -1,17 +1,24 @@
-"""What clients and workers need from an imported bundle: its assumed inputs, and blobs not yet ingested."""
+"""What clients and workers need from an import: its assumed inputs, and what is not yet ingested."""
+
+import weakref
 
 import msgspec
 
 from recell.cluster.catalog_client import CatalogClient, CatalogTransport
 from recell.cluster.content_client import ContentClient
+from recell.cluster.store_client import StoreClient
 from recell.formats.blob import Blob
-from recell.formats.digest import Digest
+from recell.formats.digest import Digest, hash_parts
 from recell.formats.trace import FileEffect, Observation
 from recell.rpc.method import Method
 
 # Both search the attached bundles. The first answers for a prefix of the digests, to bound its size.
 GET_ATTACHED_BLOBS = Method("bundle.get_attached_blobs", list[Digest], list[Blob | None])
 FIND_ATTACHED_BLOBS = Method("bundle.find_attached_blobs", list[Digest], list[bool])
+# Takes a namespace, and returns once the index has the task entries of its import.
+INDEX_IMPORT = Method("bundle.index_import", str, None)
+
+_indexed_namespaces: weakref.WeakKeyDictionary[StoreClient, set[str]] = weakref.WeakKeyDictionary()
 
 
 class ImportDetails(msgspec.Struct, omit_defaults=True):
@@ -32,6 +39,26 @@ async def load_assumed_inputs(
         if record.namespace == namespace and record.details:
             return (await contents.load_records([record.details], ImportDetails))[0].assumed_inputs
     return []
+
+
+def get_driver_name(namespace: str) -> Digest:
+    """Return the name whose primary completes the attached import of `namespace`."""
+    return hash_parts(namespace.encode())
+
+
+async def wait_for_task_entries(client: StoreClient, namespace: str) -> None:
+    """Await this before looking up tasks in `namespace`: an attached import publishes them after its commit.
+
+    Raises the cause if the bundle's entries are unreadable or unsafe.
+    """
+
+    async def call_driver(address: str, namespaces: list[str]) -> list[None]:
+        await client.connections.call(address, INDEX_IMPORT, namespace, timeout=None)
+        return [None]
+
+    if namespace and namespace not in _indexed_namespaces.setdefault(client, set()):
+        await client.route_items([get_driver_name(namespace)], [namespace], call_driver)
+        _indexed_namespaces[client].add(namespace)
 
 
 async def get_attached_blobs(store: CatalogTransport, digests: list[Digest]) -> list[Blob | None]:

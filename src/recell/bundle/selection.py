@@ -24,11 +24,16 @@ from recell.formats.task_tree import TaskTable
 from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
 from recell.tracing.file_states import ABSENT
+from recell.tracing.library_inputs import LIBRARY_KINDS
 from recell.tracing.paths import is_inside_root
 
 ENTRY_BATCH_SIZE = 16384
 _MIN_SEARCHED_LENGTH = 6
-_SITE_KINDS = (ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.DISTRIBUTION, ObservationKind.LOCATION)
+_SITE_KINDS = LIBRARY_KINDS | {
+    ObservationKind.LIBRARIES,
+    ObservationKind.ENVIRONMENT_VARIABLE,
+    ObservationKind.LOCATION,
+}
 
 
 @dataclass(frozen=True)

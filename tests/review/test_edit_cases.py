@@ -52,6 +52,8 @@ def check_version(project, case, is_edited):
         return text is not None and (not is_edited or EDIT.search(text))
 
     project.environment |= {name: expand_text(text) for name, text in case.get("environment", {}).items()}
+    if any(path.startswith("site-packages/") for path in case.get("files", ())):
+        project.environment["PYTHONPATH"] = str(project.directory / "site-packages")
     for path, text in case.get("files", {}).items():
         if needs_applying(text):
             project.write_file(path, expand_text(text))

@@ -43,13 +43,19 @@ _PICKLE_METHODS = ("__reduce__", "__reduce_ex__", "__setstate__", "__new__", "__
 
 
 def create_encoder(context: EncodingContext) -> Encoder:
-    return Encoder(_reduce_object, context)
+    return Encoder(reduce_object, context)
 
 
 def encode_value(
-    value: object, context: EncodingContext, create: Callable[[EncodingContext], Encoder] = create_encoder
+    value: object,
+    context: EncodingContext,
+    create: Callable[[EncodingContext], Encoder] = create_encoder,
+    create_again: Callable[[EncodingContext], Encoder] = create_encoder,
 ) -> Encoder:
-    """Return an encoder from `create` that has encoded `value`. Raises SerializationError."""
+    """Return an encoder from `create` that has encoded `value`. Raises SerializationError.
+
+    If `value` needs a second pass, that encoder is from `create_again`.
+    """
     encoder = _encode_deep_value(value, context, create)
     layouts = {}
     if encoder.findings.arrays:
@@ -59,7 +65,7 @@ def encode_value(
     dict_ids = encoder.find_shared_dict_ids()
     if layouts or dict_ids:
         context = msgspec.structs.replace(context, array_layouts=layouts, shared_dict_ids=dict_ids)
-        encoder = _encode_deep_value(value, context, create_encoder)
+        encoder = _encode_deep_value(value, context, create_again)
     return encoder
 
 
@@ -95,7 +101,7 @@ def _encode_deep_value(
         sys.setrecursionlimit(recursion_limit)
 
 
-def _reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
+def reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
     cls = type(value)
     try:
         return (find_reducer(cls) or _reduce_instance)(value, encoder)

@@ -9,8 +9,9 @@ import msgspec
 from recell.fingerprint.code import encode_sidecar, load_sidecar
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
+from recell.fingerprint.library_objects import AddressFinder, encode_with_addresses
 from recell.fingerprint.modules import is_local_module
-from recell.fingerprint.objects import encode_value, verify_loadable
+from recell.fingerprint.objects import verify_loadable
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
@@ -38,13 +39,16 @@ class SerializedVariables(msgspec.Struct):
     indexes: list[Any]
 
 
-def serialize_variables(variables: Mapping[str, object], namespace: dict[str, Any]) -> SerializedVariables:
+def serialize_variables(
+    variables: Mapping[str, object], namespace: dict[str, Any], find_address: AddressFinder | None = None
+) -> SerializedVariables:
     """Serialize `variables` together, preserving what they share. Raises SerializationError.
 
     Local modules and their definitions are saved by reference, with a digest of what they reach.
+    The objects that `find_address` knows are saved as their address alone.
     """
     context = EncodingContext(namespace, frozenset(map(id, variables.values())))
-    encoder = encode_value(tuple(variables.items()), context)
+    encoder = encode_with_addresses(tuple(variables.items()), context, find_address)
     findings = encoder.findings
     if id(namespace) in findings.objects:
         raise SerializationError("Cannot serialize a value that holds the notebook's namespace")

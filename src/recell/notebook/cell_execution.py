@@ -16,6 +16,7 @@ from recell.formats.trace import (
     View,
 )
 from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.called_modules import find_called_modules
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
@@ -26,8 +27,8 @@ from recell.notebook.outputs import has_mime_type
 from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY, is_secret
 from recell.notebook.records import CellRecord, Message, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
-from recell.notebook.setup_recorder import SetupRecorder
-from recell.notebook.setup_statements import SetupScope
+from recell.notebook.setup_recorder import SetupRecorder, get_library_setting
+from recell.notebook.setup_statements import PLOT_PACKAGES, SetupScope
 from recell.notebook.state import State
 from recell.notebook.variable_capture import VariableChanges, capture_variables
 from recell.tracing.access_log import AccessLog
@@ -35,6 +36,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
 from recell.tracing.library_inputs import LibraryInputs
+from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.resolution import Trace, observe_location, resolve_trace
 
 # Methods through which pandas and xarray use matplotlib without a variable that references it.
@@ -67,12 +69,16 @@ class CellExecution:
         runtime.modules.loaded_names.clear()
         runtime.modules.reloaded_names.clear()
         self.tracker = AccessTracker(runtime.variables)
-        self._setup = SetupRecorder(runtime.variables, self.tracker, source.digest)
+        self._setup = SetupRecorder(runtime.variables, runtime.libraries, self.tracker, source.digest)
+        runtime.libraries.start_listening(self._setup)
         self._initial_threads = set(threading.enumerate())
         self._reads: set[Read] = set()
         self._observed_imports: set[str] = set()
         take_imports()
         runtime.shell.namespace.set_listener(self.tracker)
+
+    def prepare_statement(self, statement: ast.stmt) -> None:
+        self._setup.prepare_statement(statement)
 
     def handle_statement(self, statement: ast.stmt) -> None:
         self._runtime.modules.record_initial_data()
@@ -81,6 +87,7 @@ class CellExecution:
 
     def stop_observing(self) -> None:
         self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
+        self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
 
     def has_accessed_state(self) -> bool:
         variables = self._runtime.variables
@@ -91,7 +98,7 @@ class CellExecution:
         }
         return (
             any(map(is_tracked_name, self.tracker.reads | self.tracker.writes))
-            or bool(self._runtime.modules.reloaded_names)
+            or bool(self._runtime.modules.reloaded_names or self._setup.settings)
             or loaded != {(name, id(value)) for name, value in variables.collect_namespace_values().items()}
         )
 
@@ -103,7 +110,10 @@ class CellExecution:
         record = CellRecord(self._source.digest, volatile_reasons=self._find_volatile_reasons())
         runtime.modules.record_initial_data()
         self._setup.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
+        if self._source.is_empty:
+            self._setup.commit_changes()
         read_names = set(filter(is_tracked_name, tracker.reads))
+        holder_names = self._read_library_object_holders()
         modules, imported_modules = self._find_used_modules(read_names)
         self._setup.record_local_modules(imported_modules)
         local_modules = {name for name in modules | imported_modules if is_local_module(name)}
@@ -112,7 +122,7 @@ class CellExecution:
             modules.add("matplotlib")
 
         uses_plots = "matplotlib" in get_environment(modules)
-        variables = self._capture_variables(read_names, local_modules, uses_plots)
+        variables = self._capture_variables(read_names | holder_names, local_modules, uses_plots)
         if (
             holders := (self._find_definition_holders(variables) | self._find_index_holders())
             - tracker.writes
@@ -132,6 +142,7 @@ class CellExecution:
         for group in variables.groups:
             modules.update(*(variable.modules for variable in group.variables.values()))
         environment = get_environment(modules)
+        self._capture_library_state(modules, read_names, variables)
         # Ignoring warnings cannot affect a cell that showed none while none were ignored.
         has_stderr = any(message.content.get("name") == "stderr" for message in messages)
         if has_stderr or "warnings" in modules or SetupScope.WARNINGS.value in self._state.settings:
@@ -153,6 +164,7 @@ class CellExecution:
         )
         observations = runtime.library_caches.inherit_observations(modules, observations, view)
         trace.observations = [*observations, *self._observe_process(modules, outputs, view)]
+        record.settings |= self._setup.add_inputs(observations)
         record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
         return CellCapture(record, variables, trace, messages)
 
@@ -171,6 +183,30 @@ class CellExecution:
             if any(getattr(owner, "__module__", None) == "__main__" for owner in code_owners):
                 reasons.append(f"left the thread {thread.name} running")
         return reasons
+
+    def _read_library_object_holders(self) -> set[str]:
+        """Load and return the variables that hold an object that the cell changed through its library."""
+        keys = self._setup.holder_keys
+        self._reads.update(Read(ReadKind.HOLDERS, key) for key in keys)
+        holders = {name for key in keys for name in self._state.list_holders(key)} - self.tracker.writes
+        self.tracker.read_variables(holders)
+        return holders
+
+    def _capture_library_state(
+        self, modules: set[str], read_names: set[str], changes: VariableChanges
+    ) -> None:
+        """Depend on the state of the libraries that `modules` use, and complete the setup."""
+        packages = self._runtime.libraries.find_reachable_packages(self._find_library_usage(modules).packages)
+        self._reads.update(
+            Read(ReadKind.SETTING, get_library_setting(package))
+            for package in packages - PLOT_PACKAGES - ENGINE_PACKAGES
+        )
+        variables = {name: item for name in read_names if (item := self._state.get_variable(name))}
+        variables.update(item for group in changes.groups for item in group.variables.items())
+        called_modules = self._observed_imports - self.tracker.imports
+        if not all(map(is_audited, packages)):
+            called_modules |= find_called_modules(self._setup.statements, read_names, variables)
+        self._setup.complete_actions(called_modules)
 
     def _find_index_holders(self) -> set[str]:
         """Return the variables that hold an index whose name or attributes the cell changed."""

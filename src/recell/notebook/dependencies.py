@@ -83,7 +83,7 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
         case ReadKind.NAMES:
             return f"state of module {name} changed" if name else "the set of variables changed"
         case ReadKind.HOLDERS:
-            return f"the instances of {name} changed"
+            return f"the {'instances of' if name.isidentifier() else 'variables that hold'} {name} changed"
         case ReadKind.INDEX_HOLDERS:
             return f"the variables that share an index with {name.split()[0]} changed"
         case ReadKind.SETTING:

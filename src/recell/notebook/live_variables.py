@@ -37,7 +37,8 @@ class LiveVariables:
     """Keeps `namespace` equal to the loaded part of `state`.
 
     `shell_values` are the bindings that IPython adds to the namespace. `rebuild(binding, cause)` returns
-    the values of a group that cannot be loaded.
+    the values of a group that cannot be loaded. `prepare_modules(names)` is called before the
+    variables that reference those modules are made available.
     """
 
     def __init__(
@@ -47,6 +48,7 @@ class LiveVariables:
         store: ContentStore,
         imports: DeferredImports,
         rebuild: Callable[[Binding, str], dict[str, Any]],
+        prepare_modules: Callable[[set[str]], None],
     ) -> None:
         self.namespace = namespace
         self.imports = imports
@@ -55,6 +57,7 @@ class LiveVariables:
         self._shell_values = shell_values
         self._store = store
         self._rebuild = rebuild
+        self._prepare_modules = prepare_modules
         self._values: dict[Binding, dict[str, Any]] = {}
         self._digests: dict[Binding, dict[str, bytes]] = {}
         self._lock = threading.RLock()
@@ -112,11 +115,18 @@ class LiveVariables:
     def load_variables(self, names: Iterable[str], overwritten_names: Iterable[str] = ()) -> None:
         """Load the groups of `names` into the namespace, except the members in `overwritten_names`."""
         bindings = dict.fromkeys(self.state.bindings[name] for name in names if name in self.state.bindings)
+        modules = {
+            name
+            for item in bindings
+            for variable in item.group.variables.values()
+            for name in variable.modules
+        }
         if all(map(self.is_loaded, bindings)):
+            self._prepare_modules(modules)
             return
         with self._lock, suspend_tracing():
-            members = [variable for binding in bindings for variable in binding.group.variables.values()]
-            self.imports.complete_imports(name for variable in members for name in variable.modules)
+            self.imports.complete_imports(modules)
+            self._prepare_modules(modules)
             # Rebuilding comes first: it also provides the classes of the rebuilt objects.
             for binding in bindings:
                 if not self.is_loaded(binding) and (cause := self._find_serialization_error(binding)):

@@ -90,6 +90,14 @@ def parse_local_module(name: str) -> ast.Module | None:
     return _parse_source(read_source(path)) if path else None
 
 
+def list_imported_modules(name: str) -> list[str]:
+    """Return the modules that the source of the local module `name` may import."""
+    if not (path := find_source_path(name)):
+        return []
+    package = name if path.endswith("__init__.py") else name.rpartition(".")[0]
+    return _resolve_imports(_analyze_source(read_source(path))[1], package)
+
+
 def find_import_closure(names: Iterable[str]) -> set[str]:
     """Return the local modules that importing `names` may execute, and the packages that do not exist."""
     closure: set[str] = set()
@@ -101,10 +109,9 @@ def find_import_closure(names: Iterable[str]) -> set[str]:
         visited.add(name)
         parent = name.rpartition(".")[0]
         pending.append(parent)
-        if path := find_source_path(name):
+        if find_source_path(name):
             closure.add(name)
-            package = name if path.endswith("__init__.py") else parent
-            pending += _resolve_imports(_analyze_source(read_source(path))[1], package)
+            pending += list_imported_modules(name)
         elif not parent and name not in sys.modules and _find_spec(name) is None:
             closure.add(name)
     return closure

@@ -14,6 +14,7 @@ from recell.notebook.external_variables import MAX_DEPTH, collect_external_value
 from recell.notebook.local_modules import install_source_loader
 from recell.notebook.value_description import describe_value
 from recell.tracing.hooks.patching import wrap_function
+from recell.tracing.library_state.watch import Change
 from recell.tracing.scope import is_recording
 from recell.tracing.scope import state as tracing_state
 
@@ -118,6 +119,18 @@ def find_accessor_modules(attributes: set[str]) -> set[str]:
     descriptors = [vars(owner)[name] for owner in owners for name in attributes.intersection(vars(owner))]
     accessors = [getattr(descriptor, "_accessor", None) for descriptor in descriptors]
     return {accessor.__module__ for accessor in accessors if accessor is not None} - {"__main__"}
+
+
+def is_accessor_registration(change: Change) -> bool:
+    """Return whether `change` only adds accessors to a class of pandas or xarray."""
+    return (
+        change.node.package in _ACCESSOR_OWNERS
+        and change.difference.removed_keys == []
+        and all(
+            name not in change.old_items and hasattr(value, "_accessor")
+            for name, value in change.difference.assigned_items.items()
+        )
+    )
 
 
 def _find_cached_functions(module_names: Iterable[str], values: Iterable[object]) -> set[Any]:

@@ -18,12 +18,24 @@ MODULE_PATH = "sys.path"
 _ENVIRONMENT_PREFIX = "environment variable "
 _UNSET = b"-"
 _SECRET_TAG = b"#"
-_SECRET = re.compile(r"(?i)^[^=]*(key|token|secret|passw|credential|auth)|://[^/]*@")
+_MIN_SECRET_LENGTH = 6
+_SECRET_WORDS = "key|token|secret|passw|credential|auth"
+_SECRET = re.compile(rf"(?i)^[^=]*({_SECRET_WORDS})|://[^/]*@")
 
 
 def is_secret(name: str, value: bytes) -> bool:
     """Return whether the setting holds only the digest of an environment variable."""
     return name.startswith(_ENVIRONMENT_PREFIX) and value.startswith(_SECRET_TAG)
+
+
+def may_contain_secret(data: bytes) -> bool:
+    """Return whether `data` has a word such as "token", or the value of a secret environment variable."""
+    if re.search(rf"(?i){_SECRET_WORDS}|://[^/]*@".encode(), data):
+        return True
+    return any(
+        len(value) >= _MIN_SECRET_LENGTH and os.fsencode(value) in data and _SECRET.search(name)
+        for name, value in os.environ.items()
+    )
 
 
 class ProcessSettings:

@@ -90,16 +90,24 @@ class Dependency(msgspec.Struct, array_like=True, frozen=True):
 
 
 class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
-    """A change to the process that is restored by repeating it: an import or a configuration statement.
+    """A change to the process, as one of four ways to restore it.
 
-    `arguments` has the packed variables that `statement` uses. `global_names` are the globals of the
-    notebook functions that it hands to a library.
+    - An import has a `module`.
+    - A configuration `statement` has the packed variables that it uses in `arguments`.
+    - A patch has only `arguments`: the new values of library state (see library_patches.py).
+    - A replay, which executes the whole cell again, has a random `replay_id`.
+
+    `global_names` are the globals of the notebook functions that it hands to a library. `epoch` identifies
+    the cell (see library_history.py), and `packages` are those that the action uses or changes.
     """
 
     module: str = ""
     statement: str = ""
     arguments: bytes = b""
     global_names: tuple[str, ...] = ()
+    epoch: bytes = b""
+    packages: tuple[str, ...] = ()
+    replay_id: bytes = b""
 
 
 class Message(msgspec.Struct, array_like=True):

@@ -15,12 +15,14 @@ from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.external_variables import PYPLOT, get_open_figures, set_open_figures
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.library_options import LibraryOptions
+from recell.notebook.library_tracker import LibraryTracker
 from recell.notebook.live_variables import LiveVariables
-from recell.notebook.module_state import ModuleState
+from recell.notebook.module_state import ModuleState, find_accessor_modules
 from recell.notebook.packed_values import unpack_values
 from recell.notebook.process_settings import ProcessSettings
 from recell.notebook.random_state import create_random_states
 from recell.notebook.records import SetupAction, get_owner_module
+from recell.notebook.setup_player import SetupPlayer
 from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.value_description import hash_live_values
@@ -63,23 +65,20 @@ class Runtime:
         self.random_states = create_random_states()
         self.assigned_environment: dict[str, bool] = {}
         self._guard_rebuild = guard_rebuild
-        self._applied_setup: tuple[SetupAction, ...] = ()
+        self.libraries = LibraryTracker()
+        self._player = SetupPlayer(
+            self.libraries, self.imports, shell.namespace.globals, self._repeat_statement, self._replay_setup
+        )
+        self._replayed_values: dict[Origin, dict[str, Any]] = {}
         set_variable_resolver(self._resolve_variable)
         self._install_hooks()
 
     def synchronize_process(self, state: State) -> None:
         """Repeat the imports and setup of the cells that were restored, and apply the settings of `state`."""
         self.variables.activate_state(state)
-        pairs = zip(self._applied_setup, state.setup, strict=False)
-        common_count = next(
-            (index for index, (applied, expected) in enumerate(pairs) if applied != expected),
-            len(self._applied_setup),
-        )
-        if state.setup[common_count:]:
+        if actions := self._player.list_new_actions(state):
             with self.shell.mute_outputs():
-                for action in state.setup[common_count:]:
-                    self._repeat_action(action)
-        self._applied_setup = state.setup
+                self._player.perform_actions(actions)
         self.modules.record_initial_data()
         self.library_options.apply_settings(state.settings)
         self.variables.load_variables(filter(get_owner_module, state.bindings))
@@ -90,11 +89,29 @@ class Runtime:
         self, state: State, values: dict[Binding, dict[str, Any]], setup: list[SetupAction]
     ) -> None:
         """Continue from `state` after a cell that created `values` and performed `setup` in this process."""
-        self._applied_setup += tuple(setup)
+        self._player.add_performed_actions(setup)
         self.variables.activate_state(state, values)
 
     def replay_cell(self, origin: Origin, cause: str) -> tuple[dict[str, Any], Any]:
         """Execute an earlier cell silently on copies of its inputs. Return its variables and its result."""
+        self._player.complete_replays()
+        epochs = {action.epoch for action in origin.state.setup}
+        with self.libraries.use_listener(None), self.libraries.history.use_epochs(epochs):
+            return self._execute_again(origin, cause)
+
+    def _replay_setup(self, origin: Origin, cause: str) -> None:
+        """Execute an earlier cell for its effects on libraries. Its unsaved values may be part of those."""
+        values, _ = self._execute_again(origin, cause)
+        if origin.has_unsaved_values:
+            self._replayed_values[origin] = values
+
+    def _prepare_modules(self, module_names: set[str]) -> None:
+        """Bring the libraries of `module_names` to their present state, before code uses them."""
+        if module_names:
+            self.libraries.watch_modules(module_names)
+            self._player.complete_replays(module_names)
+
+    def _execute_again(self, origin: Origin, cause: str) -> tuple[dict[str, Any], Any]:
         shell, outer_variables = self.shell, self.variables
         with contextlib.ExitStack() as stack:
             stack.enter_context(shell.mute_outputs())
@@ -118,12 +135,18 @@ class Runtime:
     def _create_variables(self) -> LiveVariables:
         shell = self.shell
         return LiveVariables(
-            shell.namespace, shell.user_ns_hidden, self._store, self.imports, self._rebuild_group
+            shell.namespace,
+            shell.user_ns_hidden,
+            self._store,
+            self.imports,
+            self._rebuild_group,
+            self._prepare_modules,
         )
 
     def _rebuild_group(self, binding: Binding, cause: str) -> dict[str, Any]:
         """Return the values of `binding`, and install the other groups that its cell reproduced."""
-        values, _ = self.replay_cell(binding.origin, cause)
+        self._player.complete_replays()
+        values = self._replayed_values.pop(binding.origin, None) or self.replay_cell(binding.origin, cause)[0]
         listener = self.shell.namespace.listener
         overwritten_names = listener.writes if isinstance(listener, AccessTracker) else ()
         for sibling in set(self.variables.state.bindings.values()) - {binding}:
@@ -148,10 +171,7 @@ class Runtime:
         digests = hash_live_values({name: values[name] for name in variables}, self.shell.namespace.globals)
         return all(item.error or item.digest == digests[name] for name, item in variables.items())
 
-    def _repeat_action(self, action: SetupAction) -> None:
-        if action.module:
-            self.imports.add_import(action.module)
-            return
+    def _repeat_statement(self, action: SetupAction) -> None:
         namespace = self.shell.namespace
         with self._isolate_namespace():
             try:
@@ -210,6 +230,7 @@ class Runtime:
                 caller = str(dict.get(sys._getframe(1).f_globals, "__name__"))
                 if caller not in _CODE_GENERATORS and not is_library_import():
                     tracker.handle_code(arguments[0], has_separate_locals=not caller.startswith("IPython."))
+                    self._prepare_modules(tracker.imports | find_accessor_modules(tracker.attributes))
 
         def prepare_fork() -> None:
             # A shell escape forks too, but its child runs no notebook code.

@@ -48,7 +48,7 @@ _SETUP_MAGICS = {
         "xmode",
     ),
 }
-_PLOT_PACKAGES = {"cartopy", "matplotlib", "matplotlib_inline", "seaborn"}
+PLOT_PACKAGES = {"cartopy", "matplotlib", "matplotlib_inline", "seaborn"}
 # Functions whose whole effect is saved as a setting, by package.
 _CAPTURED_FUNCTIONS = {
     "decimal": {"setcontext"},
@@ -77,7 +77,7 @@ class SetupClassifier:
         scopes, is_repeatable = set(), True
         for simple in _iterate_simple_statements(statement):
             if package := self._find_configured_package(simple):
-                scopes.add(SetupScope.PLOTS if package in _PLOT_PACKAGES else SetupScope.PROCESS)
+                scopes.add(SetupScope.PLOTS if package in PLOT_PACKAGES else SetupScope.PROCESS)
             elif not isinstance(simple, ast.Import | ast.ImportFrom | ast.Pass) and not _is_print(simple):
                 is_repeatable = False
         scope = SetupScope.PROCESS if SetupScope.PROCESS in scopes else next(iter(scopes), None)

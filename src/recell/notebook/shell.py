@@ -53,6 +53,9 @@ _SESSION_MAGICS = {
 
 
 class StatementObserver(Protocol):
+    def prepare_statement(self, statement: ast.stmt) -> None:
+        """Is called before a top-level `statement` executes."""
+
     def handle_statement(self, statement: ast.stmt) -> None:
         """Is called after a top-level `statement` succeeded."""
 
@@ -176,6 +179,9 @@ class TrackedShell(InteractiveShell):
     async def run_code(self, *arguments: Any, **options: Any) -> Any:
         statements, self._magic_statements = self._statements[-1:], []
         del self._statements[-1:]
+        if self._observer is not None and statements:
+            with self._hide_accesses():
+                self._observer.prepare_statement(statements[0])
         has_failed = await super().run_code(*arguments, **options)  # type: ignore[no-untyped-call]
         statements, self._magic_statements = self._magic_statements + statements, []
         if self._observer is not None and not has_failed:

@@ -16,6 +16,7 @@ class Origin:
     state: "State"
     # While the cell's tasks run, its variables have provisional digests. This waits for the final ones.
     wait_until_saved: Callable[[], None] | None = None
+    has_unsaved_values: bool = False
 
 
 # Identifies an index by the cell, the variable and the position at which it first appeared.
@@ -50,21 +51,27 @@ class Binding:
 
 @dataclass(frozen=True, eq=False)
 class State:
-    """Immutable. `settings` has the process settings that differ from their defaults."""
+    """Immutable. `settings` has the process settings that differ from their defaults.
+
+    `setup_origins` has the cell of each action in `setup`.
+    """
 
     bindings: dict[str, Binding] = field(default_factory=dict)
     settings: dict[str, bytes] = field(default_factory=dict)
     setup: tuple[SetupAction, ...] = ()
+    setup_origins: tuple[Origin, ...] = ()
 
     def apply_record(self, record: CellRecord, origin: Origin) -> "State":
         """Return the state after the cell `origin`, whose changes `record` describes."""
+        origin.has_unsaved_values = any(map(Group.has_errors, record.groups))
         bindings = dict(self.bindings)
         for name in record.deleted_names:
             bindings.pop(name, None)
         for group in record.groups:
             bindings.update(dict.fromkeys(group.variables, Binding(group, origin)))
         settings = {name: value for name, value in (self.settings | record.settings).items() if value}
-        return State(bindings, settings, self.setup + tuple(record.setup))
+        setup_origins = self.setup_origins + (origin,) * len(record.setup)
+        return State(bindings, settings, self.setup + tuple(record.setup), setup_origins)
 
     def wait_until_saved(self, names: Iterable[str]) -> None:
         """Wait for the tasks whose Refs the variables `names` hold."""

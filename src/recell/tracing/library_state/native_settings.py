@@ -1,44 +1,56 @@
 """The settings that audited packages keep in native code or per thread, read through their functions."""
 
-import contextlib
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from recell.tracing.library_state.containers import Accessor, Items
 
-_Setting = tuple[Callable[[Any], Any], Callable[[Any, Any], object]]
+
+class _Settings(NamedTuple):
+    """Both functions take the module. `write_items` receives only the items that changed."""
+
+    read_items: Callable[[Any], Items]
+    write_items: Callable[[Any, Items], object]
 
 
-def _pair_functions(getter_name: str, setter_name: str) -> _Setting:
-    def set_value(module: Any, value: Any) -> None:
-        getattr(module, setter_name)(*value if type(value) is tuple else [value])
-
-    return lambda module: getattr(module, getter_name)(), set_value
-
-
-def _pair_keyword_functions(getter_name: str, setter_name: str) -> _Setting:
-    return (
-        lambda module: tuple(getattr(module, getter_name)().items()),
-        lambda module, items: getattr(module, setter_name)(**dict(items)),
+def _pair_functions(**setter_names: str) -> _Settings:
+    """Each keyword names the function that returns a setting, and its value the function that sets it."""
+    return _Settings(
+        lambda module: {name: getattr(module, name)() for name in setter_names},
+        lambda module, items: [getattr(module, setter_names[name])(value) for name, value in items.items()],
     )
 
 
-_SETTINGS: dict[str, dict[str, _Setting]] = {
-    "_csv": {"field size limit": _pair_functions("field_size_limit", "field_size_limit")},
-    "_locale": {
-        "locale": (
-            lambda locale: locale.setlocale(locale.LC_ALL),
-            lambda locale, value: locale.setlocale(locale.LC_ALL, value),
-        )
-    },
-    "_socket": {"timeout": _pair_functions("getdefaulttimeout", "setdefaulttimeout")},
-    "numpy": {"error callback": _pair_functions("geterrcall", "seterrcall")},
-    "scipy.special": {"errors": _pair_keyword_functions("geterr", "seterr")},
-    "sklearn": {"configuration": _pair_keyword_functions("get_config", "set_config")},
-    "sys": {
-        "integer digit limit": _pair_functions("get_int_max_str_digits", "set_int_max_str_digits"),
-        "recursion limit": _pair_functions("getrecursionlimit", "setrecursionlimit"),
-    },
+def _read_dask_options(dask: Any) -> Items:
+    """Return the options that shape graphs. Importing a subpackage adds others."""
+    options = {}
+    pending = [(name, dask.config.get(name, None)) for name in ("array", "dataframe", "optimization")]
+    for name, value in pending:
+        if isinstance(value, dict):
+            pending += [(f"{name}.{key}", item) for key, item in value.items()]
+        else:
+            options[name] = value
+    return options
+
+
+_SETTINGS = {
+    "csv": _pair_functions(field_size_limit="field_size_limit"),
+    "dask": _Settings(_read_dask_options, lambda dask, items: dask.config.set(items)),
+    "locale": _Settings(
+        lambda locale: {"locale": locale.setlocale(locale.LC_ALL)},
+        lambda locale, items: locale.setlocale(locale.LC_ALL, items["locale"]),
+    ),
+    "numpy": _pair_functions(getbufsize="setbufsize", geterrcall="seterrcall"),
+    "scipy.special": _Settings(
+        lambda special: special.geterr(), lambda special, items: special.seterr(**items)
+    ),
+    "sklearn": _Settings(
+        lambda module: module.get_config(), lambda module, items: module.set_config(**items)
+    ),
+    "socket": _pair_functions(getdefaulttimeout="setdefaulttimeout"),
+    "sys": _pair_functions(
+        get_int_max_str_digits="set_int_max_str_digits", getrecursionlimit="setrecursionlimit"
+    ),
 }
 
 
@@ -47,16 +59,14 @@ def has_native_settings(module_name: str) -> bool:
 
 
 def _read_settings(module: Any) -> Items:
-    items = {}
-    for name, (get_value, _) in _SETTINGS[module.__name__].items():
-        with contextlib.suppress(AttributeError):  # This version of the library lacks the setting.
-            items[name] = get_value(module)
-    return items
+    try:
+        return _SETTINGS[module.__name__].read_items(module)
+    except AttributeError:  # This version of the library lacks the settings.
+        return {}
 
 
-def _write_settings(module: Any, removed_keys: list[Any], items: Items) -> None:
-    for name, value in items.items():
-        _SETTINGS[module.__name__][name][1](module, value)
-
-
-NATIVE_SETTINGS = Accessor(_read_settings, _write_settings, is_computed=True)
+NATIVE_SETTINGS = Accessor(
+    _read_settings,
+    lambda module, _, items: _SETTINGS[module.__name__].write_items(module, items),
+    is_computed=True,
+)

@@ -1,8 +1,11 @@
 """The graph of mutable objects below a library's modules, and which of their changes are state."""
 
+# ruff: noqa: SIM905
+
 import collections
 import enum
 import functools
+import io
 import operator
 import sys
 import types
@@ -16,10 +19,10 @@ ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 
 _IMMUTABLE_TYPE_FLAG = 1 << 8
 _MISSING = object()
-# The interpreter and the standard library add these to modules and classes as they are used.
+# The interpreter and common libraries add these to modules and classes as they are used.
 _BOOKKEEPING_NAMES = frozenset(
     {"__all__", "__annotations__", "__builtins__", "__loader__", "__path__", "__slotnames__", "__spec__"}
-    | {"__dataclass_fields__", "__pyx_capi__", "__test__", "__warningregistry__"}
+    | {"__dataclass_fields__", "__pyx_capi__", "__test__", "__warningregistry__", "open_dataset_parameters"}
 )
 _DEFINITION_TYPES = (type, types.FunctionType, types.BuiltinFunctionType, classmethod, staticmethod, property)
 # How to access the instances of audited classes that hold data, by module or by class.
@@ -106,7 +109,8 @@ def has_identical_items(old: Items, new: Items) -> bool:
 
 def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
     """Return how to watch `value`, which `parent` holds under `key`, or None if it holds no state."""
-    cls, is_package_audited = type(value), is_audited(parent.package)
+    cls: Any = type(value)
+    is_package_audited = is_audited(parent.package)
     if issubclass(cls, type):
         is_constant = value.__flags__ & _IMMUTABLE_TYPE_FLAG or issubclass(cls, enum.EnumType)
         return NAMESPACE if not is_constant and find_defining_package(value) == parent.package else None
@@ -126,6 +130,19 @@ def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
     ):
         return None
     return _find_accessor(cls)
+
+
+def has_unreadable_state(value: Any) -> bool:
+    """Return whether `value`, which has no accessor, is an iterator or a connection that use can change."""
+    cls = type(value)
+    if cls is types.GeneratorType:
+        return value.gi_frame is not None
+    if cls is io.TextIOWrapper or cls is io.BufferedReader:
+        return value is not sys.__stdin__ and not value.closed and value.readable()
+    package = _get_class_package(cls)
+    return package in ("sqlite3", "mmap") or (
+        package in ("builtins", "itertools") and "__next__" in vars(cls)
+    )
 
 
 def find_defining_package(value: Any) -> str:

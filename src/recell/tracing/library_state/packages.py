@@ -4,6 +4,8 @@ All data of a package is state, unless the package is audited. The private data 
 caches, apart from `PRIVATE_SETTINGS`, and its native code has no state besides that in native_settings.py.
 """
 
+# ruff: noqa: SIM905
+
 import sys
 
 # The shell and recell run these between cells, so their data changes all the time.
@@ -32,8 +34,10 @@ SELF_CONTAINED_PACKAGES = (
 )
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
-    aiobotocore aiohttp botocore frozenlist ipywidgets multidict propcache requests rich s3fs urllib3 wrapt
-    yarl
+    aiobotocore aiohttp botocore cartopy cf_xarray cffi cmocean flox frozenlist geopandas gsw ipywidgets
+    llvmlite metpy multidict nc_time_axis networkx numba numbagg openpyxl patsy pint propcache pydantic
+    pydantic_core pyogrio pyproj rasterio requests rich rioxarray rpds s3fs seaborn shapely statsmodels tqdm
+    urllib3 wrapt xclim yarl
     """.split()
 )
 # Private data, and instances, that a public function of an audited package configures.
@@ -56,7 +60,14 @@ IGNORED_DATA = frozenset(
     sys:last_type sys:last_value sys:meta_path sys:modules sys:path sys:path_hooks sys:path_importer_cache
     sys:stderr sys:stdin sys:stdout tempfile:tempdir builtins:get_ipython builtins:exit builtins:quit
     builtins:input getpass:getpass
-    matplotlib:rcParams xarray.core.options:OPTIONS
+    gc:callbacks pydoc:pager importlib_metadata PIL.Image:DECODERS PIL.Image:ENCODERS PIL.Image:EXTENSION
+    PIL.Image:ID PIL.Image:MIME PIL.Image:OPEN PIL.Image:SAVE PIL.Image:SAVE_ALL PIL.ImageColor:colormap
+    dask.config dask.config:config dask.threaded dask.widgets.widgets:TEMPLATE_PATHS fsspec.asyn
+    matplotlib._api.deprecation:DECORATORS matplotlib.backends:backend matplotlib:rcParams
+    numcodecs.registry numpy._core.overrides:ARRAY_FUNCTIONS pandas._config.config:_global_config
+    partd.file:cleanup_files scipy._lib._array_api:xp_capabilities_table scipy._lib._ccallback
+    xarray.core.options:OPTIONS zarr.core.sync
+    numpy.ma.core:ufunc_domain numpy.ma.core:ufunc_fills cffi.api geopandas.io.file networkx.utils.decorators
     """.split()
 )
 

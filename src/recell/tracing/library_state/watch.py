@@ -18,6 +18,7 @@ from recell.tracing.library_state.nodes import (
     compute_difference,
     find_defining_package,
     has_identical_items,
+    has_unreadable_state,
     select_accessor,
 )
 from recell.tracing.library_state.packages import (
@@ -63,7 +64,7 @@ class LibraryWatch:
         self.native_nodes: dict[str, Node] = {}
         self._sections: dict[str, list[_Section]] = {}
         self._references: dict[str, set[str]] = {}
-        self._native_packages: set[str] = set()
+        self._opaque_packages: set[str] = set()
         self._ignored: dict[int, object] = {}
         self._seen_names: set[str] = set()
         self._unwatched_names: dict[str, list[str]] = {}
@@ -72,13 +73,15 @@ class LibraryWatch:
     def list_packages(self) -> list[str]:
         return list(self._sections)
 
+    def has_package(self, package: str) -> bool:
+        return package in self._sections
+
     def add_packages(self, packages: Iterable[str] = ()) -> None:
-        """Watch `packages` too, and the modules of watched packages that were imported since the last call."""
+        """Watch `packages` too, and the newly imported modules of all watched packages."""
         for package in set(packages) - ENGINE_PACKAGES:
             self._sections.setdefault(package, [])
-        for name in list(itertools.filterfalse(self._seen_names.__contains__, list(sys.modules))):
-            self._seen_names.add(name)
-            self._unwatched_names.setdefault(get_package(name), []).append(name)
+        if len(sys.modules) != len(self._seen_names):
+            self._collect_new_modules()
         packages = [package for package in self._unwatched_names if package in self._sections]
         if packages:
             self._collect_ignored_objects()
@@ -108,11 +111,19 @@ class LibraryWatch:
         return self._references.get(package, set())
 
     def is_opaque(self, package: str) -> bool:
-        """Return whether the watched `package` may have state in native code."""
+        """Return whether the watched `package` may have state that cannot be read, as in native code."""
         return not is_audited(package) and (
-            package in self._native_packages
+            package in self._opaque_packages
             or not _FOREIGN_FUNCTION_PACKAGES.isdisjoint(self.find_referenced_packages(package))
         )
+
+    def _collect_new_modules(self) -> None:
+        names = list(sys.modules)
+        self._seen_names.intersection_update(names)
+        for name in itertools.filterfalse(self._seen_names.__contains__, names):
+            if not _is_initializing(sys.modules.get(name)):
+                self._seen_names.add(name)
+                self._unwatched_names.setdefault(get_package(name), []).append(name)
 
     def _collect_ignored_objects(self) -> None:
         for module_name, _, name in (location.partition(":") for location in IGNORED_DATA):
@@ -130,7 +141,7 @@ class LibraryWatch:
             return []
         self.nodes[id(module)] = node
         if str(node.items.get("__file__")).endswith(tuple(EXTENSION_SUFFIXES)):
-            self._native_packages.add(package)
+            self._opaque_packages.add(package)
         if not has_native_settings(name):
             return [node]
         self.native_nodes[name] = Node(module, NATIVE_SETTINGS, package, None, name, INITIAL_EPOCH)
@@ -139,7 +150,7 @@ class LibraryWatch:
     def _add_nodes(self, nodes: list[Node], epoch: bytes) -> None:
         """Watch the new `nodes`, which are of one package, and their descendants."""
         for node in nodes:
-            nodes += self._create_children(node, epoch)  # noqa: B909 (a breadth-first search)
+            nodes += self._create_children(node, epoch)
         mutable_nodes = [node for node in nodes if type(node.value) is not tuple]
         for start in range(0, len(mutable_nodes), _SECTION_SIZE):
             self._sections[nodes[0].package].append(_Section(mutable_nodes[start : start + _SECTION_SIZE]))
@@ -154,9 +165,13 @@ class LibraryWatch:
             node = nodes.get(id(value))
             if references is not None:
                 references.add(node.package if node else find_defining_package(value))
-            if not (node or id(value) in self._ignored) and (accessor := select_accessor(parent, key, value)):
+            if node or id(value) in self._ignored:
+                continue
+            if accessor := select_accessor(parent, key, value):
                 nodes[id(value)] = Node(value, accessor, package, parent, key, epoch)
                 children.append(nodes[id(value)])
+            elif references is not None and has_unreadable_state(value):
+                self._opaque_packages.add(package)
         return children
 
 
@@ -191,6 +206,11 @@ class _Section:
             referents += itertools.chain.from_iterable(map(get_view, self._mappings))
         start = ctypes.c_void_p.from_address(id(referents) + _LIST_ITEMS_OFFSET)
         return ctypes.string_at(start, len(referents) * ctypes.sizeof(start))
+
+
+def _is_initializing(module: object) -> bool:
+    is_module = issubclass(type(module), types.ModuleType)
+    return is_module and getattr(get_attribute_dict(module).get("__spec__"), "_initializing", False)
 
 
 def _compare_nodes(nodes: list[Node]) -> list[Change]:

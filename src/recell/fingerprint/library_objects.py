@@ -1,0 +1,95 @@
+"""Variables that hold a mutable object of a library, such as `CONFIG` after `from library import CONFIG`.
+
+Such an object is saved with its address in the library, and a kernel loads the library's own object.
+A process that has no library state, as in `load_checkpoint`, loads the saved copy.
+"""
+
+import functools
+from collections.abc import Callable, Mapping
+from typing import Any, Protocol
+
+from recell.fingerprint.context import EncodingContext, get_decoding_context
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.objects import encode_value, reduce_object
+from recell.fingerprint.registry import make_call
+from recell.formats.digest import hash_parts
+
+# The name of a module, and a path from there that only the directory interprets.
+Address = tuple[str, Any]
+AddressFinder = Callable[[int], Address | None]
+
+
+class ObjectDirectory(Protocol):
+    def find_addresses(self, objects: Mapping[int, object], root_ids: frozenset[int]) -> dict[int, Address]:
+        """Return, by id, the addresses of those of `objects` that a library holds.
+
+        `root_ids` identify the objects that are the values of variables.
+        """
+
+    def resolve_address(self, address: Address) -> Any:
+        """Return the object at `address`. Raises LookupError."""
+
+
+_directory: ObjectDirectory | None = None
+
+
+def set_object_directory(directory: ObjectDirectory) -> None:
+    global _directory
+    _directory = directory
+
+
+def encode_with_addresses(
+    value: object, context: EncodingContext, find_address: AddressFinder | None
+) -> Encoder:
+    """As `encode_value`. Without `find_address`, a library's object in `value` costs a second pass."""
+    includes_copies = find_address is None
+    if find_address is None:
+        encoder = encode_value(value, context)
+        addresses = (
+            _directory.find_addresses(encoder.findings.objects, context.variable_ids) if _directory else {}
+        )
+        if not addresses:
+            return encoder
+        find_address = addresses.get
+    create = functools.partial(_AddressEncoder, find_address, includes_copies)
+    return encode_value(value, context, create, create)
+
+
+def load_library_object(address: Address, *copies: object) -> Any:
+    if copies and (_directory is None or get_decoding_context().is_isolated):
+        return copies[0]
+    if _directory is None:
+        raise LookupError(f"The value refers to state of the module {address[0]}")
+    return _directory.resolve_address(address)
+
+
+class _AddressEncoder(Encoder):
+    """Encodes each outermost object for which `find_address(id)` has an address by that address.
+
+    If `includes_copies`, the object's content follows its address.
+    """
+
+    def __init__(self, find_address: AddressFinder, includes_copies: bool, context: EncodingContext) -> None:
+        super().__init__(reduce_object, context)
+        self._find_address = find_address
+        self._includes_copies = includes_copies
+        self._is_in_copy = False
+
+    def encode_root(self, value: Any) -> None:
+        self.encode(value)
+
+    def encode(self, value: Any) -> None:
+        address = None if self._is_in_copy else self._find_address(id(value))
+        if address is None:
+            super().encode(value)
+            return
+        self.findings.modules.add(address[0])
+        self.findings.global_names.add(get_holder_key(address))
+        self._is_in_copy = True
+        super().encode(make_call(load_library_object, address, *[value] * self._includes_copies))
+        self._is_in_copy = False
+
+
+def get_holder_key(address: Address) -> str:
+    """Return the entry of `global_names` that marks the variables that hold the object at `address`."""
+    return f"an object of {address[0]} ({hash_parts(repr(address).encode()).hex()[:12]})"

@@ -1,0 +1,127 @@
+"""The committed changes to library state: undoing them, and naming objects in the same way in any process.
+
+An epoch identifies the cell that made a change. An address leads from a module through the items that each
+object had after some epoch, so it stays valid when the library later replaces an object on the path.
+"""
+
+import contextlib
+import importlib
+import types
+from collections.abc import Container, Iterable, Iterator, Mapping
+from typing import Any
+
+from recell.fingerprint.library_objects import Address
+from recell.tracing.library_state.containers import Items
+from recell.tracing.library_state.native_settings import NATIVE_SETTINGS
+from recell.tracing.library_state.nodes import ATOM_TYPES, Node, compute_difference
+from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.watch import Change, LibraryWatch
+
+# The epoch of changes by imports, which another process may perform at another time.
+IMPORT_EPOCH = b"import"
+
+_SAVED_BY_NAME = (type, types.ModuleType, types.FunctionType, tuple)
+
+
+class LibraryHistory:
+    def __init__(self, watch: LibraryWatch) -> None:
+        self._watch = watch
+        self._log: list[tuple[bytes, Change]] = []
+        self._versions: dict[tuple[Node, bytes], Items] = {}
+
+    def commit_changes(self, changes: list[Change], epoch: bytes) -> None:
+        self._watch.commit_changes(changes, epoch)
+        for change in changes:
+            if change.node.epoch != IMPORT_EPOCH:
+                self._versions.setdefault((change.node, change.node.epoch), change.old_items)
+            if epoch != IMPORT_EPOCH:
+                self._versions[change.node, epoch] = change.new_items
+                self._log.append((epoch, change))
+
+    def undo_epochs(self, kept_epochs: Container[bytes]) -> None:
+        """Undo the changes of all cells except those of `kept_epochs`."""
+        if undone := [change for epoch, change in self._log if epoch not in kept_epochs]:
+            _revert_changes(undone)
+            self._log = [item for item in self._log if item[0] in kept_epochs]
+            self._watch.commit_changes(self._watch.find_changes(), IMPORT_EPOCH)
+
+    @contextlib.contextmanager
+    def use_epochs(self, kept_epochs: Container[bytes]) -> Iterator[None]:
+        """Return to the state after `kept_epochs` temporarily. Nothing may be committed meanwhile."""
+        uncommitted = self._watch.find_changes()
+        _revert_changes([change for epoch, change in self._log if epoch not in kept_epochs] + uncommitted)
+        try:
+            yield
+        finally:
+            _revert_changes(self._watch.find_changes())
+            for change in uncommitted:
+                change.difference.apply_to(change.node)
+
+    def create_address(self, node: Node) -> Address | None:
+        """Return None if the path to `node` has a key that another process cannot recognize."""
+        if node.accessor is NATIVE_SETTINGS:
+            return node.key, None
+        steps, root = [], node
+        while root.parent is not None:
+            if not _is_literal(root.key) or isinstance(root.parent.value, set):
+                return None
+            steps.append((root.epoch, root.key, type(root.value).__name__))
+            root = root.parent
+        address = root.key, tuple(reversed(steps))
+        try:
+            return address if self.find_node(address) is node else None
+        except LookupError:
+            return None
+
+    def find_node(self, address: Address) -> Node:
+        """Raises LookupError."""
+        module_name, steps = address
+        module = importlib.import_module(module_name)
+        if id(module) not in self._watch.nodes:
+            self._watch.add_packages([get_package(module_name)])
+        node = self._watch.native_nodes[module_name] if steps is None else self._watch.nodes[id(module)]
+        for epoch, key, type_name in steps or ():
+            node = self._watch.nodes[id(self._versions.get((node, epoch), node.items)[key])]
+            if type(node.value).__name__ != type_name:
+                raise LookupError(f"The item {key!r} below the module {module_name} is no {type_name}")
+        return node
+
+    def find_addresses(self, objects: Mapping[int, object], root_ids: frozenset[int]) -> dict[int, Address]:
+        """Objects of audited packages count only as the whole value of a variable. Many are constants."""
+        nodes = [self._watch.nodes[key] for key in objects.keys() & self._watch.nodes.keys()]
+        return {
+            id(node.value): address
+            for node in nodes
+            if (id(node.value) in root_ids or not is_audited(node.package))
+            and (address := self.find_data_address(id(node.value)))
+        }
+
+    def find_data_address(self, object_id: int) -> Address | None:
+        """Return the address of the library's data object with this id, if it has one."""
+        node = self._watch.nodes.get(object_id)
+        return (
+            self.create_address(node) if node and not issubclass(type(node.value), _SAVED_BY_NAME) else None
+        )
+
+    def list_enclosing_addresses(self, changes: Iterable[Change]) -> list[Address]:
+        """Return the addresses of the data objects that `changes` altered, directly or further inside."""
+        object_ids = set[int]()
+        for change in changes:
+            node: Node | None = change.node
+            while node is not None and id(node.value) not in object_ids:
+                object_ids.add(id(node.value))
+                node = node.parent
+        return list(filter(None, map(self.find_data_address, object_ids)))
+
+    def resolve_address(self, address: Address) -> Any:
+        return self.find_node(address).value
+
+
+def _is_literal(key: object) -> bool:
+    return all(map(_is_literal, key)) if type(key) is tuple else type(key) in ATOM_TYPES
+
+
+def _revert_changes(changes: Iterable[Change]) -> None:
+    for node, old_items, new_items, _ in reversed(list(changes)):
+        if difference := compute_difference(node, new_items, old_items):
+            difference.apply_to(node)

@@ -1,0 +1,236 @@
+"""Choosing the libraries that the kernel watches, and separating the changes that imports make."""
+
+import contextlib
+import importlib._bootstrap
+import itertools
+import sys
+import threading
+from collections.abc import Iterable, Iterator
+from importlib.machinery import ModuleSpec
+from types import FrameType
+from typing import Any, Protocol
+
+from recell.fingerprint.library_objects import set_object_directory
+from recell.fingerprint.modules import is_local_module, is_user_module
+from recell.notebook.library_history import IMPORT_EPOCH, LibraryHistory
+from recell.notebook.local_modules import list_imported_modules
+from recell.notebook.module_state import is_accessor_registration
+from recell.tracing.library_graph import find_usage
+from recell.tracing.library_state.packages import (
+    AUDITED_PACKAGES,
+    ENGINE_PACKAGES,
+    SELF_CONTAINED_PACKAGES,
+    get_package,
+    is_audited,
+)
+from recell.tracing.library_state.watch import Change, LibraryWatch
+from recell.tracing.scope import suspend_tracing
+
+_IMPORT_MACHINERY = (
+    *("_frozen_importlib", "contextlib", "importlib"),
+    *("recell.notebook.module_state", "recell.tracing", __name__),
+)
+
+
+class ChangeListener(Protocol):
+    """Commits the changes to library state that the running code makes."""
+
+    def commit_changes(self) -> None:
+        """Commit the changes so far, because others are about to follow that are not the code's own."""
+
+    def commit_import(self, module_name: str, changes: list[Change]) -> None:
+        """Commit the `changes` that importing `module_name` made."""
+
+
+class EpochListener:
+    """Commits the changes of repeated setup under the `epoch` of its cell."""
+
+    def __init__(self, tracker: "LibraryTracker", epoch: bytes) -> None:
+        self._tracker, self._epoch = tracker, epoch
+
+    def commit_changes(self) -> None:
+        self._tracker.history.commit_changes(self._tracker.watch.find_changes(), self._epoch)
+
+    def commit_import(self, module_name: str, changes: list[Change]) -> None:
+        self._tracker.history.commit_changes(changes, IMPORT_EPOCH)
+
+
+class LibraryTracker:
+    """There is one per process. A package is watched from when notebook code can first reach it."""
+
+    def __init__(self) -> None:
+        self.watch = LibraryWatch()
+        self.history = LibraryHistory(self.watch)
+        self._listener: ChangeListener | None = None
+        self._module_count = 0
+        self._named_packages: set[str] = set()
+        self._patch_links: dict[str, set[str]] = {}
+        self._library_imports: list[str] = []
+        self._local_imports: list[str] = []
+        self._watches_nested_imports = False
+        set_object_directory(self.history)
+        self._install_import_hook()
+
+    def watch_modules(self, module_names: Iterable[str]) -> None:
+        """Watch the packages of `module_names`, which notebook code is about to use, and those they use."""
+        if packages := set(map(get_package, module_names)) - self._named_packages:
+            self._named_packages |= packages
+            with suspend_tracing():
+                self._watch_packages({package for package in packages if not is_user_module(package)})
+        else:
+            self.watch.add_packages()  # Another thread may have imported modules.
+
+    def find_reachable_packages(self, module_names: Iterable[str]) -> set[str]:
+        """Return the packages of `module_names`, and the loaded ones that they use or reference."""
+        reached, pending = set[str](), set(map(get_package, module_names))
+        while pending:
+            pending |= find_usage(frozenset(pending)).packages
+            reached |= pending
+            for package in list(pending):
+                pending |= self.watch.find_referenced_packages(package)
+                pending.update(self._patch_links.get(package, ()))
+            pending -= reached | ENGINE_PACKAGES
+        return reached
+
+    def start_listening(self, listener: ChangeListener) -> None:
+        """Report changes to `listener`, except those of the imports that loading values has performed."""
+        if len(sys.modules) != self._module_count:
+            self.history.commit_changes(self.watch.find_changes(), IMPORT_EPOCH)
+        self._listener = listener
+
+    def stop_listening(self, commits_changes: bool) -> None:
+        if commits_changes:
+            self._commit_changes()
+        self._listener, self._module_count = None, len(sys.modules)
+
+    @contextlib.contextmanager
+    def use_listener(self, listener: ChangeListener | None) -> Iterator[None]:
+        """Let `listener` commit the changes made in this context. None leaves all changes uncommitted."""
+        if listener is not None:
+            self._commit_changes()
+        previous, self._listener = self._listener, listener
+        try:
+            yield
+        finally:
+            self._commit_changes()
+            self._listener = previous
+
+    def _commit_changes(self) -> None:
+        if self._listener is not None:
+            with suspend_tracing():
+                if not self._local_imports:
+                    self._listener.commit_changes()
+                elif changes := self.watch.find_changes():
+                    self._listener.commit_import(self._local_imports[0], changes)
+
+    def _commit_library_import(self, name: str, listener: ChangeListener) -> None:
+        package, patches = get_package(name), []
+        for change in self.watch.find_changes():
+            # A cell that uses an accessor depends on its import directly.
+            if package in SELF_CONTAINED_PACKAGES or is_accessor_registration(change):
+                self.history.commit_changes([change], IMPORT_EPOCH)
+            else:
+                patches.append(change)
+                self._patch_links.setdefault(change.node.package, set()).add(package)
+                self._patch_links.setdefault(package, set()).add(change.node.package)
+        if patches:
+            listener.commit_import(name, patches)
+
+    def _watch_packages(self, packages: set[str]) -> None:
+        if not packages & sys.modules.keys() <= SELF_CONTAINED_PACKAGES:
+            self._watch_audited_packages()
+        self.watch.add_packages(packages)
+        while unwatched := [
+            package
+            for package in self.find_reachable_packages(itertools.filterfalse(is_audited, packages))
+            if not (self.watch.has_package(package) or is_user_module(package))
+        ]:
+            self.watch.add_packages(unwatched)
+
+    def _watch_audited_packages(self) -> None:
+        """Is called before code runs that may configure or patch any of them."""
+        self.watch.add_packages(AUDITED_PACKAGES)
+
+    def _observe_import(self, spec: ModuleSpec) -> contextlib.AbstractContextManager[None]:
+        name = spec.name
+        if self._library_imports:
+            return self._observe_nested_import(name)
+        with suspend_tracing():
+            if is_local_module(name):
+                self.watch_modules(list_imported_modules(name))
+                return self._observe_local_import(name)
+            return self._observe_library_import(name, spec.submodule_search_locations is not None)
+
+    @contextlib.contextmanager
+    def _observe_local_import(self, name: str) -> Iterator[None]:
+        if not self._local_imports:
+            self._commit_changes()
+        self._local_imports.append(name)
+        try:
+            yield
+        finally:
+            if len(self._local_imports) == 1:
+                self._commit_changes()
+            self._local_imports.pop()
+
+    @contextlib.contextmanager
+    def _observe_library_import(self, name: str, is_package: bool) -> Iterator[None]:
+        """Unless it `is_package`, a module that a library imports during a call is part of the call."""
+        package, importer = get_package(name), _find_importer()
+        is_direct = importer == "recell" or is_user_module(importer)
+        is_watched = is_direct or not is_audited(importer)
+        can_patch = package not in SELF_CONTAINED_PACKAGES and (is_direct or name == package)
+        is_separate = can_patch or (importer != "recell" and (is_direct or is_package))
+        if is_separate:
+            self._commit_changes()
+        if can_patch and is_watched:
+            self._watch_audited_packages()
+        self._watches_nested_imports = can_patch and is_watched
+        self._library_imports.append(package)
+        try:
+            yield
+        finally:
+            with suspend_tracing():
+                if is_separate and self._listener is not None:
+                    self._commit_library_import(name, self._listener)
+                self._watch_packages({package} if can_patch and is_watched else set())
+            self._library_imports.pop()
+
+    @contextlib.contextmanager
+    def _observe_nested_import(self, name: str) -> Iterator[None]:
+        package, importing_package = get_package(name), self._library_imports[-1]
+        self._library_imports.append(package)
+        try:
+            yield
+        finally:
+            can_patch = importing_package != package and importing_package not in SELF_CONTAINED_PACKAGES
+            if can_patch and self._watches_nested_imports and not is_user_module(package):
+                with suspend_tracing():
+                    self.watch.add_packages([] if is_audited(importing_package) else [package])
+            self._library_imports.pop()
+
+    def _install_import_hook(self) -> None:
+        bootstrap: Any = importlib._bootstrap
+        load_module, thread_id = bootstrap._load_unlocked, threading.get_ident()
+
+        def load_observed_module(spec: ModuleSpec) -> Any:
+            if threading.get_ident() != thread_id:
+                return load_module(spec)
+            with self._observe_import(spec):
+                return load_module(spec)
+
+        # `warnings` skips frames of such a file, so a module's warnings still point at its importer.
+        code = load_observed_module.__code__
+        load_observed_module.__code__ = code.replace(co_filename="<frozen importlib._bootstrap>")
+        bootstrap._load_unlocked = load_observed_module
+
+
+def _find_importer() -> str:
+    """Return the package whose code requested the import in progress."""
+    frame: FrameType | None = sys._getframe(2)
+    while frame is not None:
+        name = str(dict.get(frame.f_globals, "__name__", "__main__"))
+        if not name.startswith(_IMPORT_MACHINERY):
+            return get_package(name)
+        frame = frame.f_back
+    return "__main__"

@@ -1,9 +1,7 @@
 """The supervisor process's event loop."""
 
 import contextlib
-import functools
 import os
-import re
 import select
 import shutil
 import signal
@@ -13,19 +11,17 @@ import weakref
 import msgspec
 
 from recell.tracing.access_log import AccessLog
-from recell.tracing.policy import PathPolicy
 from recell.tracing.recorder import Recorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.kernel import Listener
-from recell.tracing.seccomp.protocol import NOTE_PREFIX, SUCCESS, TOUCHED, Channel, Collect, Configure
+from recell.tracing.seccomp.protocol import SUCCESS, TOUCHED, Channel, Collect, Configure
+from recell.tracing.seccomp.untracked_calls import UntrackedCalls
 from recell.tracing.seccomp.update_journal import UpdateJournal
 from recell.tracing.update_gate import UpdateGate
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Configure | Collect)
-_PATH_CACHE_LENGTH = 1024
-_REDUNDANT_COMPONENT = re.compile(r"/\.{0,2}(/|$)")
 
 
 class _Tracee:
@@ -58,17 +54,18 @@ class _Tracee:
         result = None
         if number := self.channel.observation_number[0]:
             mode = self.channel.thread_modes[notification[1]]
-            if mode != Mode.SUSPENDED or (self._handler and self._handler.has_staged_entries()):
-                result = self._handle_call(Call(notification, mode), number)
+            if self._needs_handler(notification, mode):
+                handler = self._get_handler(number)
+                result = handler.handle_call(Call(notification, mode))
+                if handler.recorder.signatures_before_update and self._configuration.staging_prefix:
+                    self._update_journal.save_signatures(handler.recorder.signatures_before_update)
         self.listener.send_response(notification[0], result)
 
     def answer_request(self) -> None:
         request = _REQUEST_DECODER.decode(self.channel.receive_message())
         if isinstance(request, Configure):
             self._configuration = request
-            self._is_untracked_path = functools.lru_cache(_PATH_CACHE_LENGTH)(
-                functools.partial(_is_untracked_path, request.policy)
-            )
+            self._untracked_calls = UntrackedCalls(request.policy)
             self.channel.send_message(SUCCESS)
             return
         handler = self._get_handler(request.observation_number)
@@ -92,25 +89,11 @@ class _Tracee:
             shutil.rmtree(self._handler.recorder.overlay.directory, ignore_errors=True)
         self._handler = None
 
-    def _handle_call(self, call: Call, observation_number: int) -> int | None:
-        # Work that has only used untracked paths needs no recorder, and no round trip to collect a log.
-        if self._handler is None and self._is_untracked_access(call):
-            return None
-        handler = self._get_handler(observation_number)
-        result = handler.handle_call(call)
-        if handler.recorder.signatures_before_update and self._configuration.staging_prefix:
-            self._update_journal.save_signatures(handler.recorder.signatures_before_update)
-        return result
-
-    def _is_untracked_access(self, call: Call) -> bool:
-        """Return whether `call` opens or probes a normalized absolute path that the policy ignores."""
-        if call.syscall.operation not in ("open", "probe"):
-            return False
-        try:
-            path, _ = call.read_path(0)
-        except OSError:
-            return False
-        return self._is_untracked_path(path)
+    def _needs_handler(self, notification: tuple[int, ...], mode: int) -> bool:
+        """Work that only uses untracked paths needs no recorder, and no round trip to collect a log."""
+        if self._handler is None:
+            return mode != Mode.SUSPENDED and notification not in self._untracked_calls
+        return mode != Mode.SUSPENDED or self._handler.has_staged_entries()
 
     def _get_handler(self, observation_number: int) -> SyscallHandler:
         # A background thread's call can start a handler just as its observation ends uncollected.
@@ -124,11 +107,6 @@ class _Tracee:
             with contextlib.suppress(ConnectionError):
                 self.channel.send_message(TOUCHED)
         return self._handler
-
-
-def _is_untracked_path(policy: PathPolicy, path: str) -> bool:
-    is_normalized = path[:1] == "/" and not _REDUNDANT_COMPONENT.search(path)
-    return is_normalized and not path.startswith(NOTE_PREFIX) and not policy.is_tracked(path)
 
 
 class _EventLoop:

@@ -235,3 +235,20 @@ def test_process_is_reused_after_reads_and_each_task_depends_on_its_own_file(pro
     project.take_counts()
     run_script(project, source)
     assert project.take_counts()[1] == {"task": 1}
+
+
+@pytest.mark.parametrize(
+    "draw", ["random.random()", "numpy.random.rand()", "numpy.random.default_rng().random()"]
+)
+def test_only_the_tasks_that_draw_random_numbers_are_reported(project, draw):
+    source = f"""
+        import random, numpy.random
+        from recell.client.session import get_session
+
+        get_session().on_notice = lambda notice: print("random numbers" in notice, end=" ")
+        sample = recell.task(lambda index: {draw} if index == 300 else index)
+        sample.map(range(400)).result()
+        for indices in (range(300), range(301, 400), [300]):
+            print(len(sample.map([*indices, *indices]).result()), end=" ")
+    """
+    assert run_script(project, source) == "600 198 True 2"

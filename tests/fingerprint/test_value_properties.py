@@ -90,3 +90,8 @@ def test_restored_views_share_the_same_items(indices):
         views[position] += 100
         restored[position] += 100
         assert [view.tolist() for view in restored] == [view.tolist() for view in views]
+
+
+def test_bulk_path_agrees_on_atoms_around_the_inline_limit():
+    for size in range(490, 530):
+        test_bulk_path_gives_the_same_contents.hypothesis.inner_test([b"a" * size, "a" * size, 256**size])

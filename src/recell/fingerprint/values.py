@@ -12,6 +12,7 @@ from recell.fingerprint.atoms import (
     ATOM_ENCODERS,
     CONTAINER_TYPES,
     HEADER,
+    MAX_REPEATED_SIZE,
     encode_plain_values,
     find_plain_containers,
 )
@@ -23,6 +24,7 @@ from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload
 from recell.formats.digest import Buffer, Digest
 
 _INLINE_TEMPLATE = INLINE_TAG + HEADER + b"%b" + pickle.STOP
+_MAX_INLINE_OPCODES_SIZE = MAX_INLINE_SIZE - len(HEADER + pickle.STOP)
 _STACK_GLOBAL = pickle.STACK_GLOBAL[0]
 
 _constant_class_encoders: dict[type, Encoder | None] = {}
@@ -52,8 +54,10 @@ def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
     results: list[Content | Payload] = []
     for value in values:
         encode_atom = ATOM_ENCODERS.get(type(value))
-        if encode_atom and len(content := _INLINE_TEMPLATE % encode_atom(value)) <= MAX_INLINE_SIZE + 1:
-            results.append(content)
+        if encode_atom:
+            opcodes = encode_atom(value)
+            is_inline = len(opcodes) <= _MAX_INLINE_OPCODES_SIZE
+            results.append(_INLINE_TEMPLATE % opcodes if is_inline else _build_atom_payload(opcodes))
             continue
         payload = batch.serialize(value)
         frames = payload.frames
@@ -76,6 +80,12 @@ def deserialize_inline(contents: Iterable[Content]) -> list[Any]:
     """Return the values of inline `contents`."""
     loads = pickle.loads
     return [deserialize([item[1:]]) if _STACK_GLOBAL in item else loads(item[1:]) for item in contents]
+
+
+def _build_atom_payload(opcodes: bytes) -> Payload:
+    """Return what an Encoder gives for the atom with `opcodes`."""
+    suffix = pickle.MEMOIZE if len(opcodes) > MAX_REPEATED_SIZE else b""
+    return Payload([b"".join((HEADER, opcodes, suffix, pickle.STOP))])
 
 
 class _Batch:

@@ -127,13 +127,17 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
 
 
 class TaskRecord(msgspec.Struct, array_like=True, gc=False):
-    """One finished attempt. `blobs` are those of `result` that no UploadBlobs has carried."""
+    """One finished attempt. `blobs` are those of `result` that no UploadBlobs has carried.
+
+    A small result arrives as its `frames` instead, from which the worker computes both.
+    """
 
     result: Content
     blobs: list[Blob]
     duration: float
     flags: int
     details: TaskDetails | None
+    frames: list[bytes] | None = None
 
 
 class Started(_Message):

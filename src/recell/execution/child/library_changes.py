@@ -10,6 +10,7 @@ import types
 from collections.abc import Iterable, Set
 from typing import Any
 
+from recell.execution.child.dict_snapshot import DictSnapshot
 from recell.fingerprint.code import decoded_code
 from recell.fingerprint.code_analysis import analyze_code, iterate_code
 from recell.fingerprint.modules import is_user_module
@@ -61,8 +62,7 @@ class LibraryChanges:
             self._whole_packages.update(find_usage(frozenset(module_names)).packages)
             self._whole_packages.update(map(get_package, module_names))
         _watch.add_packages(self._whole_packages)
-        self._values = list(self._namespaces.values())
-        self._copies = list(map(dict, self._values))
+        self._snapshot = DictSnapshot(self._namespaces.values())
         self._module_names = set(sys.modules)
         self._module_count = len(sys.modules)
 
@@ -74,7 +74,7 @@ class LibraryChanges:
             # The initial state of a module that the task imported is unknown.
             if not compared.isdisjoint(map(get_package, sys.modules.keys() - self._module_names)):
                 return True
-        if self._calls_setter or self._values != self._copies:
+        if self._calls_setter or self._snapshot.has_changed():
             return True
         return bool(compared and (any(map(_watch.is_opaque, compared)) or _watch.find_changes(compared)))
 

@@ -4,7 +4,6 @@ import _thread
 import contextlib
 import ctypes
 import posix
-import random
 import sys
 import threading
 import warnings
@@ -34,7 +33,6 @@ _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
 }
 
-_entropy_read_count = 0
 _statx = getattr(ctypes.PyDLL(None), "statx", None)
 _statx_buffer = ctypes.create_string_buffer(256)
 _STATX_INO = 0x100
@@ -110,34 +108,6 @@ class ProcessState:
         for read_settings, module in self._readers:
             settings.append(read_settings(module))
         return settings
-
-
-def count_entropy_reads() -> None:
-    """Make `read_random_state` reflect `secrets` and unseeded numpy generators, which read system entropy."""
-
-    def read_entropy(size: int) -> bytes:
-        global _entropy_read_count
-        _entropy_read_count += 1
-        return posix.urandom(size)
-
-    random._urandom = read_entropy  # type: ignore[attr-defined]
-
-
-def read_random_state() -> tuple[object, ...]:
-    """Return a value that changes when `random` or `numpy.random` is seeded or drawn from."""
-    numpy_random = sys.modules.get("numpy.random")
-    if numpy_random is None:
-        return _entropy_read_count, random.getstate()
-    state = numpy_random.get_state(legacy=False)["state"]
-    numpy_state = [part if isinstance(part, int) else bytes(part) for part in state.values()]
-    return _entropy_read_count, random.getstate(), numpy_state
-
-
-def reseed_generators() -> None:
-    """Make the global generators independent of the fork server's and of earlier tasks' seeds."""
-    random.seed()
-    if numpy_random := sys.modules.get("numpy.random"):
-        numpy_random.seed([random.getrandbits(32) for _ in range(4)])
 
 
 def _identify_working_directory() -> object:

@@ -18,10 +18,8 @@ from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.output import OutputCapture
 from recell.execution.child.process_state import (
     ProcessState,
-    count_entropy_reads,
-    read_random_state,
-    reseed_generators,
 )
+from recell.execution.child.random_state import RandomState
 from recell.execution.child.worker_store import WorkerStore, load_frames
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import TaskContext, set_task_context
@@ -44,9 +42,8 @@ from recell.tracing.tracer import start_tracer
 from recell.tracing.update_gate import UpdateGate
 from recell.tracing.view import apply_view
 
-# Reading the generators' state costs as much as a no-op task. It is read after a group's first task,
-# after every task once one has used them, and after tasks that took at least this many seconds.
-RANDOM_CHECK_DURATION = 0.5e-3
+# The worker hashes smaller results, many at a time, while the slot runs the next task.
+MIN_HASHED_RESULT_SIZE = 32 * 1024
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
 _GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
@@ -72,10 +69,7 @@ class TaskLoop:
         self._initial_files = list_open_files()
         self._is_reusable = True
         self._outdated_variables: list[str] = []
-        self._should_check_random = True
-        count_entropy_reads()
-        reseed_generators()
-        self._random_state = read_random_state()
+        self._random_state = RandomState()
         set_process_store_factory(lambda: self._store)
 
     def serve_batches(self) -> None:
@@ -97,7 +91,7 @@ class TaskLoop:
 
     def _adopt_group(self, group: TaskGroup) -> None:
         previous: TaskGroup | None = getattr(self, "_group", None)
-        self._group, self._function, self._should_check_random = group, None, True
+        self._group, self._function = group, None
         if previous is None or previous.view != group.view:
             self._outdated_variables = switch_library_view(group.view)
             self._is_reusable = not self._outdated_variables
@@ -137,7 +131,6 @@ class TaskLoop:
             for finalize in context.finalizers:
                 finalize()
         except BaseException as error:
-            self._should_check_random = True
             self._is_reusable = not isinstance(error, RecellError | MemoryError)
             details.missing_digests = _find_missing_digests(error)
             if not details.missing_digests:
@@ -146,8 +139,8 @@ class TaskLoop:
         details.stdout, details.stderr = self._output.take_output()
         if details != _NO_DETAILS:
             record.details = details
-        if self._should_check_random or record.duration > RANDOM_CHECK_DURATION:
-            self._check_random_state(record)
+        if self._random_state.detect_use():
+            record.flags |= NONDETERMINISTIC
         self._state.restore_warning_filters()
         if context.finalizers or self._state.has_changed():
             self._is_reusable = False
@@ -177,19 +170,16 @@ class TaskLoop:
         if isinstance(serialized, bytes):
             record.result = serialized
             return
+        size = sum([memoryview(frame).nbytes for frame in serialized.frames])
+        if not serialized.links and size < MIN_HASHED_RESULT_SIZE:
+            record.frames = list(map(bytes, serialized.frames))
+            return
         tree = build_tree(serialized)
         record.result = tree.content
         if len(tree.nodes) > 1:
             self._store.upload_nodes(tree.nodes, wait_until_durable=False)
         else:
             record.blobs = [encode_blob(node) for node in tree.nodes]
-
-    def _check_random_state(self, record: TaskRecord) -> None:
-        self._should_check_random = read_random_state() != self._random_state
-        if self._should_check_random:
-            record.flags |= NONDETERMINISTIC
-            reseed_generators()
-            self._random_state = read_random_state()
 
     def _take_token(self) -> bool:
         try:

@@ -61,6 +61,8 @@ class ResultWriter:
         attempts: list[Attempt] = []
         detailed: dict[TaskId, TaskDetails] = {}
         for task_id, record in records.items():
+            if record.frames:
+                record.result = _attach_payload(record, Payload(record.frames))
             if record.details is None and group.cache:
                 entry = Entry(b"", record.result, NO_CONTENT, NO_CONTENT, record.duration, record.flags)
                 attempts.append(TaskResult(task_id, entry))

@@ -19,6 +19,7 @@ from recell.execution.worker.fork_client import ForkClient
 
 _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
 _RECORD_DECODER = msgspec.msgpack.Decoder(channel.TaskRecord)
+_MAX_RETAINED_SPOOL_SIZE = 8 * 1024 * 1024
 _STREAM_BUFFER_SIZE = 8 * 1024 * 1024
 
 
@@ -67,9 +68,10 @@ class TaskProcess:
         """Requires an idle, reusable process whose records have all been read."""
         if group_id == self.group_id:
             batch.group_data = b""
+        if self._spool_offset > _MAX_RETAINED_SPOOL_SIZE:
+            os.ftruncate(self._spool, 0)
         self.group_id, self._listener, self._spool_offset = group_id, listener, 0
         self.idle = asyncio.get_running_loop().create_future()
-        os.ftruncate(self._spool, 0)
         os.lseek(self._spool, 0, os.SEEK_SET)
         os.write(self._token_writer, bytes(len(batch.argument_lists)))
         self._writer.write(channel.encode_message(batch))
@@ -83,7 +85,8 @@ class TaskProcess:
 
     def read_records(self) -> list[channel.TaskRecord]:
         """Return the records of the tasks that finished since the last call, in order."""
-        size = os.fstat(self._spool).st_size - self._spool_offset
+        # The process shares the file offset. Pages beyond it are kept, to be overwritten without a fault.
+        size = os.lseek(self._spool, 0, os.SEEK_CUR) - self._spool_offset
         data = memoryview(os.pread(self._spool, size, self._spool_offset))
         records, offset = [], 0
         while (start := offset + channel.HEADER_SIZE) <= len(data):

@@ -190,8 +190,7 @@ def test_compaction_shrinks_the_index(tmp_path):
         full_size = index_file.stat().st_size
         storage.engine.delete_records(keys[1000:])
         await compact_packs(storage)
-        # A twentieth of the rows remain, and LMDB merges pages only below a quarter full.
-        assert index_file.stat().st_size < full_size / 4
+        assert index_file.stat().st_size < full_size / 10
 
     run_with_storage(tmp_path, scenario)
     with contextlib.closing(NodeStorage(tmp_path)) as storage:

@@ -99,7 +99,7 @@ class SimulatedDisk:
         self.rows = {key: value for key, value in (self.rows | self._staged).items() if value is not None}
         self._staged.clear()
 
-    def shrink(self, free_bytes):
+    def shrink(self, free_bytes, pack_bytes):
         yield None
 
     def clear(self):

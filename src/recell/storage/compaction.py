@@ -9,14 +9,16 @@ from recell.storage.node_storage import AsyncStorage
 from recell.storage.rows import Location
 from recell.storage.scans import iterate_locations, split_reads
 
-MAX_DEAD_FRACTION = 0.1
+# A pack is rewritten if this fraction of it is not live records, provided that enough of that is dead.
+MAX_OVERHEAD_FRACTION = 0.1
+MIN_DEAD_FRACTION = 0.02
 # What a blob's index row adds to its group. A copy needs it too, so it counts as live.
 LOGGED_ROW_SIZE = 61
 MAX_BLOBS_PER_PASS = 250_000
 
 
 async def compact_packs(storage: AsyncStorage) -> int:
-    """Rewrite the packs that are over MAX_DEAD_FRACTION dead, and return the pack bytes freed.
+    """Rewrite the packs that have too many dead bytes, and return the pack bytes freed.
 
     It runs concurrently with reads and writes, but not with another compaction.
     """
@@ -34,7 +36,7 @@ async def compact_packs(storage: AsyncStorage) -> int:
             blob_counts[location.pack] += 1
     # The emptiest go first, so that a full disk gains space before it needs any.
     packs = sorted(
-        (pack for pack, size in sizes.items() if live_bytes[pack] <= size * (1 - MAX_DEAD_FRACTION)),
+        (pack for pack, size in sizes.items() if _should_rewrite(size, live_bytes[pack], blob_counts[pack])),
         key=live_bytes.__getitem__,
     )
     for selected in split_by_size(packs, blob_counts.__getitem__, MAX_BLOBS_PER_PASS):
@@ -42,6 +44,11 @@ async def compact_packs(storage: AsyncStorage) -> int:
     await storage.flush_index()
     await storage.shrink_index()
     return sum(sizes[pack] - live_bytes[pack] for pack in packs)
+
+
+def _should_rewrite(size: int, live_size: int, blob_count: int) -> bool:
+    overhead = size - live_size + LOGGED_ROW_SIZE * blob_count
+    return overhead >= size * MAX_OVERHEAD_FRACTION and size - live_size >= size * MIN_DEAD_FRACTION
 
 
 async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:

@@ -13,7 +13,7 @@ from recell.formats.entry import EntryKind, Key
 from recell.formats.errors import StorageFullError
 from recell.formats.pack import encode_record_header
 from recell.storage.files import PackFiles
-from recell.storage.index import Index, Steps
+from recell.storage.index import Index
 from recell.storage.log import GROUP_HEADER_SIZE, Changes, LogPosition, encode_group
 from recell.storage.reads import parse_records, read_records
 from recell.storage.recovery import recover_table
@@ -46,7 +46,6 @@ class PendingGroup:
     size: int = GROUP_HEADER_SIZE
     write_position: int = 0
     buffers: list[Buffer] = dataclasses.field(default_factory=list)
-    changes: Changes = dataclasses.field(default_factory=dict)
     blobs: dict[Digest, Blob] = dataclasses.field(default_factory=dict)
 
 
@@ -256,7 +255,7 @@ class StorageEngine:
     def finish_commit(self) -> None:
         group, self._sealed_group = self._sealed_group, None
         assert group is not None
-        self.table.mark_durable(group.changes, LogPosition(group.start.pack, group.start.offset + group.size))
+        self.table.mark_durable(LogPosition(group.start.pack, group.start.offset + group.size))
         self.durable_position = group.write_position
 
     def commit(self) -> None:
@@ -265,16 +264,10 @@ class StorageEngine:
             self.begin_commit()()
             self.finish_commit()
 
-    def flush_index(self) -> Steps:
-        """Move durable changes from memory to the index, which shortens the log that recovery reads."""
-        return self.table.flush(
-            lambda: (self._sealed_group.changes if self._sealed_group else {}) | self._open_group.changes
-        )
-
     def _seal_group(self) -> PendingGroup:
         group = self._open_group
         link = {LOG_POSITION_KEY: LOG_POSITION.pack(*self.table.durable_position)}
-        group.buffers = encode_group(group.start, group.buffers, {**group.changes, **link})
+        group.buffers = encode_group(group.start, group.buffers, self.table.seal_changes() | link)
         group.size = sum(map(len, group.buffers))
         group.write_position = self.write_position
         start = LogPosition(group.start.pack, group.start.offset + group.size)
@@ -285,7 +278,6 @@ class StorageEngine:
 
     def _apply_changes(self, changes: Changes) -> None:
         if changes:
-            self._open_group.changes.update(changes)
             self.table.apply(changes)
             self.write_position += 1
             self.on_write()

@@ -12,10 +12,16 @@ from zlib import crc32
 import lmdb
 
 from recell.formats.errors import CorruptDataError
-from recell.storage.durability import create_directory, resize_file, sync_directory, sync_file
+from recell.storage.durability import create_directory, resize_file, sync_directory
 
 INITIAL_MAP_SIZE = 1 << 30
-MAX_FREE_PAGE_FRACTION = 0.3
+# The index is rewritten if that saves this fraction of the node's disk use, and at least MIN_SAVED_SIZE.
+MIN_SAVED_FRACTION = 0.02
+MIN_SAVED_SIZE = 64 * 1024
+COPIED_ROWS_PER_STEP = 2048
+COPY_STEPS_PER_COMMIT = 32
+# LMDB's header and pointer for a row, and the row's share of a full page's header and unused end.
+_ROW_OVERHEAD = 13
 # The CRC-32 of any message followed by its own little-endian CRC-32.
 _CRC_RESIDUE = 0x2144DF1C
 
@@ -32,13 +38,16 @@ class Index(Protocol):
         """Return the first `limit` rows with start <= key < stop."""
 
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
-        """Add `rows` to the open transaction. A value of None deletes the row."""
+        """Add `rows`, whose keys are distinct, to the open transaction. A value of None deletes the row."""
 
     def commit(self) -> None:
         """Apply the staged rows atomically and durably."""
 
-    def shrink(self, free_bytes: int) -> Steps:
-        """Return unused space to a file system that has `free_bytes`. Nothing may be staged meanwhile."""
+    def shrink(self, free_bytes: int, pack_bytes: int) -> Steps:
+        """Return unused space, if it matters beside `pack_bytes` and `free_bytes` leave room for a copy.
+
+        Nothing may be staged meanwhile.
+        """
 
     def clear(self) -> None:
         """Replace the index with an empty one."""
@@ -66,12 +75,7 @@ class LmdbIndex:
         ]
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        with self._open_environment() as environment, environment.begin() as transaction:
-            cursor = transaction.cursor()
-            if not cursor.set_range(start):
-                return []
-            rows = itertools.takewhile(lambda row: row[0] < stop, itertools.islice(cursor, limit))
-            return [(key, _strip_crc(key, value)) for key, value in rows]
+        return [(key, _strip_crc(key, value)) for key, value in self._read_raw_rows(start, limit, stop)]
 
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
         with self._open_environment() as environment:
@@ -80,11 +84,15 @@ class LmdbIndex:
                 _grow_map(environment)
                 transaction = environment.begin(write=True)
             try:
-                for key, value in rows:
-                    if value is None:
+                written = [
+                    (key, value + crc32(value, crc32(key)).to_bytes(4, "little"))
+                    for key, value in rows
+                    if value is not None
+                ]
+                transaction.cursor().putmulti(written)
+                if len(written) < len(rows):
+                    for key in [key for key, value in rows if value is None]:
                         transaction.delete(key)
-                    else:
-                        transaction.put(key, value + crc32(value, crc32(key)).to_bytes(4, "little"))
             except lmdb.Error:
                 transaction.abort()
                 raise
@@ -99,23 +107,20 @@ class LmdbIndex:
                 if self._data_path.stat().st_size < _get_used_size(environment):
                     resize_file(self._data_path, _get_used_size(environment))
 
-    def shrink(self, free_bytes: int) -> Steps:
+    def shrink(self, free_bytes: int, pack_bytes: int) -> Steps:
         with self._open_environment() as environment:
-            stats = environment.stat()
-            live_size = stats["psize"] * (
-                stats["branch_pages"] + stats["leaf_pages"] + stats["overflow_pages"]
-            )
-            if live_size > min(_get_used_size(environment) * (1 - MAX_FREE_PAGE_FRACTION), free_bytes / 2):
+            used_size = _get_used_size(environment)
+        min_saved_size = max(MIN_SAVED_SIZE, MIN_SAVED_FRACTION * (used_size + pack_bytes))
+        remaining_size = min(used_size - min_saved_size, free_bytes / 2)
+        for rows in self._iterate_raw_rows():
+            remaining_size -= _ROW_OVERHEAD * len(rows) + sum(map(len, itertools.chain.from_iterable(rows)))
+            if remaining_size < 0:
                 return
+            yield None
         copy_path = self._data_path.with_suffix(".copy")
-
-        def write_copy() -> None:
-            with self._open_environment() as environment, open(copy_path, "wb") as file:
-                environment.copyfd(file.fileno(), compact=True)
-                sync_file(file.fileno())
-
+        copy_path.unlink(missing_ok=True)
         try:
-            yield write_copy
+            yield from self._write_full_pages(copy_path)
             self.close()
             copy_path.replace(self._data_path)
         finally:
@@ -129,6 +134,35 @@ class LmdbIndex:
         if self._environment is not None:
             self._environment.close()
         self._environment = self._transaction = None
+
+    def _write_full_pages(self, path: Path) -> Steps:
+        """Copy the rows durably to `path`. Appending fills each page, whereas inserts leave a third empty."""
+        with self._open_environment() as environment:
+            map_size = environment.info()["map_size"]
+            with lmdb.open(str(path), map_size, subdir=False, mode=0o600, lock=False) as copy:
+                transaction = copy.begin(write=True)
+                for step, rows in enumerate(self._iterate_raw_rows(), 1):
+                    if transaction.cursor().putmulti(rows, append=True)[1] != len(rows):
+                        raise CorruptDataError(f"The keys of index {self._directory} are out of order")
+                    if step % COPY_STEPS_PER_COMMIT == 0:
+                        yield transaction.commit
+                        transaction = copy.begin(write=True)
+                    yield None
+                yield transaction.commit
+
+    def _iterate_raw_rows(self) -> Iterator[list[tuple[bytes, bytes]]]:
+        rows = self._read_raw_rows(b"\0", COPIED_ROWS_PER_STEP)
+        while rows:
+            yield rows
+            rows = self._read_raw_rows(rows[-1][0] + b"\0", COPIED_ROWS_PER_STEP)
+
+    def _read_raw_rows(self, start: bytes, limit: int, stop: bytes = b"\xff") -> list[tuple[bytes, bytes]]:
+        """Like `scan`, but the values end with their unchecked CRC."""
+        with self._open_environment() as environment, environment.begin() as transaction:
+            cursor = transaction.cursor()
+            if not cursor.set_range(start):
+                return []
+            return list(itertools.takewhile(lambda row: row[0] < stop, itertools.islice(cursor, limit)))
 
     @contextlib.contextmanager
     def _open_environment(self) -> Iterator["lmdb.Environment"]:

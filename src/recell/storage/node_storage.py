@@ -112,10 +112,13 @@ class AsyncStorage:
         return children | {blob.digest: blob.children for blob in reread if blob}
 
     async def flush_index(self) -> None:
-        await self._update_index(self.engine.flush_index())
+        await self._update_index(self.engine.table.flush())
 
     async def shrink_index(self) -> None:
-        await self._update_index(self.engine.index.shrink(self.engine.files.get_free_bytes()))
+        files = self.engine.files
+        await self._update_index(
+            self.engine.index.shrink(files.get_free_bytes(), sum(files.list_packs().values()))
+        )
 
     def get_metrics(self) -> dict[str, float]:
         return {

@@ -59,7 +59,8 @@ def _replay_log(files: PackFiles, index: Index) -> Table:
 
 def _apply_group(table: Table, group: Group) -> None:
     table.apply(group.changes)
-    table.mark_durable(group.changes, group.end)
+    table.seal_changes()
+    table.mark_durable(group.end)
 
 
 def _has_intact_blobs(files: PackFiles, group: Group) -> bool:

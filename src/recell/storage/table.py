@@ -1,41 +1,43 @@
 """The index rows as callers see them: recent changes in memory over the on-disk index."""
 
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Iterable, Sequence
+from typing import Any
 
 from recell.formats.errors import CorruptDataError
 from recell.storage.index import Index, Steps
 from recell.storage.log import Changes, LogPosition
+from recell.storage.recent_rows import RecentRows
 from recell.storage.rows import LOG_POSITION, LOG_POSITION_KEY
-from recell.storage.sorted_keys import SortedKeys
 
 ROWS_PER_STEP = 1024
 MAX_ROWS_PER_STEP = 32 * 1024
 STEPS_PER_COMMIT = 16
 
+_UNCHANGED = object()
+
 
 class Table:
-    """A change is visible from `apply` on, and reaches the index only after `mark_durable`."""
+    """A change is visible from `apply` on. It reaches the index after `seal_changes` and `mark_durable`."""
 
     def __init__(self, index: Index, position: LogPosition) -> None:
         self.flushed_position = position
         self.durable_position = position
         self.corruption: CorruptDataError | None = None
         self._index = index
-        self._overlay: Changes = {}
-        # The overlay's keys. During a flush, the first set has those that the flush covers.
-        self._key_sets = [SortedKeys()]
-        self._unflushed: Changes = {}
+        # Both oldest first. The first has two items during a flush, and the second during a log write.
+        self._durable = [RecentRows()]
+        self._pending: list[Changes] = [{}]
 
     @property
     def unflushed_row_count(self) -> int:
-        return len(self._unflushed)
+        return len(self._durable[-1].changes)
 
     def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        overlay = self._overlay
-        stored_keys = [key for key in keys if key not in overlay]
+        values = self._overlay_changes(keys, itertools.repeat(_UNCHANGED, len(keys)))
+        stored_keys = [key for key, value in zip(keys, values, strict=True) if value is _UNCHANGED]
         if not stored_keys:
-            return list(map(overlay.get, keys))
+            return values
         try:
             stored_values = self._index.get(stored_keys)
         except CorruptDataError as error:
@@ -44,7 +46,7 @@ class Table:
         if len(stored_keys) == len(keys):
             return stored_values
         stored = iter(stored_values)
-        return [overlay[key] if key in overlay else next(stored) for key in keys]
+        return [next(stored) if value is _UNCHANGED else value for value in values]
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         """Return the first `limit` rows with start <= key < stop."""
@@ -56,56 +58,67 @@ class Table:
                 self.corruption = error
                 raise
             end = stored[-1][0] + b"\0" if len(stored) == limit else stop
-            candidate_keys = {key for keys in self._key_sets for key in keys.select(start, end, limit)}
+            candidate_keys = {
+                key for recent in self._durable for key in recent.select_keys(start, end, limit)
+            }
+            candidate_keys.update([key for changes in self._pending for key in changes if start <= key < end])
             changed_keys = sorted(candidate_keys)[:limit]
             if len(changed_keys) == limit:
                 end = changed_keys[-1] + b"\0"
-            merged = {**dict(stored), **{key: self._overlay[key] for key in changed_keys}}
+            merged = dict(stored)
+            merged.update(
+                zip(
+                    changed_keys, self._overlay_changes(changed_keys, [None] * len(changed_keys)), strict=True
+                )
+            )
             rows += sorted((key, value) for key, value in merged.items() if value is not None and key < end)
             start = end
         return rows[:limit]
 
     def apply(self, changes: Changes) -> None:
-        self._overlay.update(changes)
-        self._key_sets[-1].add(changes)
+        self._pending[-1].update(changes)
 
-    def mark_durable(self, changes: Changes, position: LogPosition) -> None:
-        """Record that the log holds `changes`, and is durable up to `position`."""
-        self._unflushed.update(changes)
+    def seal_changes(self) -> Changes:
+        """Return the changes applied since the last call."""
+        self._pending.append({})
+        return self._pending[-2]
+
+    def mark_durable(self, position: LogPosition) -> None:
+        """Record that the log holds the sealed changes, and is durable up to `position`."""
+        self._durable[-1].add_changes(self._pending.pop(0))
         self.durable_position = position
 
-    def flush(self, get_pending_changes: Callable[[], Changes]) -> Steps:
-        """Write the durable changes to the index. One flush runs at a time.
+    def flush(self) -> Steps:
+        """Move the durable changes to the index, which shortens the log that recovery reads.
 
-        The log position is written last, so recovery repeats an interrupted flush.
-        `get_pending_changes` returns the changes that are applied but not durable.
+        One flush runs at a time. The log position is written last, so recovery repeats an interrupted one.
         """
-        changes, position = self._unflushed, self.durable_position
-        self._unflushed = {}
-        flushed_keys, new_keys = self._key_sets = [*self._key_sets, SortedKeys()]
-        new_keys.add(get_pending_changes())
+        (flushed,), position = self._durable, self.durable_position
+        self._durable.append(RecentRows())
         try:
-            while flushed_keys.sort_new(self._compute_step_size()):
-                yield None
-            keys = filter(changes.__contains__, flushed_keys)
+            remaining_keys = itertools.chain.from_iterable(flushed.iterate_buckets())
             for step in itertools.count(1):
-                rows = [(key, changes[key]) for key in itertools.islice(keys, self._compute_step_size())]
-                if not rows:
+                keys = list(itertools.islice(remaining_keys, self._compute_step_size()))
+                if not keys:
                     break
-                self._index.stage(rows)
-                new_keys.sort_new()
+                self._index.stage(list(zip(keys, map(flushed.changes.__getitem__, keys), strict=True)))
                 yield None if step % STEPS_PER_COMMIT else self._index.commit
             self._index.stage([(LOG_POSITION_KEY, LOG_POSITION.pack(*position))])
             yield self._index.commit
         except BaseException:
-            self._unflushed = changes | self._unflushed
-            new_keys.add(changes)
+            flushed.add_changes(self._durable.pop().changes)
             raise
-        finally:
-            self._key_sets = [new_keys]
+        del self._durable[0]
         self.flushed_position = position
-        self._overlay = self._unflushed | get_pending_changes()
+
+    def _overlay_changes(self, keys: Sequence[bytes], defaults: Iterable[Any]) -> list[Any]:
+        """Return the newest change of each key, or its item of `defaults`."""
+        values = defaults
+        for changes in [*(recent.changes for recent in self._durable), *self._pending]:
+            if changes:
+                values = map(changes.get, keys, values)
+        return list(values)
 
     def _compute_step_size(self) -> int:
         """Steps grow with the backlog, so that a flush keeps up with a saturated event loop."""
-        return min(max(ROWS_PER_STEP, len(self._unflushed) // 16), MAX_ROWS_PER_STEP)
+        return min(max(ROWS_PER_STEP, self.unflushed_row_count // 16), MAX_ROWS_PER_STEP)

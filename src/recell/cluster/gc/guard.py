@@ -61,11 +61,16 @@ class GcGuard:
         `epoch` must not exceed `state.epoch`.
         """
         self.check_epoch(epoch)
-        self._stamps.setdefault(epoch or self.state.epoch, set()).update(names)
         if len(self._recently_used) < MAX_RECENTLY_USED_COUNT:
             self._recently_used.update(names)
+        if self._slots:
+            self._stamp_slots(names)
+            return
+        self._stamps.setdefault(epoch or self.state.epoch, set()).update(names)
         if sum(map(len, self._stamps.values())) > MAX_STAMP_COUNT:
-            self._move_stamps_to_slots()
+            self._slots = array.array("I", [0]) * 256**_SLOT_BYTES
+            while self._stamps:
+                self._stamp_slots(self._stamps.popitem()[1])
 
     def select_unstamped(self, names: Collection[bytes], horizon: int) -> set[bytes]:
         """Return the `names` stamped below `horizon`. The caller deletes them before it yields.
@@ -79,7 +84,8 @@ class GcGuard:
             if epoch >= horizon:
                 unstamped = unstamped - stamped
         if self._slots:
-            return {name for name in unstamped if self._slots[int.from_bytes(name[-_SLOT_BYTES:])] < horizon}
+            pairs = zip(unstamped, _get_slot_indexes(unstamped), strict=True)
+            return {name for name, index in pairs if self._slots[index] < horizon}
         return unstamped
 
     def take_recently_used(self) -> set[bytes]:
@@ -87,10 +93,11 @@ class GcGuard:
         names, self._recently_used = self._recently_used, set()
         return names
 
-    def _move_stamps_to_slots(self) -> None:
-        slots = self._slots = self._slots or array.array("I", [0]) * 256**_SLOT_BYTES
-        epoch = self.state.epoch
-        for names in self._stamps.values():
-            for name in names:
-                slots[int.from_bytes(name[-_SLOT_BYTES:])] = epoch
-        self._stamps.clear()
+    def _stamp_slots(self, names: Collection[bytes]) -> None:
+        slots, epoch = self._slots, self.state.epoch
+        for index in _get_slot_indexes(names):
+            slots[index] = epoch
+
+
+def _get_slot_indexes(names: Collection[bytes]) -> list[int]:
+    return list(map(int.from_bytes, [name[-_SLOT_BYTES:] for name in names]))

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from recell.cluster.catalog_messages import SESSION_TIMEOUT, ImportRecord, PinKind
-from recell.cluster.gc import messages, schedule, use_times
+from recell.cluster.gc import messages, schedule, traversal, use_times
 from recell.cluster.gc.client import call_collector
 from recell.formats.content import get_digest, make_stored_content
 from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
@@ -49,6 +49,16 @@ async def test_c14_deleting_one_notebook_keeps_what_another_shares():
         assert (report.reclaimed_entries, report.live_entries) == (5 + 1, 15 + 1)
         assert count_blobs(cluster) == 2 * report.live_blobs
         await bob.verify_checkpoint(checkpoint)
+
+
+@simulated
+async def test_large_task_tree_is_traced_through_a_file(monkeypatch):
+    monkeypatch.setattr(traversal, "BATCH_BYTES", 100)
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        checkpoint = await user.run_notebook("notebook", CELL)
+        await user.collect_garbage()
+        await user.verify_checkpoint(checkpoint)
 
 
 @simulated

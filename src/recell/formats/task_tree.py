@@ -5,12 +5,19 @@ every intermediate result. GC and export reach those through the index entries t
 """
 
 from collections.abc import Iterator
+from typing import IO
 
 import msgspec
 
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE, EntryKind, Key, make_key
+from recell.formats.records import decode_record
+
+# The size of the length that follows each MessagePack marker of bytes, strings and arrays.
+_LENGTH_SIZES = {0xC4: 1, 0xC5: 2, 0xC6: 4, 0xD9: 1, 0xDA: 2, 0xDB: 4, 0xDC: 2, 0xDD: 4}
+_SHORT_ARRAY_MARKER = 0x90
+_SHORT_STRING_MARKER = 0xA0
 
 
 class TaskTable(msgspec.Struct, array_like=True):
@@ -28,3 +35,21 @@ class TaskTable(msgspec.Struct, array_like=True):
     def iterate_keys(self, namespace: str = SHARED_NAMESPACE) -> Iterator[Key]:
         """Yield the key of each task. Under an import, an entry is in its namespace or the shared one."""
         return (make_key(EntryKind.TASK, fingerprint, namespace) for fingerprint in self.fingerprints)
+
+
+def iterate_column_items(stream: IO[bytes]) -> Iterator[tuple[str, bytes]]:
+    """Yield each item of each column in an encoded task tree, with the column's name, in constant memory."""
+    decode_record([stream.read(1) + bytes([_SHORT_ARRAY_MARKER])], list[TaskTable])  # Checks the version.
+    for _ in range(_read_length(stream)):
+        column_names = TaskTable.__struct_fields__[1 : _read_length(stream)]
+        stream.read(_read_length(stream))
+        for column_name in column_names:
+            for _ in range(_read_length(stream)):
+                yield column_name, stream.read(_read_length(stream))
+
+
+def _read_length(stream: IO[bytes]) -> int:
+    (marker,) = stream.read(1)
+    if marker in _LENGTH_SIZES:
+        return int.from_bytes(stream.read(_LENGTH_SIZES[marker]))
+    return marker - (_SHORT_STRING_MARKER if marker >= _SHORT_STRING_MARKER else _SHORT_ARRAY_MARKER)

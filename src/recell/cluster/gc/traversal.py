@@ -1,9 +1,13 @@
 """One node's share of a traversal: it follows the references of the objects whose primary it is."""
 
 import asyncio
+import contextlib
+import io
 import itertools
+import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from typing import IO
 
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.content_client import ContentClient
@@ -16,12 +20,12 @@ from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
 from recell.formats.batches import split_by_size
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import get_roots, get_size
+from recell.formats.content import get_digest, get_size, is_stored
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
 from recell.formats.entry import EntryKind, Key, make_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.records import decode_record
-from recell.formats.task_tree import TaskTable
+from recell.formats.task_tree import iterate_column_items
 from recell.storage.scans import BATCH_BYTES, BATCH_PAUSE, BATCH_SIZE
 
 MAX_LISTED_PROBLEMS = 100
@@ -93,6 +97,10 @@ class Traversal:
                 for mark in new_marks
                 if mark[:1] in marks.RECORD_TAGS
             }
+            for mark, size in list(record_sizes.items()):
+                if mark[:1] == marks.TASK_TREE and size > BATCH_BYTES:
+                    del record_sizes[mark]
+                    await self._trace_large_task_tree(mark)
             for batch in split_by_size(record_sizes, record_sizes.__getitem__, BATCH_BYTES):
                 await self._trace_records(batch)
             await asyncio.sleep(BATCH_PAUSE)
@@ -139,13 +147,16 @@ class Traversal:
             itertools.chain.from_iterable(map(self._expand_record, record_marks, frame_lists))
         )
 
+    async def _trace_large_task_tree(self, mark: Mark) -> None:
+        content, namespace = marks.parse_content_mark(mark)
+        with contextlib.suppress(ContentMissingError), tempfile.NamedTemporaryFile() as file:
+            await self._contents.get_file(content, file.name)
+            await self.send_marks(_expand_task_tree(file.file, namespace))
+
     def _expand_record(self, mark: Mark, frames: list[Buffer]) -> Iterator[Mark]:
         content, namespace = marks.parse_content_mark(mark)
         if mark[:1] == marks.TASK_TREE:
-            for table in decode_record(frames, list[TaskTable]):
-                # An entry may since have been discarded or replaced, so the results are marked directly too.
-                yield from (marks.OPTIONAL_BLOB + digest for digest in get_roots(table.results))
-                yield from (marks.ENTRY + key for key in table.iterate_keys(namespace))
+            yield from _expand_task_tree(io.BytesIO(frames[0]), namespace)
             return
         checkpoint = decode_record(frames, Checkpoint)
         tag = marks.BLOB if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
@@ -156,3 +167,12 @@ class Traversal:
             yield from make_reference_marks(entry, tag, namespace)
         for indexed in checkpoint.index_entries:
             yield marks.ENTRY + make_key(indexed.kind, indexed.fingerprint, namespace)
+
+
+def _expand_task_tree(stream: IO[bytes], namespace: str) -> Iterator[Mark]:
+    for column_name, item in iterate_column_items(stream):
+        if column_name == "fingerprints":
+            yield marks.ENTRY + make_key(EntryKind.TASK, item, namespace)
+        elif column_name == "results" and is_stored(item):
+            # An entry may since have been discarded or replaced, so the results are marked directly too.
+            yield marks.OPTIONAL_BLOB + get_digest(item)

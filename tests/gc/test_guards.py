@@ -15,14 +15,18 @@ from recell.cluster.gc import collector, guard, messages
 from recell.cluster.gc.driver import TraversalDriver
 from recell.cluster.gc.guard import GcGuard
 from recell.cluster.gc.messages import Phase
-from recell.cluster.gc.roots import Roots
+from recell.cluster.gc.roots import Roots, begin_cycle
 from recell.cluster.gc.traversal import Traversal
+from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.messages import WRITE, WriteBatch
+from recell.cluster.replication.primary import Primary
 from recell.cluster.store_service import StoreService
 from recell.formats.content import get_digest
 from recell.formats.digest import DIGEST_SIZE
 from recell.formats.entry import KEY_SIZE, Entry, EntryKind, make_key
 from recell.formats.errors import ClusterError, SessionExpiredError
+from recell.storage.compaction import compact_packs
+from recell.storage.node_storage import AsyncStorage
 from tests.support.gc_simulation import DataLost, SimulatedUser, compute_fingerprint, create_gc_cluster
 from tests.support.simulation.loop import run_simulation
 
@@ -191,8 +195,8 @@ class Races:
         await self.other.collect_garbage()
         await self.other.verify_checkpoint(checkpoint)
 
-    async def move_partitions_before_trace(self):
-        """A former primary that has released a partition finds no entries in it."""
+    async def reuse_entries_on_six_nodes(self):
+        """Return results that only their stamped entries protect."""
         # Some nodes must share no partition with the drained one, or the promotion floor protects all.
         for _ in range(3):
             self.cluster.add_node().start()
@@ -201,7 +205,45 @@ class Races:
             await self.other.run_task(task)
         await self.other.collect_garbage(keep_unused=3600)
         await self.user.catalog.open_session()
-        results = [(await self.user.run_task(task)).result for task in range(50)]
+        return [(await self.user.run_task(task)).result for task in range(50)]
+
+    async def collect_during_recovery(self):
+        """A new primary lacks the entries that the backfill has not copied."""
+        results = await self.reuse_entries_on_six_nodes()
+        self.monkeypatch.setattr(Backfill, "_recover_partition", lambda *_: asyncio.sleep(3600))
+        await self.drain_node()
+        self.other.store.retry_timeout = 1
+        with contextlib.suppress(ClusterError):
+            await self.other.collect_garbage()
+        await self.other.verify_contents(*results)
+
+    async def deduplicate_after_aborted_cycle(self):
+        """No node has seen the epoch of the session. Stamps beyond the memory limit take the node's epoch."""
+        self.monkeypatch.setattr(guard, "MAX_STAMP_COUNT", 0)
+        await self.create_garbage()
+        await begin_cycle(self.cluster.nodes["store-0"].coordinator)
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(CELL[0])
+        await self.other.collect_garbage()
+        await self.other.verify_contents(result)
+
+    async def compact_during_read(self):
+        """Each replica removes the pack after it has located the blob there."""
+        digest = get_digest(await self.user.put_result(0))
+        for node in self.cluster.get_replicas(digest):
+
+            async def compact_then_read(locations, storage=node.storage):
+                del storage._read_intact_blobs
+                await compact_packs(storage)
+                return await storage._read_intact_blobs(locations)
+
+            node.storage._read_intact_blobs = compact_then_read
+        if await self.other.store.get_blobs([digest]) == [None]:
+            raise DataLost("a stored blob reads as absent")
+
+    async def move_partitions_before_trace(self):
+        """A former primary that has released a partition finds no entries in it."""
+        results = await self.reuse_entries_on_six_nodes()
         self.interleave(TraversalDriver, "run_phase", lambda phase: True, self.drain_node)
         await self.other.collect_garbage()
         await self.other.verify_contents(*results)
@@ -277,6 +319,16 @@ def read_roots_without_pins(self, snapshot, initialize=Roots.__init__):
     self.runs = list(RUNS.get_records(snapshot).values())
 
 
+async def read_without_resolving_again(self, digests, size=None):
+    blobs, locations = self.engine.locate_blobs(digests)
+    return list(map((blobs | await self._read_intact_blobs(locations)).get, digests))
+
+
+async def fetch_any_placement(self):
+    await self._store.refresh()
+    return self._store.placement
+
+
 def do_nothing(*arguments):
     pass
 
@@ -320,6 +372,18 @@ GUARDS = {
     "placement_change_aborts": (
         Races.move_partitions_before_trace,
         (Traversal, "check_placement", do_nothing),
+    ),
+    "snapshot_before_confirmation": (
+        Races.deduplicate_after_aborted_cycle,
+        (Primary, "_require_gc_epoch", lambda *_: asyncio.sleep(0)),
+    ),
+    "degraded_partition_aborts": (
+        Races.collect_during_recovery,
+        (collector.Collector, "_fetch_clean_placement", fetch_any_placement),
+    ),
+    "readers_resolve_again": (
+        Races.compact_during_read,
+        (AsyncStorage, "read_blobs", read_without_resolving_again),
     ),
     "unreadable_root_aborts": (
         Races.collect_with_unreadable_checkpoint,

@@ -181,15 +181,12 @@ class Primary:
         self, kind: StreamKind, names: Sequence[ObjectName], gc_epoch: int, *, is_blind: bool = False
     ) -> _Operation:
         """Make the local state of `names` current, unless the operation `is_blind` to it, and stamp them."""
-        tracker, guard = self._tracker, self._tracker.guard
+        tracker = self._tracker
         self.request_count += 1
         if len(names) > SMALL_REQUEST_SIZE:
             await self._budget.acquire(len(names))
         _validate_names(kind, names)
-        if gc_epoch > guard.state.epoch:
-            await tracker.refresh(lambda: gc_epoch <= guard.state.epoch)
-            if gc_epoch > guard.state.epoch:
-                raise SessionExpiredError(f"Session epoch {gc_epoch} is unknown to the coordinator")
+        await self._require_gc_epoch(gc_epoch)
         name_indexes = tracker.placement.get_indexes(names)
         indexes = set(name_indexes)
         await self._replicator.recheck_full_backups(indexes)
@@ -204,8 +201,16 @@ class Primary:
                 await self._reconciler.reconcile_blobs(outdated)
                 self._replicator.mark_uncommitted(outdated)
             tracker.check_primary(indexes, placement.version)
-        guard.stamp(names, gc_epoch)
+        tracker.guard.stamp(names, gc_epoch)
         return _Operation(kind, names, indexes, bool(recovering))
+
+    async def _require_gc_epoch(self, gc_epoch: int) -> None:
+        """Adopt a coordinator snapshot of `gc_epoch` or later, without which a stamp could be too low."""
+        guard = self._tracker.guard
+        if gc_epoch > guard.state.epoch:
+            await self._tracker.refresh(lambda: gc_epoch <= guard.state.epoch)
+            if gc_epoch > guard.state.epoch:
+                raise SessionExpiredError(f"Session epoch {gc_epoch} is unknown to the coordinator")
 
     async def _confirm_operation(self, operation: _Operation) -> None:
         if not self._replicator.is_committed(operation.names):

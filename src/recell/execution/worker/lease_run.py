@@ -18,8 +18,9 @@ from recell.formats.content import Content, get_digest, get_size
 from recell.formats.errors import ContentMissingError
 from recell.rpc.connection import Connection
 
-# A lease that runs this long reports its finished tasks and returns the unstarted ones to their queue.
-OVERRUN_DURATION = 3 * LEASE_DURATION
+# A lease that is this much late reports its finished tasks and returns the unstarted ones to their queue.
+OVERRUN_DURATION = 2 * LEASE_DURATION
+MAX_EXPECTED_DURATION = 4 * LEASE_DURATION
 LIMIT_CHECK_INTERVAL = 0.16
 MAX_LEASE_INPUT_SIZE = 64 * 1024 * 1024
 
@@ -57,7 +58,7 @@ class LeaseRun:
             contents = await self._fetch_inputs()
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
             if await resources.slots.acquire_slot(self, expected_duration):
-                await self._run_batches(contents)
+                await self._run_batches(contents, expected_duration or 0.0)
         except ContentMissingError as error:
             self._report_missing_inputs(set(error.digests))
         except Exception as error:
@@ -106,16 +107,19 @@ class LeaseRun:
                 )
             self._release_last(len(calls) // 2)
 
-    async def _run_batches(self, contents: dict[Content, channel.LocalContent]) -> None:
+    async def _run_batches(
+        self, contents: dict[Content, channel.LocalContent], expected_duration: float
+    ) -> None:
         """Use as many processes as necessary: one that is not reusable stops before the end of its batch."""
         group, processes = self._group, self._resources.processes
+        time_limit = min(max(expected_duration, LEASE_DURATION), MAX_EXPECTED_DURATION) + OVERRUN_DURATION
         start_time = None
-        while self._lease.calls and (start_time is None or self._loop.time() < start_time + OVERRUN_DURATION):
+        while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
             process = processes.acquire_process(group.id, group.definition)
             try:
                 await process.idle
                 start_time = start_time or self._loop.time()
-                await self._run_batch(process, contents, start_time + OVERRUN_DURATION)
+                await self._run_batch(process, contents, start_time + time_limit)
             finally:
                 self._process = None
                 processes.release_process(process)

@@ -191,15 +191,27 @@ def test_r27_excluded_values_do_not_leave_and_nothing_is_unpickled(author, partn
     assert partner.run([*cells, "print(token, length)"]).texts[-1] == "own-token 9\n"
 
 
-def test_environment_difference_is_reported_with_a_lock_file(author, partner, bundle_path, tmp_path):
-    install_library(tmp_path / "site-packages", "regrid", "1.0")
-    author.environment["PYTHONPATH"] = str(tmp_path / "site-packages")
-    author.run(["import regrid"])
+def test_differences_are_reported_before_anything_executes(author, partner, bundle_path, tmp_path):
+    source = "import weights\ntry: import accelerator\nexcept ImportError: pass"
+    for project, version in [(author, "1.0"), (partner, "2.0")]:
+        site = tmp_path / version / "site-packages"
+        install_library(site, "regrid", "1.0", source)
+        (site / "regrid-1.0.dist-info/METADATA").write_text("Name: regrid\nRequires-Dist: weights\n")
+        install_library(site, "weights", version)
+        project.environment |= {"PYTHONPATH": str(site), "GRID": version}
+    install_library(site, "accelerator", "3.0")
+    author.run(["import os, regrid", "grid = os.environ['GRID']"])
     author.run_command("export", author.name, bundle_path)
+
     output = partner.run_command("import", bundle_path, "-o", partner.directory).stdout
-    assert "regrid: 1.0 in the bundle, not installed here" in output
+    assert "(1):\n  weights: 1.0 in the bundle, 2.0 here" in output
+    assert "accelerator" in output and "environment variable GRID" in output
     lock_file = (partner.directory / "recell-requirements.txt").read_text()
-    assert "\nregrid==1.0\n" in lock_file == partner.run_command("inspect", bundle_path, "--lock").stdout
+    assert lock_file == partner.run_command("inspect", bundle_path, "--lock").stdout
+    assert [line for line in lock_file.splitlines() if line[0] != "#"] == ["regrid==1.0", "weights==1.0"]
+    (notebook_path,) = partner.directory.glob("*.ipynb")
+    first_line = partner.run_command("run", notebook_path).stderr.splitlines()[0]
+    assert all(text in first_line for text in ("weights 1.0 -> 2.0", "accelerator", "GRID", "--lock"))
 
 
 def test_attached_bundle_is_usable_before_it_is_ingested(author, create_cluster, bundle_path):

@@ -71,7 +71,7 @@ async def preview_export(store: StoreClient, run: Run, options: ExportOptions, v
         if os.path.isfile(path := mapper.require_path(item.subject))
     ]
     summary = await summarize_bundle(
-        selection.staging.contents, await _build_manifest(selection, run, inputs)
+        selection.staging.contents, await _build_manifest(selection, run, inputs), view
     )
     summary.bytes = sum(selection.blob_sizes.values()) + sum(item.size or 0 for item in summary.inputs)
     summary.warnings = selection.list_warnings()
@@ -192,7 +192,7 @@ class Exporter:
 async def _build_manifest(selection: Selection, run: Run, inputs: list[FileEffect]) -> Manifest:
     staging = selection.staging
     (details,) = await staging.contents.put(
-        [encode_record(ImportDetails(selection.list_assumed_inputs(), inputs))]
+        [encode_record(ImportDetails(selection.list_assumed_inputs(), inputs, selection.list_site_inputs()))]
     )
     selection.blob_sizes |= (await staging.walk_contents([details]))[0]
     counts = (selection.task_count, selection.omitted_result_count)

@@ -6,9 +6,9 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from recell.bundle.environment import LOCK_FILE_NAME, format_lock_file
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.reader import BundleReader
-from recell.bundle.summary import format_lock_file
 from recell.cluster.imports import ImportDetails
 from recell.cluster.pipeline import map_concurrently
 from recell.fingerprint.environment import find_differences
@@ -19,8 +19,6 @@ from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKin
 from recell.notebook.records import NotebookSource
 from recell.tracing.file_states import TEMPORARY_PREFIX
 from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject
-
-LOCK_FILE_NAME = "recell-requirements.txt"
 
 
 class Extractor:

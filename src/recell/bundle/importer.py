@@ -4,16 +4,17 @@ import asyncio
 import contextlib
 import os
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
+from recell.bundle.environment import VersionDifference, compare_environment, describe_other_differences
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.extraction import Extractor
 from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
 from recell.bundle.manifest import Pack, PackKind
 from recell.bundle.reader import BundleReader
 from recell.bundle.records import CheckpointRecords
-from recell.bundle.summary import VersionDifference, compare_environment
 from recell.bundle.transfer import CHECK_ACCESS, START_INGEST, publish_entries
 from recell.bundle.verification import load_checked_records
 from recell.bundle.writer import ProgressCallback
@@ -25,6 +26,7 @@ from recell.formats.content import get_digest
 from recell.formats.digest import hash_parts
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError, SessionExpiredError
 from recell.formats.trace import View
+from recell.tracing.view import capture_view
 
 # An attached bundle with more bytes of task entries has them published after the commit.
 MAX_EAGER_ENTRY_SIZE = 256 * 1024
@@ -42,9 +44,16 @@ class ImportReport(msgspec.Struct):
     author: str
     is_attached: bool
     environment_differences: dict[str, VersionDifference]
-    added_bytes: int = 0
+    other_differences: list[str]
+    added_bytes: int
     written_files: list[str] = []
     absent_inputs: list[str] = []
+
+
+class _CheckedBundle(NamedTuple):
+    records: CheckpointRecords
+    other_differences: list[str]
+    extractor: Extractor | None
 
 
 class Importer:
@@ -70,27 +79,28 @@ class Importer:
         """Verify and commit the bundle. `output_view.directory` receives the notebook and its files."""
         reader, manifest = self._reader, self._reader.manifest
         await self._check_name()
-        (records, details), is_attached = await asyncio.gather(
-            load_checked_records(reader, is_sample=should_attach), self._check_attachable(should_attach)
-        )
-        extractor = None
-        if output_view:
-            extractor = await asyncio.to_thread(Extractor, reader, records.source, details, output_view)
+        is_attached = should_attach and await self._needs_attaching()
+        check = asyncio.create_task(self._check_bundle(is_attached, output_view))
         try:
-            while not await self._try_commit(records, is_attached):
+            while not await self._try_commit(check, is_attached):
                 pass
         except InvalidBundleError:
             self._journal_path.unlink(missing_ok=True)
             raise
         finally:
+            check.cancel()
             await self._catalog.close_session()
         self._journal_path.unlink(missing_ok=True)
-        checkpoint, differences = (
-            get_digest(manifest.checkpoint).hex(),
-            compare_environment(manifest.environment),
-        )
+        records, other_differences, extractor = check.result()
         report = ImportReport(
-            self._name, reader.digest, checkpoint, manifest.author, is_attached, differences, self._added_size
+            self._name,
+            reader.digest,
+            get_digest(manifest.checkpoint).hex(),
+            manifest.author,
+            is_attached,
+            compare_environment(manifest.environment),
+            other_differences,
+            self._added_size,
         )
         if is_attached:
             calls = [
@@ -110,17 +120,30 @@ class Importer:
         if head and not head.namespace and head.checkpoint != self._reader.manifest.checkpoint:
             raise InvalidInputError(f"This cluster already has a notebook {self._name!r}; pass --name")
 
-    async def _try_commit(self, records: CheckpointRecords, is_attached: bool) -> bool:
+    async def _check_bundle(self, is_attached: bool, output_view: View | None) -> _CheckedBundle:
+        reader = self._reader
+        (records, details), _ = await asyncio.gather(
+            load_checked_records(reader, is_sample=is_attached), self._check_access(is_attached)
+        )
+        differences = await asyncio.to_thread(
+            describe_other_differences, details, output_view or capture_view(".")
+        )
+        extractor = None
+        if output_view:
+            extractor = await asyncio.to_thread(Extractor, reader, records.source, details, output_view)
+        return _CheckedBundle(records, differences, extractor)
+
+    async def _try_commit(self, check: asyncio.Task[_CheckedBundle], is_attached: bool) -> bool:
         """Return False if the GC session expired, after which everything must be confirmed again."""
         reader, manifest = self._reader, self._reader.manifest
         is_indexed = not is_attached or sum(item.size for item in manifest.entries) <= MAX_EAGER_ENTRY_SIZE
         await self._catalog.open_session()
+        ingestion = asyncio.create_task(self._ingest_packs(is_attached))
         try:
-            if is_attached:
-                await self._ingest_packs([pack for pack in manifest.packs if pack.kind is PackKind.METADATA])
-            else:
-                packs = await reader.list_packs()
-                await self._ingest_packs([pack for pack in packs if pack.kind is not PackKind.INPUT])
+            # Storing blobs commits nothing, so it overlaps the check, whose errors name the cause better.
+            records = (await check).records
+            await ingestion
+            if not is_attached:
                 await reader.verify_table()
                 await confirm_contents(self._store, reader)
             if is_indexed:
@@ -139,9 +162,16 @@ class Importer:
             )
         except SessionExpiredError:
             return False
+        finally:
+            ingestion.cancel()
+            await asyncio.gather(ingestion, return_exceptions=True)
         return True
 
-    async def _ingest_packs(self, packs: list[Pack]) -> None:
+    async def _ingest_packs(self, is_attached: bool) -> None:
+        if is_attached:
+            packs = [pack for pack in self._reader.manifest.packs if pack.kind is PackKind.METADATA]
+        else:
+            packs = [pack for pack in await self._reader.list_packs() if pack.kind is not PackKind.INPUT]
         total_size, finished_size = sum(pack.footer.end for pack in packs), 0
         self._journal_path.parent.mkdir(parents=True, exist_ok=True)
         with open(self._journal_path, "a", buffering=1) as journal:
@@ -156,10 +186,8 @@ class Importer:
             verified_names = set(self._journal_path.read_text().split())
             await ingest_packs(self._store, self._reader, packs, verified_names, finish_pack)
 
-    async def _check_attachable(self, should_attach: bool) -> bool:
-        """Return False if the bundle is already durable here. Raises if store nodes cannot serve it."""
-        if not should_attach:
-            return False
+    async def _needs_attaching(self) -> bool:
+        """Return False if the bundle is already durable here. Raises if one of its bases is absent."""
         reader = self._reader
         imports = {record.namespace: record for record in await self._catalog.list_imports()}
         if reader.digest in imports and not imports[reader.digest].is_attached:
@@ -169,7 +197,12 @@ class Importer:
                 raise InvalidBundleError(
                     f"The bundle is incomplete: first import the bundle that it extends, {base}"
                 )
-        request = (reader.location.url, reader.digest)
+        return True
+
+    async def _check_access(self, is_attached: bool) -> None:
+        if not is_attached:
+            return
+        request = (self._reader.location.url, self._reader.digest)
 
         async def check_node(address: str) -> None:
             with contextlib.suppress(ClusterUnavailableError):
@@ -186,7 +219,6 @@ class Importer:
             raise BundleAccessError(
                 f"A store node cannot read the bundle ({error}); import it without --attach"
             ) from error
-        return True
 
     def _list_addresses(self) -> list[str]:
         return list(self._store.routes.addresses.values())

@@ -33,6 +33,7 @@ _SITE_KINDS = LIBRARY_KINDS | {
     ObservationKind.LIBRARIES,
     ObservationKind.ENVIRONMENT_VARIABLE,
     ObservationKind.LOCATION,
+    ObservationKind.IDENTITY,
 }
 
 
@@ -124,6 +125,10 @@ class Selection:
 
     def list_assumed_inputs(self) -> list[Observation]:
         return [item for item in self._observations if item.kind not in _SITE_KINDS and item.state != ABSENT]
+
+    def list_site_inputs(self) -> list[Observation]:
+        kinds = _SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}
+        return [item for item in self._observations if item.kind in kinds]
 
     def list_input_files(self) -> list[Observation]:
         """Return the files to include: those inside a root that the notebook read and did not write."""

@@ -1,16 +1,14 @@
 """What a bundle holds, read from its records without unpickling."""
 
-from collections.abc import Mapping
-
 import msgspec
 
+from recell.bundle.environment import VersionDifference, compare_environment, describe_other_differences
 from recell.bundle.manifest import Manifest
 from recell.bundle.records import load_checkpoint_records, load_record
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import ImportDetails
-from recell.fingerprint.environment import PYTHON, find_differences
 from recell.formats.content import get_digest, get_size
-from recell.formats.trace import EffectKind, ObservationKind
+from recell.formats.trace import EffectKind, ObservationKind, View
 from recell.notebook.records import Variable
 from recell.tracing.paths import format_subject
 
@@ -30,11 +28,6 @@ class InputSummary(msgspec.Struct):
     path: str
     digest: str
     size: int | None
-
-
-class VersionDifference(msgspec.Struct):
-    bundle: str
-    installed: str | None
 
 
 class BundleSummary(msgspec.Struct):
@@ -58,13 +51,14 @@ class BundleSummary(msgspec.Struct):
     settings: list[str]
     environment: dict[str, str]
     environment_differences: dict[str, VersionDifference]
+    other_differences: list[str]
     bases: list[str]
     bytes: int
     digest: str = ""
     warnings: list[str] = []
 
 
-async def summarize_bundle(contents: ContentClient, manifest: Manifest) -> BundleSummary:
+async def summarize_bundle(contents: ContentClient, manifest: Manifest, view: View) -> BundleSummary:
     records = await load_checkpoint_records(contents, manifest.checkpoint)
     details = await load_record(contents, manifest.details, ImportDetails)
     variables = records.get_variables()
@@ -91,25 +85,10 @@ async def summarize_bundle(contents: ContentClient, manifest: Manifest) -> Bundl
         settings=sorted({name for cell in records.cells for name in cell.settings}),
         environment=manifest.environment,
         environment_differences=compare_environment(manifest.environment),
+        other_differences=describe_other_differences(details, view),
         bases=manifest.bases,
         bytes=manifest.size,
     )
-
-
-def compare_environment(environment: Mapping[str, str]) -> dict[str, VersionDifference]:
-    return {name: VersionDifference(*versions) for name, versions in find_differences(environment).items()}
-
-
-def format_lock_file(environment: Mapping[str, str]) -> str:
-    """Return pip requirements that rebuild `environment`."""
-    lines = [f"# Python {environment.get(PYTHON)}"]
-    for name, version in sorted(environment.items()):
-        release, _, build = version.partition(" ")
-        if name != PYTHON:
-            lines.append(
-                f"{name}=={release}" + (f"  # installed from a URL or directory {build}" if build else "")
-            )
-    return "\n".join(lines) + "\n"
 
 
 def _summarize_variable(variable: Variable) -> VariableSummary:

@@ -8,7 +8,8 @@ from collections.abc import Iterator, Mapping, Sequence
 import click
 from rich.filesize import decimal as format_size
 
-from recell.bundle.summary import BundleSummary, VariableSummary, VersionDifference
+from recell.bundle.environment import VersionDifference
+from recell.bundle.summary import BundleSummary, VariableSummary
 from recell.bundle.writer import ProgressCallback
 from recell.notebook.report import format_duration
 
@@ -56,12 +57,13 @@ def print_section(title: str, lines: Sequence[str], limit: int | None = _MAX_LIS
             print_line(f"  and {len(lines) - limit} more; --json lists all")
 
 
-def print_differences(differences: Mapping[str, VersionDifference]) -> None:
+def print_differences(differences: Mapping[str, VersionDifference], other_differences: Sequence[str]) -> None:
     lines = [
         f"{name}: {item.bundle} in the bundle, {item.installed or 'not installed'} here"
         for name, item in differences.items()
     ]
     print_section("Packages that differ here; the work that uses them will rerun", lines, None)
+    print_section("Other differences that will rerun work", other_differences, None)
 
 
 def print_summary(summary: BundleSummary) -> None:
@@ -89,7 +91,7 @@ def print_summary(summary: BundleSummary) -> None:
     ]
     print_section("Inputs", inputs)
     print_section("Environment", [f"{name} {version}" for name, version in summary.environment.items()], None)
-    print_differences(summary.environment_differences)
+    print_differences(summary.environment_differences, summary.other_differences)
     print_section("Warnings", summary.warnings)
 
 

@@ -19,7 +19,7 @@ from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
-from recell.cluster.imports import load_assumed_inputs
+from recell.cluster.imports import load_import_details
 from recell.cluster.process_store import set_process_store_factory
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
@@ -52,6 +52,7 @@ class Session:
         self.directory = os.path.realpath(directory)
         self.namespace = SHARED_NAMESPACE
         self.assumed_inputs: list[Observation] = []
+        self.site_inputs: list[Observation] = []
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
         self._view = capture_view(self.directory)
         self._view_sources: tuple[object, ...] = ()
@@ -99,9 +100,8 @@ class Session:
     def use_namespace(self, namespace: str) -> None:
         """Consult the entries and assumed inputs of an import before the shared index."""
         self.namespace = namespace
-        self.assumed_inputs = self.store.run(
-            load_assumed_inputs(self.catalog, self.store.contents, namespace)
-        )
+        details = self.store.run(load_import_details(self.catalog, self.store.contents, namespace))
+        self.assumed_inputs, self.site_inputs = details.assumed_inputs, details.site_inputs
         self._install_file_resolver()
 
     def is_superseded(self, task_tree: Content) -> bool:

@@ -26,19 +26,21 @@ class ImportDetails(msgspec.Struct, omit_defaults=True):
 
     `assumed_inputs` count as unchanged where they are absent. `input_files` are those that the bundle
     includes; the record does not link to their contents, which never enter the store.
+    `site_inputs` are the software and environment variables that the work used at the author's site.
     """
 
     assumed_inputs: list[Observation] = []
     input_files: list[FileEffect] = []
+    site_inputs: list[Observation] = []
 
 
-async def load_assumed_inputs(
+async def load_import_details(
     catalog: CatalogClient, contents: ContentClient, namespace: str
-) -> list[Observation]:
+) -> ImportDetails:
     for record in await catalog.list_imports():
         if record.namespace == namespace and record.details:
-            return (await contents.load_records([record.details], ImportDetails))[0].assumed_inputs
-    return []
+            return (await contents.load_records([record.details], ImportDetails))[0]
+    return ImportDetails()
 
 
 def get_driver_name(namespace: str) -> Digest:

@@ -156,8 +156,15 @@ class Engine:
         )
 
     def suggest_import(self, source: CellSource) -> None:
-        """Tell the user if an imported bundle, whose results this run does not use, has `source`."""
-        session = self.session
+        """Tell the user how this site differs from the import in use, or that an unused one has `source`."""
+        session, validator = self.session, self.session.create_validator()
+        if changes := sorted(
+            set(map(validator.describe_change, validator.find_changes(session.site_inputs)))
+        ):
+            self.on_notice(
+                f"Work that uses these reruns, because they differ from the imported bundle's: "
+                f"{', '.join(changes)}. `recell inspect --lock BUNDLE` lists its author's packages"
+            )
         imports = [] if session.namespace else session.store.run(session.catalog.list_imports())
         keys = [make_key(EntryKind.CELL_READS, source.digest, record.namespace) for record in imports]
         for record, entries in zip(imports, session.store.lookup(keys), strict=True):

@@ -71,6 +71,6 @@ def command(
     print_line(f"Digest: {report.digest}")
     print_section("Wrote", report.written_files)
     print_section("Absent inputs, taken at their recorded digests", report.absent_inputs)
-    print_differences(report.environment_differences)
-    if report.environment_differences:
+    print_differences(report.environment_differences, report.other_differences)
+    if report.environment_differences or report.other_differences:
         print_line(f"`recell inspect --lock {bundle}` prints requirements for the author's environment.")

@@ -4,12 +4,14 @@ import asyncio
 
 import click
 
+from recell.bundle.environment import format_lock_file
 from recell.bundle.reader import BundleReader
-from recell.bundle.summary import format_lock_file, summarize_bundle
+from recell.bundle.summary import summarize_bundle
 from recell.bundle.verification import verify_bundle
 from recell.cli.bundle_output import print_summary
 from recell.cli.options import json_option
 from recell.cli.output import print_json
+from recell.tracing.view import capture_view
 
 
 @click.command("inspect")
@@ -25,6 +27,6 @@ def command(bundle: str, should_verify: bool, as_lock_file: bool, as_json: bool)
     if as_lock_file:
         click.echo(format_lock_file(reader.manifest.environment), nl=False)
         return
-    summary = asyncio.run(summarize_bundle(reader.contents, reader.manifest))
+    summary = asyncio.run(summarize_bundle(reader.contents, reader.manifest, capture_view(".")))
     summary.digest = reader.digest
     print_json(summary) if as_json else print_summary(summary)

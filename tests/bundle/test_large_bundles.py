@@ -1,0 +1,49 @@
+"""Bundles whose pack list and task entries are too large to read while attaching. The limits are lowered."""
+
+import asyncio
+
+import pytest
+
+from recell.bundle.reader import BundleReader
+from tests.support.bundles import FILE_COUNT, build_cells, create_partner, list_names
+from tests.support.cluster import wait_until
+
+COMMAND = """
+from recell.bundle import importer, writer
+from recell.cli.main import main
+
+importer.MAX_EAGER_ENTRY_SIZE, writer.SAMPLE_PACK_COUNT, writer.PACK_SIZE = 0, 1, 2**20
+main()
+"""
+
+
+@pytest.fixture
+def reader(author, bundle_path):
+    author.run(build_cells())
+    author.run_python("-c", COMMAND, "export", author.name, bundle_path)
+    return BundleReader(str(bundle_path))
+
+
+def test_missing_pack_that_the_manifest_does_not_name_is_refused(reader, partner, bundle_path):
+    pack, *_ = set(asyncio.run(reader.list_packs())) - set(reader.manifest.packs)
+    (bundle_path / pack.footer.name).unlink()
+    assert f"{pack.footer.name} is missing" in partner.run_command("import", bundle_path, exit_code=2).stderr
+
+
+def test_tasks_wait_for_the_entries_of_an_attached_bundle(reader, author, create_cluster, bundle_path):
+    partner = create_partner(author, create_cluster(stores=2, workers=1))
+    intact = {path: path.read_bytes() for path in bundle_path.glob("index/*.entries")}
+    for path, data in intact.items():
+        path.write_bytes(bytes(len(data)))
+    arguments = ["--attach", "--name", partner.name, "-o", partner.directory]
+    partner.run_python("-c", COMMAND, "import", bundle_path, *arguments)
+    assert partner.run().executed == []
+    assert "corrupt" in partner.run_command("invalidate", partner.name, "--cell", 4, exit_code=2).stderr
+    partner.run_command("gc", "--keep-unused", "0s")
+
+    for path, data in intact.items():
+        path.write_bytes(data)
+    result = partner.run([*build_cells(), "print(len(clean.map(load.map(paths)).result()))"])
+    assert (result.texts[-1], result.counts) == (f"{FILE_COUNT}\n", {})
+    wait_until(lambda: "attached" not in list_names(partner))
+    partner.run_command("fsck")

@@ -33,7 +33,9 @@ STAGES = {
     "client.refs:RefList.result": "fetch_results",
     "notebook.cell_execution:CellExecution.capture_cell": "capture_state",
     "notebook.executor:Executor.capture_cell": "save_cells",
-    "notebook.executor:Executor.save_cell": "save_cells",
+    "notebook.executor:Executor.build_cell": "save_cells",
+    "notebook.engine:Engine.store_cell": "save_cells",
+    "notebook.background_saves:BackgroundSaves.finish_saves": "save_cells",
     "notebook.executor:Executor.append_cell": "save_cells",
     "notebook.runner:NotebookRunner._commit_steps": "commit",
 }

@@ -3,6 +3,7 @@
 Nothing here imports IPython, the serializer or a user's library. executor.py adds execution.
 """
 
+import itertools
 import os
 import sys
 from collections.abc import Callable, Iterable
@@ -90,6 +91,21 @@ class Engine:
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
         return self.steps[-1]
+
+    def store_cell(self, cell: SavedCell, can_adopt: bool = True) -> SavedCell:
+        """Store the `unsaved_trees` of `cell`, which executed here, and index it unless it is volatile.
+
+        If `can_adopt`, the result is another kernel's record if that kernel saved the same cell first.
+        """
+        record, own = cell.record, SavedCell(cell.record, cell.entry)
+        self.session.store.put_trees(cell.unsaved_trees)
+        cell.unsaved_trees.clear()
+        winner = own if record.volatile_reasons else self.index.publish_cell(record, cell.entry)
+        return winner if winner.record is record or (can_adopt and not record.has_widgets) else own
+
+    def list_saved_steps(self) -> list[Step]:
+        """Return the steps before the first one that is still being saved."""
+        return list(itertools.takewhile(lambda step: not step.origin.wait_until_saved, self.steps))
 
     def truncate_steps(self, count: int) -> None:
         """Return to the state after the first `count` steps. Files stay as they are."""

@@ -67,7 +67,7 @@ class RunningCell:
 
 
 class Executor:
-    """The stages of a cell's execution, around the shell's own: begin, stop, capture, save, append.
+    """The stages of a cell's execution, around the shell's own: begin, stop, capture, build, append.
 
     `rebuilds` collects the earlier cells that were executed again, with the reason.
     """
@@ -134,11 +134,8 @@ class Executor:
         capture.effects = save_effects(capture.trace.writes, self._session.store)
         return capture
 
-    def save_cell(self, capture: CellCapture, cell: RunningCell | None, can_adopt: bool = True) -> SavedCell:
-        """Store `capture` once the tasks of `cell` have finished, and index it unless it is volatile.
-
-        If `can_adopt`, the result is another kernel's record if that kernel saved the same cell first.
-        """
+    def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
+        """Wait for the tasks of `cell`, and return `capture` in the form that `Engine.store_cell` takes."""
         record, trees = capture.record, list(capture.variables.trees)
         observations, effects, task_tree = set(capture.trace.observations), capture.effects, NO_CONTENT
         if cell is not None and cell.tasks.batches:
@@ -162,10 +159,7 @@ class Executor:
             duration=time.monotonic() - cell.start_time if cell else 0.0,
             tasks=task_tree,
         )
-        self._session.store.put_trees([*trees, build_reads_tree(record)])
-        own = SavedCell(record, entry)
-        winner = own if record.volatile_reasons else self._engine.index.publish_cell(record, entry)
-        return winner if winner.record is record or (can_adopt and not record.has_widgets) else own
+        return SavedCell(record, entry, unsaved_trees=[*trees, build_reads_tree(record)])
 
     def save_values(self, capture: CellCapture) -> SavedCell:
         """Store the values that are ready, and return a provisional cell for `complete_cell` to replace."""
@@ -177,7 +171,7 @@ class Executor:
         """Wait for the tasks of `cell`, and save it. Later cells may have used its values already."""
         cell.tasks.wait()
         retry_serialization(capture.variables, self._shell.namespace.globals)
-        return self.save_cell(capture, cell, can_adopt=False)
+        return self._engine.store_cell(self.build_cell(capture, cell), can_adopt=False)
 
     def abandon_cell(self, capture: CellCapture) -> SavedCell:
         """Return a cell for a `capture` that could not be stored. Its values count as unserializable."""

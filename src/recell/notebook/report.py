@@ -52,7 +52,7 @@ class CellReport(msgspec.Struct):
 
 
 class RunReport(msgspec.Struct):
-    """`import_s` is the part of `wall_s` spent repeating the imports of restored cells."""
+    """`import_s` is the part of `wall_s` spent importing libraries."""
 
     name: str
     checkpoint: str = ""

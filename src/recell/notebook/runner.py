@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from recell.client.session import Session
 from recell.formats.content import get_digest
 from recell.formats.errors import ContentMissingError
+from recell.notebook.background_saves import BackgroundSaves
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoint_writer import CheckpointWriter
@@ -68,15 +69,20 @@ class NotebookRunner:
         session.on_notice = self._handle_notice
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
         self._writer = CheckpointWriter(session, name)
+        self._saves = BackgroundSaves(self._engine)
 
     def run_cells(self) -> None:
         """Run until the last cell or the first failure, and commit the cells before that."""
         engine = self._engine
         engine.index.prefetch_read_sets([source.digest for source in self._sources if not source.is_empty])
         try:
-            while len(engine.steps) < len(self._sources) and self._run_next_cell():
-                pass
+            self._run_remaining_cells()
         finally:
+            self._messages |= {
+                step.origin.index: step.messages
+                for step in engine.steps
+                if step.origin.index in self._messages
+            }
             converter = OutputConverter()
             for index, messages in sorted(self._messages.items()):
                 self._cells[index - 1].update(
@@ -92,7 +98,8 @@ class NotebookRunner:
             self._commit_steps(is_final=True)
 
     def close(self) -> None:
-        """Release the notebook's values, so that the files that they hold are flushed."""
+        """Finish the uploads. Release the notebook's values, so that the files that they hold are flushed."""
+        self._saves.close()
         if "_executor" in vars(self):
             self._executor.runtime.variables.activate_state(State())
             if not any(
@@ -100,6 +107,16 @@ class NotebookRunner:
             ) and not self.report.count_cells("failed"):
                 # No file is open for writing, so the exit can skip collecting the libraries' objects.
                 gc.freeze()
+
+    def _run_remaining_cells(self) -> None:
+        steps, has_failed = self._engine.steps, False
+        while True:
+            step_count = len(steps)
+            is_last = has_failed or step_count == len(self._sources)
+            self._saves.finish_saves(None if is_last else self._sources[step_count].predict_names()[0])
+            if is_last and len(steps) == step_count:
+                return
+            has_failed = not self._run_next_cell()
 
     def _run_next_cell(self) -> bool:
         index, start_time = len(self._engine.steps) + 1, time.monotonic()
@@ -145,7 +162,12 @@ class NotebookRunner:
             self._handle_failure(error, report)
             return
         capture = executor.capture_cell(cell, error)
-        step = executor.append_cell(report.index, source.text, capture, executor.save_cell(capture, cell))
+        unsaved = executor.build_cell(capture, cell)
+        if self._saves.can_defer(unsaved):
+            step = executor.append_cell(report.index, source.text, capture, unsaved)
+            self._saves.start_save(step)
+        else:
+            step = executor.append_cell(report.index, source.text, capture, self._engine.store_cell(unsaved))
         cell.report_tasks(report)
         self._messages[report.index], report.status = step.messages, "executed"
         step.reason = report.reason = describe_volatility(step.cell.record.volatile_reasons) or report.reason
@@ -179,8 +201,9 @@ class NotebookRunner:
         if isinstance(error, KeyboardInterrupt):
             raise error
         if isinstance(error, ContentMissingError) and self._restart_counts[report.index] < MAX_RESTARTS:
+            self._saves.finish_saves()
             position = self._engine.discard_lost_steps()
-            position = report.index - 1 if position is None else position
+            position = len(self._engine.steps) if position is None else position
             self._restart_counts[report.index] += 1
             self._lost_indexes.add(position + 1)
             self._engine.truncate_steps(position)
@@ -198,7 +221,8 @@ class NotebookRunner:
             self._observer.handle_message(Message(message_type, content))
 
     def _commit_steps(self, is_final: bool = False) -> None:
-        commit = self._writer.commit_steps(self._engine.steps, self._file_name, self._notebook)
+        if (steps := self._engine.list_saved_steps()) or is_final:
+            commit = self._writer.commit_steps(steps, self._file_name, self._notebook)
         if is_final:
             self.report.checkpoint = get_digest(commit.result()).hex()
 

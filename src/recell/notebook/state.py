@@ -14,8 +14,8 @@ class Origin:
     index: int
     source: str
     state: "State"
-    # While the cell's tasks run, its variables have provisional digests. This waits for the final ones.
-    wait_until_saved: Callable[[], None] | None = None
+    # Is set until the cell is saved. It waits until a group has its final digests and may be mutated.
+    wait_until_saved: Callable[[Group], object] | None = None
     has_unsaved_values: bool = False
 
 
@@ -77,8 +77,8 @@ class State:
         """Wait for the tasks whose Refs the variables `names` hold."""
         for name in names:
             binding = self.bindings.get(name)
-            if binding and binding.group.has_errors() and (wait := binding.origin.wait_until_saved):
-                wait()
+            if binding and (wait := binding.origin.wait_until_saved):
+                wait(binding.group)
 
     def get_variable(self, name: str) -> Variable | None:
         binding = self.bindings.get(name)

@@ -1,6 +1,5 @@
 """Restoring or executing the cells that a front end sends, in whatever order it sends them."""
 
-import itertools
 import os
 import threading
 import time
@@ -21,7 +20,7 @@ from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.outputs import has_timings
-from recell.notebook.records import Message
+from recell.notebook.records import Group, Message
 from recell.notebook.report import CellReport
 from recell.tracing.scope import suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
@@ -139,7 +138,9 @@ class InteractiveEngine:
         self, index: int, source: str, capture: CellCapture, cell: RunningCell | None
     ) -> Step:
         try:
-            return self.executor.append_cell(index, source, capture, self.executor.save_cell(capture, cell))
+            return self.executor.append_cell(
+                index, source, capture, self.engine.store_cell(self.executor.build_cell(capture, cell))
+            )
         except (RecellError, KeyboardInterrupt) as error:
             self._add_notice(
                 f"The cell was not saved: {error or 'interrupted'}. Its values exist only in this kernel."
@@ -152,9 +153,10 @@ class InteractiveEngine:
         )
         is_saved = threading.Event()
 
-        def wait_until_saved() -> None:
+        def wait_until_saved(group: Group) -> None:
             try:
-                is_saved.wait()
+                if group.has_errors():  # It may hold pending Refs.
+                    is_saved.wait()
             except KeyboardInterrupt:
                 cell.tasks.cancel()
                 raise
@@ -198,10 +200,7 @@ class InteractiveEngine:
 
     def _commit_saved_steps(self) -> None:
         with self._commit_lock:
-            steps = list(
-                itertools.takewhile(lambda step: not step.origin.wait_until_saved, self.engine.steps)
-            )
-            if steps:
+            if steps := self.engine.list_saved_steps():
                 self.checkpoints.commit_steps(
                     steps, is_idle=not self.background_cells and self._request is None
                 )

@@ -1,0 +1,57 @@
+"""Cells whose large values are uploaded while the following cells run."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.notebooks import Project
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return Project(tmp_path)
+
+
+def create_array_cell(name: str) -> str:
+    return f"{name} = np.random.default_rng({int.from_bytes(os.urandom(4))}).random(2_000_000)"
+
+
+def test_cells_that_mutate_a_value_wait_for_its_upload(project):
+    cells = ["import numpy as np", create_array_cell("a"), "globals()['a'][::1000] = 0"]
+    cells += [create_array_cell("b"), "b[::9] = 1", "print(a.sum(), b.sum())"]
+    project.check(cells, executed=[1, 2, 3, 4, 5, 6])
+    project.check([*cells[:2], cells[3], cells[5]], executed=[4])
+
+
+def test_value_changed_through_its_address_is_saved_as_its_cell_left_it(project):
+    path = str(project.log_directory / "address")
+    leak_address = f"\nopen({path!r}, 'w').write(str(a.ctypes.data));"
+    cells = ["import ctypes, numpy as np, numpy.random", create_array_cell("a") + leak_address]
+    project.run([*cells, f"ctypes.memset(int(open({path!r}).read()), 0, 16_000_000);"])
+    project.check([*cells, "print(a.sum())"], executed=[3])
+
+
+def test_large_cell_is_committed_when_the_next_one_fails(project):
+    cells = ["import numpy as np", create_array_cell("a")]
+    project.run([*cells, "1 / 0"], exit_code=1)
+    assert '"a"' in project.run_command("show", project.name, "--json").stdout
+
+
+@pytest.mark.parametrize("expression", ["a", "globals()['a']"])
+def test_loser_of_a_race_adopts_the_winners_large_value(project, expression):
+    barrier = project.log_directory / "barrier"
+    barrier.mkdir()
+    draw = f"""os.mkdir(os.path.join({str(barrier)!r}, str(os.getpid())))
+while len(os.listdir({str(barrier)!r})) < 2:
+    time.sleep(0.01)
+a = np.random.default_rng().random(2_000_000)
+print(a[0])"""
+    project.write_notebook(
+        ["import os, time, numpy as np, numpy.random", draw, "b = 1", f"print({expression}[0])"]
+    )
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(Project.run, [project, project.copy_for_colleague()])
+    assert first.texts == second.texts
+    assert first.texts[1] == first.texts[3]
+    assert first.report["checkpoint"] == second.report["checkpoint"]

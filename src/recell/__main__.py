@@ -10,7 +10,7 @@ def main() -> None:
     if subcommand in ("run", "plan") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
 
-    from recell.notebook.cyclic_gc import pause_cyclic_gc
+    from recell.formats.cyclic_gc import pause_cyclic_gc
 
     with pause_cyclic_gc():
         from recell.cli.main import main as run_command

@@ -13,7 +13,7 @@ from typing import Any
 
 from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.modules import is_local_module
-from recell.notebook.cyclic_gc import pause_cyclic_gc
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.unfiltered_thread import call_unfiltered
 

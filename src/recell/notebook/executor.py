@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from recell.client.dask import integration
 from recell.client.task_log import TaskLog
 from recell.formats.content import NO_CONTENT, Content, Payload
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import ContentTree, build_tree
@@ -26,7 +27,6 @@ from recell.formats.trace import (
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.cyclic_gc import pause_cyclic_gc
 from recell.notebook.engine import Engine, Step
 from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history

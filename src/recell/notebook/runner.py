@@ -11,13 +11,13 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 from recell.client.session import Session
 from recell.formats.content import get_digest
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
 from recell.notebook.background_saves import BackgroundSaves
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoint_writer import CheckpointWriter
 from recell.notebook.checkpoints import check_plain_name
-from recell.notebook.cyclic_gc import pause_cyclic_gc
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import Document, has_tag
 from recell.notebook.engine import Engine, describe_volatility

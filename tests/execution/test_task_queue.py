@@ -270,6 +270,13 @@ def test_cost_from_one_worker_sizes_the_leases_and_wakes_of_all(driver):
     assert len(driver.pull_tasks("worker-0")) == 100
 
 
+def test_long_backlog_gets_longer_leases_until_another_user_waits(driver):
+    driver.submit_calls("alice", range(1000))
+    assert len(driver.pull_tasks("worker", size=10)) == 40
+    driver.submit_calls("bob", range(1000, 2000))
+    assert [len(driver.pull_tasks("worker")) for _ in range(3)] == [10, 10, 10]
+
+
 def test_released_tasks_of_an_overrun_lease_are_leased_singly(driver):
     driver.submit_calls("alice", range(100))
     task_ids = driver.pull_tasks("first", size=1000)

@@ -15,10 +15,12 @@ from recell.rpc.method import Method
 TaskId: TypeAlias = bytes
 GroupId: TypeAlias = bytes
 
-HEARTBEAT_INTERVAL = 0.5
+HEARTBEAT_INTERVAL = 1.0
 CLAIM_TIMEOUT = 4.0
 # A lease should occupy a slot for this long: enough to amortize its round trips and fsyncs.
 LEASE_DURATION = 0.1
+# The limit for a long backlog that has its queue to itself.
+MAX_LEASE_DURATION = 0.4
 MAX_LEASE_SIZE = 2048
 
 

@@ -1,6 +1,7 @@
 """The state machine that merges calls into tasks and tracks the workers' claims on them."""
 
 import itertools
+import math
 import random
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
@@ -180,7 +181,7 @@ class TaskQueue:
         if worker is None:
             return Grant([], has_more=False)
         worker.silent_time = 0.0
-        self._queue_count = request.queue_count
+        self._queue_count = max(request.queue_count, 1)
         self.workers.unpark_worker(worker)
         leases: list[Lease] = []
         while (lane := self.lanes.find_lane(worker)) and len(leases) < request.lease_count:
@@ -285,8 +286,11 @@ class TaskQueue:
     # Transitions
 
     def _get_lease_size(self, lane: Lane) -> int:
-        even_share = -(-lane.queued_count * self._queue_count // max(self.workers.slot_count, 1))
-        return self.costs.get_lease_size(lane.group.id, even_share)
+        slot_count = max(self.workers.slot_count, 1) / self._queue_count
+        is_contended = self.table.queued_count - lane.queued_count >= slot_count
+        return self.costs.get_lease_size(
+            lane.group.id, math.ceil(lane.queued_count / slot_count), is_contended
+        )
 
     def _count_leases(self, lane: Lane, task_count: int) -> int:
         return -(-task_count // self._get_lease_size(lane))

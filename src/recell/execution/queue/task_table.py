@@ -15,7 +15,7 @@ class TaskTable:
 
     def __init__(self) -> None:
         self.sets: dict[TaskId, TaskSet] = {}
-        self.call_count = 0
+        self.call_count = self.queued_count = 0
 
     def create_tasks(self, task_ids: Iterable[TaskId]) -> TaskSet:
         """Add those of `task_ids` that are absent, and return their set, which may be empty."""
@@ -45,7 +45,7 @@ class TaskTable:
     def set_state(self, tasks: TaskSet, state: TaskState, claimant: WorkerRecord | None = None) -> None:
         """CLAIMED requires `claimant`, and FINISHED removes the tasks."""
         for waiter in tasks.waiters:
-            _uncount_calls(waiter)
+            self._uncount_calls(waiter)
         if tasks.claimant is not None:
             del tasks.claimant.claims[tasks]
         tasks.state, tasks.claimant = state, claimant
@@ -53,7 +53,7 @@ class TaskTable:
         if claimant is not None:
             claimant.claims[tasks] = None
         for waiter in tasks.waiters:
-            _count_calls(waiter)
+            self._count_calls(waiter)
         if state is TaskState.FINISHED:
             sets = self.sets
             for task_id in tasks.ids:
@@ -61,12 +61,12 @@ class TaskTable:
 
     def add_waiter(self, batch: Batch, tasks: TaskSet, calls: dict[TaskId, Call]) -> None:
         self.call_count += len(calls)
-        _count_calls(_link_waiter(batch, tasks, calls))
+        self._count_calls(_link_waiter(batch, tasks, calls))
         tasks.restore_owner()
 
     def remove_waiter(self, waiter: Waiter) -> None:
         self.call_count -= len(waiter.calls)
-        _uncount_calls(waiter)
+        self._uncount_calls(waiter)
         del waiter.tasks.waiters[waiter], waiter.batch.waiters[waiter]
         if waiter.tasks.owner is waiter:
             waiter.tasks.owner = None
@@ -90,24 +90,24 @@ class TaskTable:
                 part.owner = moved
         return part
 
+    def _count_calls(self, waiter: Waiter) -> None:
+        if waiter.tasks.state is TaskState.QUEUED:
+            waiter.batch.lane.queued[waiter] = None
+            waiter.batch.lane.queued_count += len(waiter.calls)
+            self.queued_count += len(waiter.calls)
+        elif waiter.tasks.state is TaskState.CLAIMED:
+            waiter.batch.running_count += len(waiter.calls)
+
+    def _uncount_calls(self, waiter: Waiter) -> None:
+        if waiter.tasks.state is TaskState.QUEUED:
+            del waiter.batch.lane.queued[waiter]
+            waiter.batch.lane.queued_count -= len(waiter.calls)
+            self.queued_count -= len(waiter.calls)
+        elif waiter.tasks.state is TaskState.CLAIMED:
+            waiter.batch.running_count -= len(waiter.calls)
+
 
 def _link_waiter(batch: Batch, tasks: TaskSet, calls: dict[TaskId, Call]) -> Waiter:
     waiter = Waiter(batch, tasks, calls)
     tasks.waiters[waiter] = batch.waiters[waiter] = None
     return waiter
-
-
-def _count_calls(waiter: Waiter) -> None:
-    if waiter.tasks.state is TaskState.QUEUED:
-        waiter.batch.lane.queued[waiter] = None
-        waiter.batch.lane.queued_count += len(waiter.calls)
-    elif waiter.tasks.state is TaskState.CLAIMED:
-        waiter.batch.running_count += len(waiter.calls)
-
-
-def _uncount_calls(waiter: Waiter) -> None:
-    if waiter.tasks.state is TaskState.QUEUED:
-        del waiter.batch.lane.queued[waiter]
-        waiter.batch.lane.queued_count -= len(waiter.calls)
-    elif waiter.tasks.state is TaskState.CLAIMED:
-        waiter.batch.running_count -= len(waiter.calls)

@@ -3,8 +3,11 @@
 import asyncio
 from collections.abc import Callable, Hashable
 
-# The next lease is requested this long before the running one is expected to end.
-PREFETCH_LEAD = 0.02
+# The next lease is requested this long before the running one is expected to end. The lead grows with the
+# expected duration, as the error of the estimate does.
+MIN_PREFETCH_LEAD = 0.02
+MAX_PREFETCH_LEAD = 0.05
+PREFETCH_LEAD_FRACTION = 0.05
 # A prefetched lease that has no slot after this long goes back to its queue.
 SLOT_TIMEOUT = 0.1
 
@@ -43,7 +46,8 @@ class Slots:
                 self._counted |= self._running
                 return False
         if expected_duration is not None:
-            delay = max(0.0, expected_duration - PREFETCH_LEAD)
+            lead = min(max(expected_duration * PREFETCH_LEAD_FRACTION, MIN_PREFETCH_LEAD), MAX_PREFETCH_LEAD)
+            delay = max(0.0, expected_duration - lead)
             self._prefetch_timers[lease] = loop.call_later(delay, self._discount_lease, lease)
         return True
 

@@ -1,7 +1,7 @@
 """The network's limit for bulk transfers: plain TCP, with no encryption, hashing or disk.
 
-Run `receive` on every machine, then `send` on several at once. With two addresses the first receiver
-forwards each byte to the second, as a primary does to its backup.
+Run `receive` on every machine, then `send` on several at once. A sender divides its bytes equally among
+its routes, as hashing does. On the route `A:PORT,B:PORT`, A forwards to B, as a primary does to its backup.
 """
 
 import argparse
@@ -40,26 +40,28 @@ class Receiver(socketserver.BaseRequestHandler):
                 send_block(buffer[:size])
 
 
-def measure_transfer(addresses, block_count, stream_count):
-    block, indexes = os.urandom(BLOCK_SIZE), iter(range(block_count))
+def measure_transfer(routes, size_mib, stream_count):
+    block, block_count = os.urandom(BLOCK_SIZE), size_mib // len(routes)
+    shares = [(route.split(","), iter(range(block_count))) for route in routes]
 
-    def send_blocks(_):
+    def send_blocks(share):
+        addresses, indexes = share
         with open_stream(addresses) as send_block:
             for _ in indexes:
                 send_block(block)
 
     start = time.perf_counter()
-    with ThreadPoolExecutor(stream_count) as pool:
-        list(pool.map(send_blocks, range(stream_count)))
-    return block_count * BLOCK_SIZE / 1e6 / (time.perf_counter() - start)
+    with ThreadPoolExecutor(stream_count * len(routes)) as pool:
+        list(pool.map(send_blocks, shares * stream_count))
+    return len(routes) * block_count * BLOCK_SIZE / 1e6 / (time.perf_counter() - start)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("role", choices=["receive", "send"])
-    parser.add_argument("addresses", metavar="HOST:PORT", nargs="+")
+    parser.add_argument("addresses", metavar="HOST:PORT[,HOST:PORT]", nargs="+")
     parser.add_argument("--size-mib", type=int, default=1024)
-    parser.add_argument("--streams", type=int, default=8)
+    parser.add_argument("--streams", type=int, default=8, help="Connections per route.")
     options = parser.parse_args()
     if options.role == "receive":
         socketserver.ThreadingTCPServer.request_queue_size = 128

@@ -1,5 +1,6 @@
 """Exports and imports that are killed, paused or raced by garbage collection."""
 
+import asyncio
 import contextlib
 import itertools
 import json
@@ -11,6 +12,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from recell.cluster.catalog_tables import SESSIONS
+from recell.cluster.coordinator import open_coordinator
 from tests.support.bundles import create_author, create_partner, list_names, run_json
 from tests.support.cluster import wait_until
 
@@ -41,12 +44,29 @@ writer.distribute_requests = ingestion.distribute_requests = distribute_requests
 writer.PACK_SIZE = 2**21
 main()
 """
+# Runs the command line. It stops itself before the first call of each method.
+STEPPING_COMMAND = """
+import signal
+from recell.cli.main import main
+from recell.rpc.connection import Connection
+
+original_call, method_names = Connection.call, set()
+
+def call(connection, method, *arguments, **options):
+    if method.name not in method_names:
+        method_names.add(method.name)
+        signal.raise_signal(signal.SIGSTOP)
+    return original_call(connection, method, *arguments, **options)
+
+Connection.call = call
+main()
+"""
 
 
 @contextlib.contextmanager
-def start_stopped(project, *arguments):
+def start_stopped(project, *arguments, script=STOPPING_COMMAND):
     """Yield a `recell` process that is stopped in the middle of its transfer. It is killed on exit."""
-    command = [sys.executable, "-c", STOPPING_COMMAND, *map(str, arguments), "--json"]
+    command = [sys.executable, "-c", script, *map(str, arguments), "--json"]
     environment = os.environ | project.environment | {"PYTHONFAULTHANDLER": "1"}
     # The kernel sends SIGHUP to a process group that becomes orphaned while a member is stopped.
     with subprocess.Popen(
@@ -103,6 +123,34 @@ def test_import_restarts_after_gc_reclaims_its_expired_session(author, create_cl
         finish_stopped(process)
     partner.run_command("fsck")
     assert run_json(partner, "import", bundle_path)["added_bytes"] == 0
+
+
+def expire_sessions(cluster):
+    async def remove_records():
+        config = cluster.config
+        with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
+            records = SESSIONS.get_records(await coordinator.read(SESSIONS.prefix))
+            await coordinator.transact({}, dict.fromkeys(records))
+
+    asyncio.run(remove_records())
+
+
+def test_import_survives_expiry_and_gc_at_each_step(tmp_path, create_cluster, bundle_path):
+    cluster = create_cluster(stores=2, workers=1)
+    author = create_author(tmp_path, cluster)
+    author.run(["import recell\nrefs = recell.task(lambda text: print(text * 999) or text * 999).map('abc')"])
+    author.run_command("export", author.name, bundle_path)
+    author.run_command("delete", author.name)
+    with start_stopped(author, "import", bundle_path, script=STEPPING_COMMAND) as process:
+        state = os.CLD_STOPPED
+        while state == os.CLD_STOPPED:
+            expire_sessions(cluster)
+            author.run_command("gc", "--keep-unused", "0s")
+            process.send_signal(signal.SIGCONT)
+            state = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT).si_code
+        finish_stopped(process)
+    author.run_command("fsck")
+    assert author.run().executed == []
 
 
 def test_aborted_export_releases_its_content(tmp_path, create_cluster, bundle_path):

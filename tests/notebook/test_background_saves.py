@@ -42,7 +42,8 @@ def test_large_cell_is_committed_when_the_next_one_fails(project):
 def test_loser_of_a_race_adopts_the_winners_large_value(project, expression):
     barrier = project.log_directory / "barrier"
     barrier.mkdir()
-    draw = f"""os.mkdir(os.path.join({str(barrier)!r}, str(os.getpid())))
+    draw = f"""time.sleep(0)
+os.mkdir(os.path.join({str(barrier)!r}, str(os.getpid())))
 while len(os.listdir({str(barrier)!r})) < 2:
     time.sleep(0.01)
 a = np.random.default_rng().random(2_000_000)

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbformat
 import pytest
 
-from tests.support.notebooks import Project
+from tests.support.notebooks import Project, build_notebook
 
 
 @pytest.fixture
@@ -154,3 +154,13 @@ def test_interrupt_ends_the_run_and_keeps_earlier_cells(project):
     result = project.run(["x = 1", "import signal; signal.raise_signal(signal.SIGINT)"], exit_code=1)
     assert "stay saved" in result.process.stderr
     project.check(["x = 1", "x"], executed=[2])
+
+
+@pytest.mark.parametrize("source", ["x = (", "if x:\n    x\n  x"])
+def test_expected_syntax_error_does_not_end_the_run(project, source):
+    notebook = build_notebook(["x = 1", source, "print(x)"])
+    notebook["cells"][1]["metadata"] = {"tags": ["raises-exception"]}
+    project.notebook_path.write_text(json.dumps(notebook))
+    result = project.run()
+    assert result.outputs[1][0]["output_type"] == "error"
+    assert result.texts[2] == "1\n"

@@ -20,7 +20,7 @@ from recell.notebook.checkpoint_writer import CheckpointWriter
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import Document, has_tag
-from recell.notebook.engine import Engine, describe_volatility
+from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.outputs import OutputConverter, OutputRecorder
 from recell.notebook.records import CellRecord, Message
 from recell.notebook.report import CellReport, RunReport
@@ -158,21 +158,33 @@ class NotebookRunner:
         for index, reason in executor.rebuilds.items():
             self.report.cells[index - 1].status, self.report.cells[index - 1].reason = "executed", reason
         self.report.import_s = executor.runtime.imports.duration
-        if cell is None or (error is not None and not is_expected):
+        if cell is None and is_expected and isinstance(error, SyntaxError):
+            record = CellRecord(source.digest, volatile_reasons=["raised an exception"])
+            step = self._engine.append_step(
+                report.index, source.text, create_unindexed_cell(record), self._messages[report.index]
+            )
+        elif cell is None or (error is not None and not is_expected):
             self._handle_failure(error, report)
             return
-        capture = executor.capture_cell(cell, error)
-        unsaved = executor.build_cell(capture, cell)
-        if self._saves.can_defer(unsaved):
-            step = executor.append_cell(report.index, source.text, capture, unsaved)
-            self._saves.start_save(step)
         else:
-            step = executor.append_cell(report.index, source.text, capture, self._engine.store_cell(unsaved))
-        cell.report_tasks(report)
+            step = self._save_cell(cell, error)
+            cell.report_tasks(report)
         self._messages[report.index], report.status = step.messages, "executed"
         step.reason = report.reason = describe_volatility(step.cell.record.volatile_reasons) or report.reason
         if report.index < len(self._sources):
             self._commit_steps()
+
+    def _save_cell(self, cell: "RunningCell", error: BaseException | None) -> Step:
+        executor = self._executor
+        capture = executor.capture_cell(cell, error)
+        unsaved = executor.build_cell(capture, cell)
+        if not self._saves.can_defer(unsaved):
+            return executor.append_cell(
+                cell.index, cell.source.text, capture, self._engine.store_cell(unsaved)
+            )
+        step = executor.append_cell(cell.index, cell.source.text, capture, unsaved)
+        self._saves.start_save(step)
+        return step
 
     def _run_source(
         self, index: int, source: CellSource

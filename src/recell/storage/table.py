@@ -13,6 +13,8 @@ from recell.storage.rows import LOG_POSITION, LOG_POSITION_KEY
 ROWS_PER_STEP = 1024
 MAX_ROWS_PER_STEP = 32 * 1024
 STEPS_PER_COMMIT = 16
+# A row is often read several times in succession: by a lookup and a publish, or by a recovery's steps.
+MAX_CACHED_ROWS = 16 * 1024
 
 _UNCHANGED = object()
 
@@ -25,6 +27,7 @@ class Table:
         self.durable_position = position
         self.corruption: CorruptDataError | None = None
         self._index = index
+        self._cached_rows: Changes = {}
         # Both oldest first. The first has two items during a flush, and the second during a log write.
         self._durable = [RecentRows()]
         self._pending: list[Changes] = [{}]
@@ -34,7 +37,7 @@ class Table:
         return len(self._durable[-1].changes)
 
     def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        values = self._overlay_changes(keys, itertools.repeat(_UNCHANGED, len(keys)))
+        values = self._get_from_memory(keys, itertools.repeat(_UNCHANGED, len(keys)))
         stored_keys = [key for key, value in zip(keys, values, strict=True) if value is _UNCHANGED]
         if not stored_keys:
             return values
@@ -43,6 +46,9 @@ class Table:
         except CorruptDataError as error:
             self.corruption = error
             raise
+        if len(self._cached_rows) > MAX_CACHED_ROWS:
+            self._cached_rows = {}
+        self._cached_rows.update(zip(stored_keys, stored_values, strict=True))
         if len(stored_keys) == len(keys):
             return stored_values
         stored = iter(stored_values)
@@ -68,7 +74,7 @@ class Table:
             merged = dict(stored)
             merged.update(
                 zip(
-                    changed_keys, self._overlay_changes(changed_keys, [None] * len(changed_keys)), strict=True
+                    changed_keys, self._get_from_memory(changed_keys, [None] * len(changed_keys)), strict=True
                 )
             )
             rows += sorted((key, value) for key, value in merged.items() if value is not None and key < end)
@@ -109,12 +115,13 @@ class Table:
             flushed.add_changes(self._durable.pop().changes)
             raise
         del self._durable[0]
+        self._cached_rows = {}
         self.flushed_position = position
 
-    def _overlay_changes(self, keys: Sequence[bytes], defaults: Iterable[Any]) -> list[Any]:
-        """Return the newest change of each key, or its item of `defaults`."""
+    def _get_from_memory(self, keys: Sequence[bytes], defaults: Iterable[Any]) -> list[Any]:
+        """Return the value in memory of each key, or its item of `defaults`."""
         values = defaults
-        for changes in [*(recent.changes for recent in self._durable), *self._pending]:
+        for changes in [self._cached_rows, *(recent.changes for recent in self._durable), *self._pending]:
             if changes:
                 values = map(changes.get, keys, values)
         return list(values)

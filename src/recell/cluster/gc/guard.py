@@ -1,7 +1,7 @@
 """The epoch stamps that order a primary's confirmations against GC's deletions."""
 
 import array
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
 
@@ -61,8 +61,6 @@ class GcGuard:
         `epoch` must not exceed `state.epoch`.
         """
         self.check_epoch(epoch)
-        if len(self._recently_used) < MAX_RECENTLY_USED_COUNT:
-            self._recently_used.update(names)
         if self._slots:
             self._stamp_slots(names)
             return
@@ -88,8 +86,13 @@ class GcGuard:
             return {name for name, index in pairs if self._slots[index] < horizon}
         return unstamped
 
+    def record_uses(self, names: Iterable[bytes]) -> None:
+        """Note that `names` were used without being written, which would have set their last-use times."""
+        if len(self._recently_used) < MAX_RECENTLY_USED_COUNT:
+            self._recently_used.update(names)
+
     def take_recently_used(self) -> set[bytes]:
-        """Return the names stamped since the last call, for updating their last-use times."""
+        """Return the names used since the last call, for updating their last-use times."""
         names, self._recently_used = self._recently_used, set()
         return names
 

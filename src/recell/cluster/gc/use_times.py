@@ -22,7 +22,7 @@ DRAIN_TIMEOUT = 2.0
 
 
 class UseTimes:
-    """Combines the stored times with the recent uses that the guard has stamped."""
+    """Combines the stored times with the recent uses that the guard has recorded."""
 
     def __init__(self, store: StoreService) -> None:
         self._store = store

@@ -56,7 +56,9 @@ class Primary:
     async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> bytes:
         """Return the entry lists in the encoding of `join_records`."""
         operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
-        joined_records = join_records(self._engine.get_records(keys))
+        records = self._engine.get_records(keys)
+        self._tracker.guard.record_uses(itertools.compress(keys, records))
+        joined_records = join_records(records)
         await self._confirm_operation(operation)
         return joined_records
 
@@ -69,6 +71,7 @@ class Primary:
             entries = entries_by_key[key]
             if _add_entry(entries, entry):
                 changed[key] = entries
+        self._tracker.guard.record_uses(itertools.filterfalse(changed.__contains__, keys))
         if changed:
             self._replicator.check_free_space(operation.indexes)
             self._write_entries(changed)
@@ -103,6 +106,7 @@ class Primary:
     async def confirm_blobs(self, digests: Sequence[Digest], gc_epoch: int) -> list[bool]:
         operation = await self._prepare_operation(StreamKind.BLOBS, digests, gc_epoch)
         missing = set(self._engine.find_missing(digests))
+        self._tracker.guard.record_uses(itertools.filterfalse(missing.__contains__, digests))
         if corrupt_digests := missing & self._engine.corrupt_digests:
             await self.repair_blobs(sorted(corrupt_digests))
             return await self.confirm_blobs(digests, gc_epoch)
@@ -123,6 +127,7 @@ class Primary:
             StreamKind.BLOBS, list(blobs_by_digest), gc_epoch, is_blind=True
         )
         needed = operation.names if operation.is_recovering else self._engine.find_missing(operation.names)
+        self._tracker.guard.record_uses(operation.names)
         if needed:
             self._replicator.check_free_space(operation.indexes)
             self._replicator.write_blobs({digest: blobs_by_digest[digest] for digest in needed})

@@ -110,6 +110,10 @@ def measure_throughput(cluster_file, options):
         for phase in list_phases(options):
             barrier.wait()
             start_time, start_cpu_time = time.perf_counter(), get_cpu_time()
+            if phase == "publish" and options.kill_after:
+                time.sleep(options.kill_after)
+                start_cpu_time -= sum(stores[-1].cpu_times()[:2])
+                stores.pop().kill()
             barrier.wait()
             duration = time.perf_counter() - start_time
             print_record(
@@ -143,6 +147,7 @@ def main():
     parser.add_argument("--batch", type=int, default=40_000, help="items per client call")
     parser.add_argument("--depth", type=int, default=4, help="calls in flight per client")
     parser.add_argument("--blob-size", type=int, default=0, help="bytes per blob; default: use the index")
+    parser.add_argument("--kill-after", type=float, help="seconds of publishing before a local store dies")
     parser.add_argument("--latency", action="store_true", help="time single-key requests instead")
     options = parser.parse_args()
     with contextlib.ExitStack() as resources:

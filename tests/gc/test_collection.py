@@ -7,6 +7,7 @@ import pytest
 from recell.cluster.catalog_messages import SESSION_TIMEOUT, ImportRecord, PinKind
 from recell.cluster.gc import messages, schedule, traversal, use_times
 from recell.cluster.gc.client import call_collector
+from recell.cluster.replication.backfill import Backfill
 from recell.formats.content import get_digest, make_stored_content
 from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError
@@ -118,6 +119,16 @@ async def test_degraded_cluster_is_not_collected():
                 survivor.config.address, messages.COLLECT, messages.GcRequest(0)
             )
         assert count_blobs(cluster) >= blob_count
+
+
+@simulated
+async def test_primary_refuses_to_delete_from_a_recovering_partition(monkeypatch):
+    async with create_gc_cluster() as cluster:
+        monkeypatch.setattr(Backfill, "_recover_partition", lambda *_: asyncio.sleep(3600))
+        cluster.get_replicas(bytes(32))[0].crash()
+        await asyncio.sleep(15)
+        with pytest.raises(ClusterUnavailableError, match="while it is recovering"):
+            await cluster.get_replicas(bytes(32))[0].store.delete([], [bytes(32)])
 
 
 @simulated

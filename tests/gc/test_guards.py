@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 
 import msgspec
@@ -11,11 +12,12 @@ from recell.cluster import catalog_service
 from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.catalog_tables import PINS, RUNS, SESSIONS
-from recell.cluster.gc import collector, guard, messages
+from recell.cluster.gc import collector, guard, messages, roots
 from recell.cluster.gc.driver import TraversalDriver
 from recell.cluster.gc.guard import GcGuard
 from recell.cluster.gc.messages import Phase
 from recell.cluster.gc.roots import Roots, begin_cycle
+from recell.cluster.gc.sweep import Sweeper
 from recell.cluster.gc.traversal import Traversal
 from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.messages import WRITE, WriteBatch
@@ -159,7 +161,7 @@ class Races:
         await self.delete_and_collect()
         await self.other.verify_checkpoint(checkpoint)
 
-    async def fail_over_with_deletion_in_flight(self):
+    async def fail_over_with_deletion_in_flight(self, is_from_aborted_cycle=False):
         """The backup never hears of an entry's deletion, then becomes its primary."""
         await self.user.catalog.open_session()
         for task in itertools.count():
@@ -173,6 +175,8 @@ class Races:
             and method == WRITE.encoded_name
             and key in msgspec.msgpack.decode(body, type=WriteBatch).records
         )
+        if is_from_aborted_cycle:
+            primary.process.spawn(primary.store.delete([key], []))
         cycle = asyncio.create_task(self.other.collect_garbage())
         await asyncio.wait([cycle], timeout=1)
         cycle.cancel()
@@ -227,6 +231,51 @@ class Races:
         await self.other.collect_garbage()
         await self.other.verify_contents(result)
 
+    async def deduplicate_in_new_then_old_session(self):
+        await self.other.catalog.open_session()
+        await self.user.collect_garbage()
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(0)
+        await self.other.put_result(0)
+        await self.other.catalog.close_session()
+        await self.other.collect_garbage()
+        await self.other.verify_contents(result)
+
+    async def confirm_right_after_selection(self):
+        """A request runs at the primary's first suspension after it has selected garbage."""
+        await self.create_garbage()
+        await self.user.catalog.open_session()
+        select_garbage, epoch, requests = Sweeper._select_garbage, self.user.store.gc_epoch, {}
+
+        async def confirm_name(store, name):
+            confirm = store.lookup if len(name) == KEY_SIZE else store._primary.confirm_blobs
+            return bool((await confirm([name], epoch))[0])
+
+        def select_then_confirm(sweeper, traversal, *arguments):
+            garbage = select_garbage(sweeper, traversal, *arguments)
+            for name in sorted(garbage):
+                requests[traversal.store, name] = asyncio.create_task(confirm_name(traversal.store, name))
+            return garbage
+
+        self.monkeypatch.setattr(Sweeper, "_select_garbage", select_then_confirm)
+        await self.other.collect_garbage()
+        assert requests
+        for arguments, request in requests.items():
+            if await request and not await confirm_name(*arguments):
+                raise DataLost("a confirmed object was deleted")
+
+    async def commit_just_before_the_epoch_rises(self):
+        replace_state, checkpoints = roots._replace_state, []
+
+        async def commit_then_replace(*arguments):
+            if not checkpoints:
+                checkpoints.append(await self.user.run_notebook("notebook", CELL))
+            return await replace_state(*arguments)
+
+        self.monkeypatch.setattr(roots, "_replace_state", commit_then_replace)
+        await self.other.collect_garbage()
+        await self.other.verify_checkpoint(*checkpoints)
+
     async def compact_during_read(self):
         """Each replica removes the pack after it has located the blob there."""
         digest = get_digest(await self.user.put_result(0))
@@ -268,12 +317,12 @@ class Races:
 
     async def collect_with_unreadable_checkpoint(self):
         checkpoint = await self.user.run_notebook("notebook", CELL)
-        roots = await self.other.store.get_blobs([get_digest(checkpoint)])
+        blobs = await self.other.store.get_blobs([get_digest(checkpoint)])
         for node in self.cluster.nodes.values():
             node.storage.engine.delete_blobs([get_digest(checkpoint)])
         with contextlib.suppress(ClusterError):
             await self.other.collect_garbage()
-        await self.other.store.put_blobs(roots)
+        await self.other.store.put_blobs(blobs)
         await self.other.verify_checkpoint(checkpoint)
 
     async def discard_reused_entry_then_collect(self):
@@ -327,6 +376,28 @@ async def read_without_resolving_again(self, digests, size=None):
 async def fetch_any_placement(self):
     await self._store.refresh()
     return self._store.placement
+
+
+def overwrite_stamps(self, names, epoch, stamp=GcGuard.stamp):
+    for stamped in self._stamps.values():
+        stamped.difference_update(names)
+    stamp(self, names, epoch)
+
+
+async def yield_then_delete(self, keys, digests, delete=StoreService.delete):
+    await asyncio.sleep(0)
+    await delete(self, keys, digests)
+
+
+async def delete_unless_empty(self, keys, digests, delete=StoreService.delete):
+    if keys or digests:
+        await delete(self, keys, digests)
+
+
+async def read_roots_then_begin_cycle(coordinator):
+    earlier_roots = await roots.read_roots(coordinator)
+    earlier_roots.state = (await begin_cycle(coordinator)).state
+    return earlier_roots
 
 
 def do_nothing(*arguments):
@@ -384,6 +455,19 @@ GUARDS = {
     "readers_resolve_again": (
         Races.compact_during_read,
         (AsyncStorage, "read_blobs", read_without_resolving_again),
+    ),
+    "stamps_only_rise": (Races.deduplicate_in_new_then_old_session, (GcGuard, "stamp", overwrite_stamps)),
+    "atomic_check_and_delete": (
+        Races.confirm_right_after_selection,
+        (StoreService, "delete", yield_then_delete),
+    ),
+    "roots_in_the_same_snapshot": (
+        Races.commit_just_before_the_epoch_rises,
+        (collector, "begin_cycle", read_roots_then_begin_cycle),
+    ),
+    "barrier_for_aborted_cycles": (
+        functools.partial(Races.fail_over_with_deletion_in_flight, is_from_aborted_cycle=True),
+        (StoreService, "delete", delete_unless_empty),
     ),
     "unreadable_root_aborts": (
         Races.collect_with_unreadable_checkpoint,

@@ -117,13 +117,18 @@ def test_m7_m8_m9_m10_m11_m12_m13_m14_m15_m16_equal_arguments_reuse(tmp_path):
     assert count_executions(tmp_path, EQUAL_PAIRS) == dict.fromkeys(EQUAL_PAIRS, 1)
 
 
-def test_s23_s24_unserializable_argument_gets_no_partial_or_random_key(tmp_path):
+def test_s23_s24_unserializable_argument_runs_uncached_and_is_named(tmp_path):
     project = Project(tmp_path)
-    task = "import random, recell\n@recell.task\ndef add(start, values): COUNT('task'); return sum(values)"
-    result = project.run([task, "random.seed(0)\nadd.submit(0, values=(x for x in [1]))"], exit_code=1)
-    message = result.outputs[1][-1]["evalue"]
-    assert "values" in message and "generator" in message
-    assert not result.counts
+    task = (
+        "import random, recell\n@recell.task\n"
+        "def add(start, values): COUNT('task'); return start.pop() + sum(values)\nstart = [recell.put(10)]"
+    )
+    for value in (1, 1, 2):
+        call = f"random.seed(0)\nprint(add.submit(start, values=(x for x in [{value}])).result(), len(start))"
+        result = project.run([task, call])
+        assert (result.texts[1], result.counts["task"]) == (f"{10 + value} 1\n", 1)
+        notices = result.process.stderr + result.process.stdout
+        assert "Argument 'values' of add" in notices and "generator" in notices
 
 
 def test_s26_reused_name_does_not_share_results(tmp_path):

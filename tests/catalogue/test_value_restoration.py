@@ -3,9 +3,6 @@
 import pytest
 import xarray as xr
 
-from recell.fingerprint import code
-from recell.fingerprint.values import deserialize, serialize
-from recell.formats.errors import SerializationError
 from tests.support.notebooks import Project
 
 pytestmark = pytest.mark.usefixtures("cluster")
@@ -87,12 +84,28 @@ def test_r16_lazy_netcdf_variable_reopens_in_another_directory(tmp_path):
     colleague.check([*cells, "print(variable.values)"], executed=[2])
 
 
-def test_r21_bytecode_of_another_python_is_refused(monkeypatch):
-    with monkeypatch.context() as other_python:
-        other_python.setattr(code, "PYTHON_VERSION", "3.8")
-        payload = serialize(lambda: 1)
-    with pytest.raises(SerializationError, match=r"Python 3\.8 bytecode"):
-        deserialize(payload.frames)
+def test_r21_bytecode_of_another_python_is_refused_and_its_cell_reruns(tmp_path):
+    project = Project(tmp_path)
+    project.run(["def scale(x): return 2 * x\nfactor = 3", "print(scale(factor))"])
+    # The interpreter reports another minor version while recell's modules read it.
+    startup = """
+import collections, sys, msgspec, recell.formats.digest
+actual = sys.version_info
+other = collections.namedtuple("Version", "major minor")(3, actual.minor + 1)
+sys.version_info = other
+import recell.fingerprint.environment
+sys.version_info = actual
+import recell.notebook.cell_source as cell_source
+cell_source.sys = collections.namedtuple("System", "version_info")(other)
+"""
+    project.environment["PYTHONPATH"] = str(project.write_file("../startup/sitecustomize.py", startup).parent)
+    source = f"import recell; saved = recell.load_checkpoint({project.name!r}); print(saved['factor'])"
+    process = project.run_python("-c", source + "; saved['scale']", exit_code=1)
+    assert process.stdout == "3\n"
+    assert "bytecode in Python" in process.stderr
+    result = project.run()
+    assert (result.executed, result.texts[1]) == ([1, 2], "6\n")
+    assert result.get_reason(1) == "Python version changed"
 
 
 def test_r22_variable_above_the_message_limit_is_chunked(tmp_path):

@@ -122,10 +122,10 @@ def test_failure_reaches_the_end_of_a_long_chain(project):
 
 
 def test_unserializable_argument_is_named(project):
-    errors, counts = run_script(project, "identity.submit(rows=(x for x in 'ab'))", exit_code=1)
+    errors, counts = run_script(project, "identity.submit(rows=(x for x in 'ab')).result()", exit_code=1)
     assert "Argument 'rows' of identity" in errors
     assert "generator" in errors
-    assert not counts
+    assert counts == {"identity": 1}
 
 
 def test_version_changes_identity_but_scheduling_options_do_not(project):

@@ -75,7 +75,7 @@ class DirectoryResolver:
     def get_logical_path(self, path):
         return path.removeprefix(self.prefix)
 
-    def get_absolute_path(self, logical_path):
+    def get_absolute_path(self, logical_path, is_retained):
         return self.prefix + logical_path
 
     def get_file_state(self, path):

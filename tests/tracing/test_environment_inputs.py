@@ -1,4 +1,6 @@
 import os
+import shutil
+import subprocess
 
 import msgspec
 import pytest
@@ -21,6 +23,7 @@ def describe_changes(execution, **variables):
         "'REGION' in os.environ",
         "os.environb.get(b'REGION')",
         "dict(os.environ)",
+        "import ctypes; ctypes.CDLL(None).getenv(b'REGION')",
         "os.system('echo $REGION')",
         "subprocess.run([sys.executable, '-Ic', 'import os; os.environ.get(\"REGION\")'])",
         "subprocess.run(['sh', 'script.sh'])",
@@ -55,6 +58,38 @@ def test_program_is_identified_by_content_wherever_the_search_path_finds_it(dire
     assert describe_changes(execution, PATH=f"{tmp_path}/copy") == []
     assert describe_changes(execution, PATH=f"{tmp_path}/upgraded") == ["program regrid"]
     assert describe_changes(execution, REGRID_METHOD="bilinear") == ["environment variable REGRID_*"]
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="cc is not installed")
+def test_compiled_program_depends_on_its_shared_libraries_and_the_variables_that_they_name(
+    directory, tmp_path
+):
+    def compile_source(source, *options):
+        subprocess.run(["cc", "-xc", "-", *options], input=source, text=True, cwd=directory, check=True)
+
+    def compile_library(offset):
+        source = f'char *getenv(const char *); int run(void) {{ return !getenv("SCENARIO") + {offset}; }}'
+        compile_source(source, "-shared", "-fPIC", "-o", libraries / "libmodel.so")
+
+    (libraries := tmp_path / "system").mkdir()
+    compile_library(0)
+    compile_source(
+        "int run(void); int main() { run(); }", f"-L{libraries}", "-lmodel", f"-Wl,-rpath,{libraries}"
+    )
+    with TracedProcess(directory, RECELL_IGNORE_PATHS=str(libraries)) as process:
+        execution = process.execute("subprocess.run(['./a.out'], check=True)")
+    assert describe_changes(execution, UNRELATED="1") == []
+    assert describe_changes(execution, SCENARIO="1") == ["environment variable SCENARIO"]
+    assert describe_changes(execution, MODEL_GRID="1") == ["environment variable MODEL_GRID"]
+    compile_library(1)
+    assert describe_changes(execution) == ["shared libraries of a.out"]
+
+
+@pytest.mark.parametrize(
+    "source", ["import locale; locale.setlocale(locale.LC_ALL, '')", "os.system('date')"]
+)
+def test_locale_is_an_input_of_work_that_adopts_it(process, source):
+    assert describe_changes(process.execute(source), LANG="fr_FR") == ["environment variable LANG"]
 
 
 def test_settings_cover_the_time_zone_but_not_the_location(directory, tmp_path, monkeypatch):

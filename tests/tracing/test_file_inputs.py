@@ -6,7 +6,9 @@ import pytest
 
 from recell.formats.trace import ObservationKind
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.file_states import get_directory_signature, is_settled
 from recell.tracing.resolution import resolve_trace
+from tests.support.cluster import wait_until
 from tests.support.traced_process import TracedProcess
 
 
@@ -177,3 +179,33 @@ def test_literal_absolute_path_is_not_relative_to_the_notebook(process, director
         "./mask",
         f"{directory}/mask",
     ]
+
+
+@pytest.mark.parametrize(
+    ("expression", "field"),
+    [
+        ("fsspec.filesystem('file').modified('a.txt')", "mtime"),
+        ("fsspec.filesystem('file').info('a.txt')", "mtime"),
+        ("fsspec.filesystem('file').ls('.', detail=True)", "mtime"),
+        ("fsspec.filesystem('file').size('a.txt')", None),
+        ("os.access('a.txt', os.X_OK)", "mode"),
+    ],
+)
+def test_metadata_that_a_library_returns_is_an_input(process, directory, expression, field):
+    (directory / "a.txt").write_text("1")
+    execution = process.execute(f"import fsspec; {expression}")
+    os.utime(directory / "a.txt", (1, 1))
+    (directory / "a.txt").chmod(0o700)
+    assert execution.describe_changes()[:1] == ([f"a.txt {field}"] if field else [])
+
+
+def test_unchanged_directory_is_not_listed_again(process, directory, monkeypatch):
+    wait_until(lambda: is_settled(directory.stat()))
+    if not get_directory_signature(str(directory)):
+        pytest.skip("the times of a directory are not trusted on this file system")
+    execution = process.execute("glob.glob('*.nc')")
+    with monkeypatch.context() as patch:
+        patch.delattr(os, "scandir")
+        assert execution.describe_changes() == []
+    (directory / "new.nc").touch()
+    assert execution.describe_changes() == ["*.nc listing"]

@@ -98,3 +98,12 @@ def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process)
     assert (total.result, total.describe_changes()) == (3, [])
     s3.pipe_file(f"{BUCKET}/t.zarr/t/c/0", b"rewritten")
     assert f"s3://{BUCKET}/t.zarr/t/c/0 version" in total.describe_changes()
+
+
+@pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)"])
+def test_abstract_socket_and_datagram_are_volatile(process, call):
+    source = (
+        "import socket; server, client = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in 'ab')\n"
+        f"server.bind(''); name = server.getsockname(); client.{call}"
+    )
+    assert process.execute(source).trace.volatile_reasons

@@ -7,6 +7,7 @@ import pytest
 
 from recell.tracing.effects import install_effects, install_staged, save_effects
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.resolution import resolve_trace
 from tests.support.cluster import wait_until
 from tests.support.traced_process import MemoryFileStore, TracedProcess, read_tree
 
@@ -150,3 +151,10 @@ def test_supervisor_exit_is_an_error_even_if_the_work_suppresses_it(process):
     )
     with pytest.raises(RuntimeError, match="SupervisorExitedError"):
         process.execute(source)
+
+
+def test_output_that_is_removed_before_it_is_saved_is_volatile(process, directory):
+    execution = process.execute("Path('out').write_text('1')")
+    (directory / "out").unlink()
+    trace = resolve_trace(execution.log, execution.view, FileDigests())
+    assert trace.volatile_reasons and not trace.writes

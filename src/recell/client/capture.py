@@ -1,6 +1,7 @@
 """Freezes values and task arguments at submit time."""
 
-from collections.abc import Iterable, Sequence
+import functools
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TypeAlias
 
 import msgspec
@@ -8,11 +9,17 @@ import msgspec
 from recell.client.refs import Ref, RefList
 from recell.client.results import Segment
 from recell.cluster.blocking_store import BlockingStore
+from recell.fingerprint.locators import PATH_TYPES, Locator, create_path_converter, encode_locator
+from recell.fingerprint.path_flow import is_locator_parameter
 from recell.fingerprint.values import serialize_many
 from recell.formats.arguments import Argument, Composite, InputSlot, replace_leaves
 from recell.formats.batches import split_by_length
 from recell.formats.content import Content, Payload, get_size
+from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
+from recell.tracing.access_log import NoteKind
+from recell.tracing.paths import NOTEBOOK_ROOT
+from recell.tracing.scope import add_note
 
 # Captured bytes beyond this are uploaded at submit instead of being held until a task misses.
 MAX_HELD_SIZE = 64 * 1024 * 1024
@@ -29,6 +36,10 @@ class Unhashed(msgspec.Struct, frozen=True):
     value: Any
 
 
+class Unserializable(Unhashed, frozen=True):
+    """An argument `value` that cannot leave this process."""
+
+
 class PendingComposite(msgspec.Struct, frozen=True):
     template: Content
     inputs: RefList
@@ -38,12 +49,36 @@ CapturedArgument: TypeAlias = Content | Ref | PendingComposite | Unhashed
 
 
 class Capture:
-    """Serializes the values of one submit. `trees` holds the blobs that are not uploaded yet."""
+    """Serializes the values of one submit. `trees` holds the blobs that are not uploaded yet.
+
+    `errors` says, by parameter, why an argument is Unserializable.
+    """
 
     def __init__(self, store: BlockingStore) -> None:
         self.trees: list[ContentTree] = []
+        self.errors: dict[int | str, SerializationError] = {}
         self._store = store
         self._held_size = 0
+
+    def capture_parameter(
+        self, parameter: int | str, values: Sequence[Any], function: object, roots: Mapping[str, str]
+    ) -> Sequence[CapturedArgument]:
+        """Capture the arguments at one position or keyword of `function`. Locators must be in `roots`."""
+        if roots and not isinstance(values, RefList) and not PATH_TYPES.isdisjoint(map(type, values)):
+            is_locator = functools.partial(is_locator_parameter, function, parameter)
+            values = list(map(create_path_converter(roots, is_locator), values))
+            if Locator in map(type, values):
+                record_locators(value for value in values if type(value) is Locator)
+                other_values = [value for value in values if type(value) is not Locator]
+                others = iter(self.capture_parameter(parameter, other_values, function, {}))
+                return [encode_locator(value) if type(value) is Locator else next(others) for value in values]
+        try:
+            return self.capture_arguments(values)
+        except SerializationError as error:
+            self.errors.setdefault(parameter, error)
+        if len(values) == 1:
+            return [Unserializable(values[0])]
+        return [self.capture_parameter(parameter, [value], function, {})[0] for value in values]
 
     def capture_arguments(self, values: Sequence[Any]) -> Sequence[CapturedArgument]:
         if isinstance(values, RefList):
@@ -82,6 +117,12 @@ class Capture:
         arguments = [value if type(value) is Ref else next(serialized) for value in inner_values]
         pairs = zip(values, arguments, strict=True)
         return [Unhashed(argument) if type(value) is Unhashed else argument for value, argument in pairs]
+
+
+def record_locators(locators: Iterable[Locator]) -> None:
+    """The submitter's paths may be literals, so its tasks' observations hold for it only here."""
+    if any(locator.logical_path.startswith(NOTEBOOK_ROOT + "/") for locator in locators):
+        add_note(NoteKind.LOCATION)
 
 
 def get_segments(argument: CapturedArgument) -> Sequence[Segment]:

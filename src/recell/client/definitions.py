@@ -5,12 +5,13 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from recell.client.batch import TaskDefinition
-from recell.client.capture import Capture
+from recell.client.capture import Capture, record_locators
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree
+from recell.tracing.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import hash_settings
 
@@ -41,9 +42,12 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
     previous = session.definitions.get(task.name)
     try:
         with suspend_tracing():
-            snapshot = snapshot_function(task.function, previous.snapshot if previous else None)
+            snapshot = snapshot_function(
+                task.function, previous.snapshot if previous else None, source_paths.get_portable_roots(view)
+            )
     except SerializationError as error:
         raise SerializationError(f"A value that {task.name} uses: {error}") from None
+    record_locators(snapshot.locators)
     # An upload is protected from GC only for the registration that made it.
     settings = (view, task.version, task.retries, task.timeout, task.cache, session.catalog.session)
     if previous and previous.snapshot is snapshot and previous.settings == settings:

@@ -9,13 +9,15 @@ from typing import Any, Generic, ParamSpec, TypeVar, overload
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
 from recell.client.definitions import capture_definition
+from recell.client.local_calls import run_calls_locally
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.values import serialize_many
 from recell.formats.content import Payload
-from recell.formats.errors import SerializationError
+from recell.tracing.path_literals import source_paths
+from recell.tracing.scope import mark_volatile
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -74,34 +76,54 @@ class Task(Generic[P, R]):
     def _start_batch(self, iterables: Sequence[Iterable[Any]], kwargs: dict[str, Any]) -> RefList:
         session = get_session()
         capture = Capture(session.store)
-
-        def capture_values(values: Sequence[Any], parameter: object) -> Sequence[CapturedArgument]:
-            try:
-                return capture.capture_arguments(values)
-            except SerializationError as error:
-                raise SerializationError(f"Argument {parameter!r} of {self.name}: {error}") from None
-
         captured = capture_definition(self, session)
+        roots = source_paths.get_portable_roots(captured.definition.group.view)
+
+        def capture_values(values: Sequence[Any], parameter: int | str) -> Sequence[CapturedArgument]:
+            return capture.capture_parameter(parameter, values, self.function, roots)
+
         keywords = {name: capture_values([value], name)[0] for name, value in kwargs.items()}
         columns: list[Sequence[CapturedArgument]]
         lengths = [len(iterable) for iterable in iterables if isinstance(iterable, Sized)]
         if len(lengths) == len(iterables):
             length = min(lengths, default=1)
             columns = [
-                capture_values(_take_items(item, length), position)
-                for position, item in enumerate(iterables, 1)
+                capture_values(_take_items(item, length), position) for position, item in enumerate(iterables)
             ]
         else:
             # A generator may reuse one buffer, so each row is captured before the next is produced.
             rows = [
-                [capture_values([value], position)[0] for position, value in enumerate(row, 1)]
+                [capture_values([value], position)[0] for position, value in enumerate(row)]
                 for row in zip(*iterables, strict=False)
             ]
             length, columns = len(rows), list(zip(*rows, strict=True))
+        if capture.errors:
+            return self._run_uncached(
+                capture, list(zip(*columns, strict=True)) if columns else [()] * length, keywords
+            )
         trees = captured.trees + capture.trees
         batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
         session.add_batch(batch, is_recorded=not isinstance(self, InternalTask))
         return RefList.from_column(batch)
+
+    def _run_uncached(
+        self,
+        capture: Capture,
+        rows: Sequence[Iterable[CapturedArgument]],
+        keywords: dict[str, CapturedArgument],
+    ) -> RefList:
+        session = get_session()
+        for parameter, error in capture.errors.items():
+            label = parameter + 1 if isinstance(parameter, int) else repr(parameter)
+            session.notify(
+                f"Argument {label} of {self.name}: {error}. The calls run in this process, uncached"
+            )
+            mark_volatile(f"ran task {self.name}, whose argument {label} cannot be serialized")
+        session.resume()
+        session.store.put_trees(capture.trees)
+        return run_calls_locally(
+            self.name, lambda *args, **kwargs: put(self(*args, **kwargs)), rows, keywords
+        )
 
 
 class InternalTask(Task[P, R]):

@@ -26,6 +26,8 @@ class EncodingContext(msgspec.Struct):
     is_digest_only: bool = False
     # File-backed values carry only their paths, because the reads of whoever loads them are observed.
     omits_file_states: bool = False
+    # The directories, by root name, whose paths a function's globals may hold as locators.
+    portable_roots: dict[str, str] = {}
     # Layout key of an array -> the memory that it shares with other arrays of the payload.
     array_layouts: dict[object, Any] = {}
     # ids of attribute dicts that the payload also reaches other than through their owner.

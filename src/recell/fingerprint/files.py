@@ -13,7 +13,8 @@ class FileResolver(Protocol):
 
     def get_logical_path(self, path: str, /) -> str: ...
 
-    def get_absolute_path(self, logical_path: str, /) -> str: ...
+    def get_absolute_path(self, logical_path: str, is_retained: bool, /) -> str:
+        """If `is_retained`, a value may use the path during later work too."""
 
     def get_file_state(self, path: str, /) -> bytes:
         """Return bytes that identify the content of the file at `path`, or its absence."""
@@ -31,7 +32,7 @@ class _AbsolutePathResolver:
     def get_logical_path(self, path: str) -> str:
         return path
 
-    def get_absolute_path(self, logical_path: str) -> str:
+    def get_absolute_path(self, logical_path: str, is_retained: bool) -> str:
         return logical_path
 
     def get_file_state(self, path: str) -> bytes:
@@ -71,8 +72,8 @@ def get_logical_path(path: str) -> str:
     return _resolver.get_logical_path(path)
 
 
-def restore_path(logical_path: str) -> str:
-    return _resolver.get_absolute_path(logical_path)
+def restore_path(logical_path: str, is_retained: bool = True) -> str:
+    return _resolver.get_absolute_path(logical_path, is_retained)
 
 
 def restore_file(logical_path: str, expected_state: bytes | None) -> str:

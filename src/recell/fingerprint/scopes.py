@@ -20,6 +20,7 @@ from recell.fingerprint.code_analysis import AttributePath, CodeReferences, Impo
 from recell.fingerprint.context import EncodingContext, get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import hash_file
+from recell.fingerprint.locators import find_global_locator
 from recell.fingerprint.modules import (
     MAIN_MODULE,
     ModuleSnapshot,
@@ -72,7 +73,11 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         return
     findings.has_mutable_code_state |= references.writes_outer_state or references.reads_all_globals
     for name in sorted(references.global_names - {"__name__", "__builtins__"}):
-        _capture_global(scope, name, references.attribute_paths.get(name, [()]), encoder)
+        if locator := find_global_locator(function, name, encoder):
+            assignment = make_call(setattr, get_scope(scope, encoder), name, locator)
+            encoder.defer_statement((id(scope), name, locator), assignment)
+        else:
+            _capture_global(scope, name, references.attribute_paths.get(name, [()]), encoder)
     if references.has_query():
         texts = [scope.get(name) for name in references.global_names]
         for name in sorted(re.findall(r"@(\w+)", " ".join(text for text in texts if type(text) is str))):

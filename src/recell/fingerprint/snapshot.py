@@ -16,6 +16,7 @@ from recell.fingerprint.context import DecodingContext, EncodingContext, Finding
 from recell.fingerprint.custom_serializers import get_custom_serializers, install_serializers
 from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.environment import get_environment
+from recell.fingerprint.locators import Locator
 from recell.fingerprint.modules import is_user_module, replace_modules
 from recell.fingerprint.objects import encode_value, verify_loadable
 from recell.fingerprint.registry import Reduction
@@ -42,6 +43,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     environment: dict[str, str]
     components: dict[str, Digest]
     modules: list[str]
+    locators: list[Locator]
 
 
 class _Trailer(msgspec.Struct, array_like=True):
@@ -53,10 +55,15 @@ class _Trailer(msgspec.Struct, array_like=True):
 
 
 def snapshot_function(
-    function: Callable[..., Any], previous: FunctionSnapshot | None = None
+    function: Callable[..., Any],
+    previous: FunctionSnapshot | None = None,
+    roots: dict[str, str] | None = None,
 ) -> FunctionSnapshot:
-    """Capture the callable `function`, or return `previous` if that is equal. Raises SerializationError."""
-    encoder = encode_value(function, EncodingContext())
+    """Capture the callable `function`, or return `previous` if that is equal. Raises SerializationError.
+
+    Globals that are locators are identified relative to `roots`.
+    """
+    encoder = encode_value(function, EncodingContext(portable_roots=roots or {}))
     findings = encoder.findings
     if findings.unfamiliar_types:
         verify_loadable(encoder)
@@ -72,7 +79,8 @@ def snapshot_function(
         return previous
     payload = encoder.build_payload()
     payload.frames = [*map(bytes, payload.frames), trailer_data]
-    return FunctionSnapshot(identity, payload, environment, _hash_components(findings), modules)
+    locators = [value for value in findings.global_values.values() if type(value) is Locator]
+    return FunctionSnapshot(identity, payload, environment, _hash_components(findings), modules, locators)
 
 
 class LoadedFunction:

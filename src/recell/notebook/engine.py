@@ -22,6 +22,7 @@ from recell.notebook.invalidation import invalidate_cell
 from recell.notebook.process_settings import ProcessSettings
 from recell.notebook.records import CellRecord, Message
 from recell.notebook.state import Origin, State
+from recell.tracing.path_literals import source_paths
 
 INLINE_BACKEND = "module://matplotlib_inline.backend_inline"
 
@@ -65,6 +66,7 @@ class Engine:
 
     def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
+        source_paths.add_source(source.text)
         outcome = self.index.find_cell(source.digest, self.state)
         cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome
         if cell is not None and source.is_forced:

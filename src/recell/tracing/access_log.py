@@ -53,6 +53,7 @@ class AccessLog(msgspec.Struct):
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
+    `dual_paths` were named both as literals and relative to a root.
     `failure` is the error that prevented completing the log.
     """
 
@@ -61,6 +62,7 @@ class AccessLog(msgspec.Struct):
     notes: set[Note] = set()
     anchors: dict[str, str] = {}
     literal_paths: set[str] = set()
+    dual_paths: set[str] = set()
     knows_location: bool = False
     derived_paths: dict[str, str] = {}
     commands: list[list[str]] = []

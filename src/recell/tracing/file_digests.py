@@ -11,7 +11,7 @@ from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.merkle import hash_stream
-from recell.tracing.file_states import get_signature
+from recell.tracing.file_states import TICK_NS, get_signature, is_settled
 from recell.tracing.scope import suspend_tracing
 
 # Hashing fewer bytes than this is faster than a round trip to the index and a replicated write.
@@ -20,9 +20,6 @@ MIN_REMOTE_BYTES = 1024 * 1024 * 1024
 MAX_CACHED_DIGESTS = 500_000
 MAX_IO_THREADS = 16
 
-# File timestamps advance once per kernel tick, or once per 1 to 2 seconds on Lustre and FAT.
-_TICK_NS = 11_000_000
-_COARSE_TICK_NS = 3_000_000_000
 _MIN_PARALLEL_CALL_SECONDS = 200e-6
 
 T = TypeVar("T")
@@ -153,25 +150,19 @@ def _hash_file(path: str) -> FileVersion | None:
     try:
         with open(path, "rb") as stream:
             status = os.fstat(stream.fileno())
-            is_settled = _wait_until_settled(status)
+            has_settled = _wait_until_settled(status)
             digest = get_digest(hash_stream(stream))
             signature = get_signature(os.fstat(stream.fileno()))
     except OSError:
         return None
-    return FileVersion(digest, signature, is_settled) if signature == get_signature(status) else None
+    return FileVersion(digest, signature, has_settled) if signature == get_signature(status) else None
 
 
 def _wait_until_settled(status: os.stat_result) -> bool:
-    """Return whether any write from now on changes the signature, waiting one tick for a large file.
-
-    This is git's guard against racily clean files. A file system without a block device may be on a
-    server with another clock, so it gets the coarse margin.
-    """
-    is_coarse = status.st_ctime_ns % 1_000_000_000 == 0
-    is_local = os.major(status.st_dev) != 0
-    if time.time_ns() - status.st_ctime_ns > (_TICK_NS if is_local and not is_coarse else _COARSE_TICK_NS):
+    """As `is_settled`, but wait one tick for a large file."""
+    if is_settled(status):
         return True
-    if is_coarse or status.st_size < MIN_SHARED_BYTES:
+    if status.st_ctime_ns % 1_000_000_000 == 0 or status.st_size < MIN_SHARED_BYTES:
         return False
-    time.sleep(_TICK_NS / 1e9)
+    time.sleep(TICK_NS / 1e9)
     return True

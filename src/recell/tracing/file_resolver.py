@@ -29,9 +29,9 @@ class ViewFileResolver:
         _record_origin(path, subject)
         return subject
 
-    def get_absolute_path(self, logical_path: str) -> str:
+    def get_absolute_path(self, logical_path: str, is_retained: bool) -> str:
         path = self._mapper.require_path(logical_path)
-        _record_origin(path, logical_path)
+        _record_origin(path, logical_path, is_retained)
         return path
 
     def get_file_state(self, path: str) -> bytes:
@@ -62,5 +62,7 @@ class ViewFileResolver:
         }
 
 
-def _record_origin(path: str, subject: str) -> None:
-    state.path_origins[path] = state.value_origins[path] = subject.partition("/")[0]
+def _record_origin(path: str, subject: str, is_retained: bool = True) -> None:
+    origin = state.path_origins[path] = subject.partition("/")[0]
+    if is_retained:
+        state.value_origins[path] = origin

@@ -3,9 +3,11 @@
 import contextlib
 import errno
 import fnmatch
+import functools
 import os
 import stat
 import struct
+import time
 from collections.abc import Collection, Mapping
 
 from recell.formats.digest import hash_parts
@@ -13,15 +15,48 @@ from recell.formats.digest import hash_parts
 ABSENT = b""
 DIRECTORY = b"d"
 TEMPORARY_PREFIX = ".recell-partial-"
+# File timestamps advance once per kernel tick, or once per 1 to 2 seconds on Lustre and FAT.
+TICK_NS = 11_000_000
+_COARSE_TICK_NS = 3_000_000_000
 
 pack_signature = struct.Struct("<qqqQ").pack
 
+# FUSE file systems and automounters may add an entry without changing the times of its directory,
+# and NFS answers `stat` from a cache that a listing would revalidate.
+_POSIX_FILE_SYSTEMS = frozenset({"btrfs", "ext4", "gpfs", "lustre", "overlay", "tmpfs", "xfs", "zfs"})
 _UNLISTED_NAMES = frozenset({"__pycache__", ".ipynb_checkpoints", ".DS_Store"})
 
 
 def get_signature(status: os.stat_result) -> bytes:
     """Return the stat fields that change whenever a file's content does."""
     return pack_signature(status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
+
+
+def is_settled(status: os.stat_result) -> bool:
+    """Return whether any write from now on changes the signature.
+
+    This is git's guard against racily clean files. A file system without a block device may be on a
+    server with another clock, so it gets the coarse margin.
+    """
+    is_precise = os.major(status.st_dev) != 0 and status.st_ctime_ns % 1_000_000_000 != 0
+    return time.time_ns() - status.st_ctime_ns > (TICK_NS if is_precise else _COARSE_TICK_NS)
+
+
+def get_directory_signature(path: str) -> bytes:
+    """Return a signature that changes with the entries of the directory `path`, or b"" if there is none."""
+    status = get_status(path)
+    if status is None or not is_settled(status) or _get_file_system(status.st_dev) not in _POSIX_FILE_SYSTEMS:
+        return b""
+    return get_signature(status)
+
+
+@functools.cache
+def _get_file_system(device: int) -> str:
+    with contextlib.suppress(OSError), open("/proc/self/mountinfo", errors="replace") as mounts:
+        for line in mounts:
+            if line.split()[2] == f"{os.major(device)}:{os.minor(device)}":
+                return line.partition(" - ")[2].split()[0]
+    return ""
 
 
 def get_file_id(status: os.stat_result) -> str:

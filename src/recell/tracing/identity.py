@@ -5,7 +5,7 @@ import posix
 
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.paths import name_working_directory
+from recell.tracing.paths import NOTEBOOK_ROOT, name_working_directory
 
 HOST_NAME = "host name"
 USER_ID = "user id"
@@ -20,6 +20,6 @@ def observe_identity(subject: str, view: View) -> Observation:
     return Observation(ObservationKind.IDENTITY, subject, hash_parts(os.fsencode(value)))
 
 
-def hash_location(view: View) -> bytes:
-    """Return the state of a LOCATION observation."""
-    return hash_parts(os.fsencode(view.directory))
+def hash_location(view: View, root: str) -> bytes:
+    """Return the state of a LOCATION observation of the root named `root`."""
+    return hash_parts(os.fsencode(view.directory if root == NOTEBOOK_ROOT else view.roots.get(root, "")))

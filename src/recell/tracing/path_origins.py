@@ -51,4 +51,5 @@ def apply_origins(log: AccessLog) -> None:
         for path in paths:
             if root := find_origin(path) or parents.get(path):
                 log.literal_paths.discard(path)
+                log.dual_paths.discard(path)
                 log.anchors.setdefault(path, root)

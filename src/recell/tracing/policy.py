@@ -26,6 +26,7 @@ _SYSTEM_PATHS = (
         "/var/lib/libuuid",
     ),
 )
+_SYSTEM_DATA_PREFIXES = ("/etc/", "/usr/share/", "/usr/local/share/", "/usr/local/etc/", "/var/cache/")
 _INSTALLATION_NAMES = ("bin", "sbin", "lib", "lib64", "libexec", "share", "etc", "ssl", "var", "pyvenv.cfg")
 _HOME_NAMES = (
     *(
@@ -51,7 +52,7 @@ _APPLICATION_NAME = re.compile(
     r"(fontconfig|fonts|jupyter|ipython|conda|pip|uv|git|gcloud|mesa_\w+|proj|pulse|dconf|python-entrypoints)$"
 )
 _CREDENTIAL_NAME = re.compile(r"credential|token|secret|cookie|rclone", re.IGNORECASE)
-_DATA_SUFFIX = re.compile(r"\.(nc4?|h5|hdf5?|zarr|gri?b2?|csv|parquet|np[yz]|tiff?|geojson)/")
+_DATA_SUFFIX = re.compile(r"\.(nc4?|h5|hdf5?|zarr|gri?b2?|csv|parquet|np[yz]|tiff?|geojson|shp)/")
 _IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection settings
 # What process pools create in /dev/shm and the temporary directory.
 _POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapping_folder_")
@@ -80,13 +81,19 @@ class PathPolicy(msgspec.Struct, frozen=True):
         if not path.startswith(self.ignored_prefixes):
             return not (path.startswith(self.application_prefixes) and self._is_application_state(path))
         if not path.startswith(self.tracked_prefixes):
-            return False
+            return path.startswith(_SYSTEM_DATA_PREFIXES) and self._is_system_data(path)
         return _match_longest(path, self.tracked_prefixes) > _match_longest(path, self.ignored_prefixes)
 
     def contains_root(self, path: str) -> bool:
         """Return whether `path` is a root, or an ancestor of a root or of an ignored directory."""
         prefix = path.rstrip("/") + "/"
         return any(root.startswith(prefix) for root in self.tracked_prefixes + self.ignored_prefixes)
+
+    def _is_system_data(self, path: str) -> bool:
+        is_ignored_further = _match_longest(path, self.ignored_prefixes) > _match_longest(
+            path, _SYSTEM_DATA_PREFIXES
+        )
+        return not is_ignored_further and _DATA_SUFFIX.search(path) is not None
 
     def _is_application_state(self, path: str) -> bool:
         if path.startswith(self.tracked_prefixes) and _match_longest(

@@ -7,12 +7,18 @@ from collections.abc import Iterable, Mapping, Sequence
 from recell.tracing.environment_variables import is_session_variable
 
 MAX_SCRIPT_SIZE = 256 * 1024
+LOCALE_VARIABLES = ("LANG", "LC_ALL", "LC_COLLATE", "LC_CTYPE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME")
 
+_LOCALIZED_PROGRAMS = frozenset(
+    {"comm", "date", "join", "locale", "ls", "printf", "seq", "sort", "R", "Rscript"}
+)
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m", ".ncl")
 _OVERWRITING_COMMAND = re.compile(
     r"(cp|mv|rm)(?!.* -(-|\w*[bniu])) |tar(?! \w*k|.* -(-|\w*k)) |cdo |nc\w+ (.* )?-O ", re.DOTALL
 )
-_LOCATION_REFERENCE = re.compile(r"\b(pwd|PWD|realpath|readlink|(get)?c?wd|abspath|resolve|__file__)\b")
+LOCATION_REFERENCE = re.compile(
+    r"\b(pwd|PWD|realpath|readlink|(get)?c?wd|abspath|absolute|resolve|__file__)\b"
+)
 _TIME_COMMAND = re.compile(
     r"(g?make|snakemake|stat|rsync)( |$)|ls .*(?<= )-\w*[lgot]|cp .*(?<= )-+\w*u|date .*-r"
     r"|find .*-(\w?newer|[acm](time|min)|printf|ls)|.* -[no]t ",
@@ -36,7 +42,7 @@ def uses_location(commands: Iterable[list[str]]) -> bool:
     """Return whether the arguments or scripts of `commands` appear to build absolute paths."""
     arguments = {argument for command in commands for argument in command}
     scripts = (_read_script(argument) for argument in arguments if argument.endswith(_SCRIPT_SUFFIXES))
-    return any(map(_LOCATION_REFERENCE.search, [*arguments, *scripts]))
+    return any(map(LOCATION_REFERENCE.search, [*arguments, *scripts]))
 
 
 def uses_file_times(commands: Iterable[list[str]]) -> bool:
@@ -63,7 +69,11 @@ def find_variable_subjects(commands: Sequence[list[str]], read_paths: Iterable[s
         scripts.update([program], (argument for argument in arguments if argument.endswith(_SCRIPT_SUFFIXES)))
     for script in scripts:
         subjects.update(_VARIABLE_REFERENCE.findall(_read_script(script)))
-    return {subject for subject in subjects if not is_session_variable(subject)}
+    uses_locale = any(os.path.basename(command[0]) in _LOCALIZED_PROGRAMS for command in commands)
+    return {
+        *(subject for subject in subjects if not is_session_variable(subject)),
+        *LOCALE_VARIABLES * uses_locale,
+    }
 
 
 def _read_script(path: str) -> str:

@@ -10,6 +10,7 @@ from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.file_states import (
     ABSENT,
     DIRECTORY,
+    get_directory_signature,
     get_file_id,
     get_metadata_state,
     get_probe_state,
@@ -62,6 +63,9 @@ class Recorder:
         self._ignore_depth = 0
         self._absolute_paths: set[str] = set()
         self._relative_paths: set[str] = set()
+        self._latest_literal = ""
+        self._literal_inputs: set[str] = set()
+        self._natively_opened_paths: set[str] = set()
 
     def normalize_path(self, path: str, working_directory: str = "") -> str | None:
         """Return the normalized absolute form of `path`, or None if it is not tracked."""
@@ -77,10 +81,13 @@ class Recorder:
         if not is_utf8(path):
             self.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")
             return None
-        if path.startswith(self.policy.notebook_prefix):
-            is_literal = not is_relative or working_directory in self._absolute_paths
-            (self._absolute_paths if is_literal else self._relative_paths).add(path)
-        elif is_relative:
+        is_literal = not is_relative or (
+            working_directory in self._absolute_paths
+            and working_directory.startswith(self.policy.notebook_prefix)
+        )
+        (self._absolute_paths if is_literal else self._relative_paths).add(path)
+        self._latest_literal = path if is_literal else ""
+        if is_relative and not path.startswith(self.policy.notebook_prefix):
             policy = self.policy
             if working_directory in self.log.anchors or is_notebook_relative(
                 working_directory, policy.notebook_prefix, policy.working_directory
@@ -120,6 +127,9 @@ class Recorder:
         """If `is_overwriting` for every probe of `path`, it is an input unless it becomes an output."""
         if not self.outputs.is_determined(path):
             self._is_overwriting[path] = is_overwriting and self._is_overwriting.get(path, True)
+        # HDF5 examines the absolute form of the relative path that it opened, and of its parents.
+        if path not in self._natively_opened_paths:
+            self._add_literal_input(path)
         key = (ObservationKind.PROBE, path)
         directory, name = os.path.split(path)
         if directory in self.policy.program_directories:
@@ -134,6 +144,7 @@ class Recorder:
             self._add_input(ObservationKind.LINK, path, read_link(path))
 
     def record_read(self, path: str) -> None:
+        self._add_literal_input(path)
         if self.has_read(path) or self.outputs.is_determined(path):
             return
         status = self._get_input_status(path)
@@ -158,14 +169,18 @@ class Recorder:
         self._inputs.pop((kind, path), None)
 
     def record_listing(self, path: str, pattern: str = "*") -> None:
+        self._add_literal_input(path)
         if self._ignore_depth or (path, pattern) in self._listings or self.outputs.is_cleared(path):
             return
         try:
+            signature = b"" if self.outputs else get_directory_signature(path)
             entries = self.overlay.list_directory(self.outputs.resolve_directory(path))
         except OSError as error:
             self.mark_volatile(f"could not list {path}: {error.strerror}")
             return
-        self._listings[path, pattern] = _observe_listing(path, entries, pattern, self.outputs.get_names(path))
+        self._listings[path, pattern] = _observe_listing(
+            path, entries, pattern, self.outputs.get_names(path), signature
+        )
 
     def record_execution(self, path: str, arguments: list[str]) -> None:
         """Record an attempt to execute the absolute `path`, which need not be tracked."""
@@ -179,6 +194,9 @@ class Recorder:
 
     def record_open(self, path: str, flags: int, is_overwriting: bool = False) -> str | None:
         """Record an open with `flags`. If it replaces a file's content, return that file's path."""
+        self._add_literal_input(path)
+        if not flags & os.O_CLOEXEC:  # Python always sets it.
+            self._natively_opened_paths.update([path], iterate_ancestors(path))
         if not flags & (os.O_ACCMODE | os.O_CREAT):
             self.record_read(path)
             return None
@@ -298,8 +316,9 @@ class Recorder:
         log.writes = self.outputs.list_writes()
         log.staging_directory = self.overlay.directory if self.outputs else ""
         log.knows_location |= bool(log.commands)
-        # HDF5 resolves the relative path that it opened, so the absolute form is no second input.
-        log.literal_paths = self._absolute_paths - self._relative_paths
+        literal_paths = self._absolute_paths - self._relative_paths
+        log.literal_paths = {path for path in literal_paths if path.startswith(self.policy.notebook_prefix)}
+        log.dual_paths = self._literal_inputs & self._relative_paths
         parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
         reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
         log.inputs = [item for item in reduced_inputs if item]
@@ -327,6 +346,10 @@ class Recorder:
         if fields_by_file.keys() - map(get_file_id, filter(None, statuses)):
             self.mark_volatile("read the status of a file that it did not examine itself")
         return observations
+
+    def _add_literal_input(self, path: str) -> None:
+        if path == self._latest_literal:
+            self._literal_inputs.add(path)
 
     def _get_input_status(self, path: str) -> os.stat_result | None:
         if status := self.get_status(path):
@@ -399,7 +422,7 @@ class Recorder:
 
 
 def _observe_listing(
-    path: str, entries: dict[str, bool], pattern: str, own_names: Collection[str]
+    path: str, entries: dict[str, bool], pattern: str, own_names: Collection[str], signature: bytes = b""
 ) -> Observation:
     subject = make_listing_subject(path, pattern, own_names)
-    return Observation(ObservationKind.LISTING, subject, hash_listing(entries, pattern, own_names))
+    return Observation(ObservationKind.LISTING, subject, hash_listing(entries, pattern, own_names), signature)

@@ -7,13 +7,14 @@ from collections.abc import Sequence
 import msgspec
 
 from recell.formats.digest import Buffer
-from recell.formats.trace import Observation, ObservationKind, View
+from recell.formats.trace import EffectKind, Observation, ObservationKind, View
 from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.library_inputs import PROGRAM_PREFIX, LibraryInputs
 from recell.tracing.paths import (
+    HOME_ROOT,
     NOTEBOOK_ROOT,
     PathMapper,
     format_subject,
@@ -61,8 +62,8 @@ def resolve_trace(
         return _Resolver(log, view, digests).resolve_log(outputs)
 
 
-def observe_location(view: View) -> Observation:
-    return Observation(ObservationKind.LOCATION, NOTEBOOK_ROOT, hash_location(view))
+def observe_location(view: View, root: str = NOTEBOOK_ROOT) -> Observation:
+    return Observation(ObservationKind.LOCATION, root, hash_location(view, root))
 
 
 class _Resolver:
@@ -95,7 +96,15 @@ class _Resolver:
             for address, port in sorted(log.connections)
             if not is_immutable_peer(address, port, view.immutable_url_prefixes)
         ]
-        writes = [Write(write.kind, self._to_subject(write.path), write.source) for write in log.writes]
+        writes = []
+        for write in log.writes:
+            subject = self._to_subject(write.path)
+            if write.kind is EffectKind.WRITE and not os.path.isfile(write.source):
+                self._reasons.append(
+                    f"wrote {format_subject(subject)}, which was removed before it was saved"
+                )
+            else:
+                writes.append(Write(write.kind, subject, write.source))
         can_install_early = not self._has_observed_outputs()
         return Trace(
             sorted(observations),
@@ -136,7 +145,12 @@ class _Resolver:
             if item.kind == ObservationKind.LISTING:
                 path, pattern, excluded_names = split_listing_subject(item.subject)
                 observations += [
-                    Observation(item.kind, make_listing_subject(subject, pattern, excluded_names), item.state)
+                    Observation(
+                        item.kind,
+                        make_listing_subject(subject, pattern, excluded_names),
+                        item.state,
+                        item.signature,
+                    )
                     for subject in self._list_subjects(path)
                 ]
             elif item.kind in (ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA):
@@ -203,8 +217,10 @@ class _Resolver:
         )
 
     def _list_subjects(self, path: str) -> list[str]:
-        """Return two subjects for a path that is either a literal or derived from the notebook's location."""
+        """Return two subjects for a path that may be a literal, derived from a root, or both."""
         subject = self._to_subject(path)
+        if path in self._log.dual_paths and subject.partition("/")[0] in (NOTEBOOK_ROOT, HOME_ROOT):
+            return [subject, path]
         if self._log.knows_location and subject == path and path in self._log.literal_paths:
             return [subject, self._mapper.to_subject(path)]
         return [subject]

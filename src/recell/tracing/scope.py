@@ -157,9 +157,11 @@ def ignore_reads() -> Iterator[None]:
 
 def locate_output(path: str | os.PathLike[str]) -> str:
     """Return where an untraced thread finds `path`, which the current or latest task may have staged."""
+    if not state.staging_directory:
+        return os.fspath(path)
     with suspend_tracing():
         staged_path = state.staging_directory + os.path.realpath(path)
-        return staged_path if state.staging_directory and os.path.exists(staged_path) else os.fspath(path)
+        return staged_path if os.path.exists(staged_path) else os.fspath(path)
 
 
 def make_absolute(path: AnyPath) -> str:

@@ -20,6 +20,7 @@ from recell.tracing.hooks.path_functions import install_path_hooks
 from recell.tracing.hooks.signals import install_signal_hooks
 from recell.tracing.identity import WORKING_DIRECTORY
 from recell.tracing.open_handles import OpenHandles
+from recell.tracing.path_literals import mark_dual_paths, source_paths
 from recell.tracing.path_origins import apply_origins
 from recell.tracing.policy import PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
@@ -92,6 +93,8 @@ class Tracer:
             log = log or AccessLog()
             self._open_handles.update_log(log)
             apply_origins(log)
+            if self._view and not self._staging_prefix:
+                mark_dual_paths(log, self._view, source_paths.literals)
             if (log.inputs or log.writes) and not self._staging_prefix:  # A task's fingerprint has it.
                 log.notes.add(Note(NoteKind.IDENTITY, WORKING_DIRECTORY))
             self.log = None if log == _EMPTY_LOG else log

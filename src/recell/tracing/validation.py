@@ -11,6 +11,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests, map_file_operation
 from recell.tracing.file_states import (
     ABSENT,
+    get_directory_signature,
     get_metadata_state,
     get_probe_state,
     get_status,
@@ -26,7 +27,7 @@ from recell.tracing.library_inputs import (
     find_binaries,
     unpack_observations,
 )
-from recell.tracing.paths import PathMapper, format_subject, split_listing_subject
+from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
 from recell.tracing.programs import find_program
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.signatures import skip_untouched_files
@@ -94,7 +95,9 @@ class Validator:
             case ObservationKind.URL | ObservationKind.URL_LISTING:
                 return f"{get_url(subject)} {'version' if kind == ObservationKind.URL else 'listing'}"
             case ObservationKind.LOCATION:
-                return "absolute path of the notebook directory"
+                return "absolute path of the " + (
+                    "notebook directory" if subject == NOTEBOOK_ROOT else f"data root {subject}"
+                )
             case ObservationKind.SHARED_LIBRARIES:
                 return f"shared libraries of {format_subject(subject)}"
             case ObservationKind.LIBRARIES:
@@ -132,9 +135,10 @@ class Validator:
                     return get_probe_state(get_status(self._mapper.require_path(subject)))
                 case ObservationKind.LISTING:
                     directory, pattern, excluded_names = split_listing_subject(subject)
-                    return hash_listing(
-                        list_directory(self._mapper.require_path(directory)), pattern, excluded_names
-                    )
+                    path = self._mapper.require_path(directory)
+                    if observation.signature and observation.signature == get_directory_signature(path):
+                        return observation.state
+                    return hash_listing(list_directory(path), pattern, excluded_names)
                 case ObservationKind.LINK:
                     return read_link(self._mapper.require_path(subject))
                 case ObservationKind.ENVIRONMENT_VARIABLE:
@@ -145,7 +149,7 @@ class Validator:
                 case ObservationKind.IDENTITY:
                     return observe_identity(subject, self._view).state
                 case ObservationKind.LOCATION:
-                    return hash_location(self._view)
+                    return hash_location(self._view, subject)
                 case ObservationKind.SHARED_LIBRARIES:
                     return self.hash_shared_libraries(subject)
                 case ObservationKind.LIBRARIES:

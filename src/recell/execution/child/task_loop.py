@@ -4,7 +4,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -13,6 +13,7 @@ from recell.cluster.process_store import set_process_store_factory
 from recell.execution.child import channel
 from recell.execution.child.channel import TaskDetails, TaskRecord
 from recell.execution.child.failures import describe_failure
+from recell.execution.child.file_references import observe_file_references
 from recell.execution.child.file_retention import list_open_files, release_files
 from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.output import OutputCapture
@@ -24,6 +25,7 @@ from recell.execution.child.worker_store import WorkerStore, load_frames
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import TaskContext, set_task_context
 from recell.fingerprint.files import set_file_resolver
+from recell.fingerprint.locators import restored_roots
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.snapshot import LoadedFunction, load_function
 from recell.fingerprint.values import deserialize, deserialize_inline, serialize_many
@@ -111,6 +113,7 @@ class TaskLoop:
         set_task_context(context)
         values: list[Any] = []
         keywords: dict[str, Any] = {}
+        serialized: Content | Payload = NO_CONTENT
         try:
             with tracer.observe(group.view, stage_writes=True):
                 if self._function is None:
@@ -127,7 +130,8 @@ class TaskLoop:
                 value = function(*values, **keywords)
                 record.duration = time.perf_counter() - start_time
             details.observations += self._state.libraries.observe_task()
-            self._save_result(serialize_many((value,))[0], record)
+            serialized = serialize_many((value,))[0]
+            self._save_result(serialized, record)
             for finalize in context.finalizers:
                 finalize()
         except BaseException as error:
@@ -137,6 +141,14 @@ class TaskLoop:
                 details.failure = describe_failure(error, values, keywords, self._store)
         details.log = tracer.log
         details.stdout, details.stderr = self._output.take_output()
+        if details.log or restored_roots:
+            pickles = self._iterate_pickles([group.function, *arguments, *group.shared_keywords.values()])
+            observe_file_references(
+                details,
+                group.view,
+                pickles,
+                serialized if isinstance(serialized, bytes) else serialized.frames[0],
+            )
         if details != _NO_DETAILS:
             record.details = details
         if self._random_state.detect_use():
@@ -145,7 +157,7 @@ class TaskLoop:
         if context.finalizers or self._state.has_changed():
             self._is_reusable = False
         elif details.log and details.log.touched_files:
-            value, values, keywords = None, [], {}  # These may hold open files.
+            value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.
             self._is_reusable = not details.failure and self._release_files(details.log)
         return record
 
@@ -162,6 +174,13 @@ class TaskLoop:
         if is_stored(argument):
             return deserialize(load_frames(self._contents[argument]))
         return deserialize_inline((argument,))[0]
+
+    def _iterate_pickles(self, arguments: Sequence[Argument]) -> Iterator[Buffer]:
+        for argument in arguments:
+            contents = (
+                [argument.template, *argument.inputs] if isinstance(argument, Composite) else [argument]
+            )
+            yield from (self._get_frames(content)[0] for content in contents)
 
     def _get_frames(self, content: Content) -> list[Buffer]:
         return load_frames(self._contents[content]) if is_stored(content) else [content[1:]]

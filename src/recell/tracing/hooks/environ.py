@@ -8,8 +8,9 @@ from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.environment_variables import is_session_variable
 from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
-from recell.tracing.hooks.patching import Function, wrap_permanently
+from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.library_graph import add_library_input
+from recell.tracing.programs import LOCALE_VARIABLES
 from recell.tracing.scope import add_note, is_recording, state
 
 _MAPPING_MODULES = frozenset(
@@ -24,6 +25,19 @@ def install_environ_hooks() -> None:
     wrap_permanently("os", "_Environ.__getitem__", _get_variable)
     wrap_permanently("os", "_Environ.__setitem__", _set_variable)
     wrap_permanently("os", "_Environ.__iter__", _iterate_variables)
+    wrap_function("locale", "setlocale", _set_locale)
+    for name in ("getlocale", "getdefaultlocale", "getpreferredencoding"):
+        wrap_function("locale", name, _read_locale)
+
+
+def _set_locale(original: Function, category: int, locale: Any = None) -> Any:
+    return original(category, locale) if locale else _read_locale(original, category, locale)
+
+
+def _read_locale(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    for name in LOCALE_VARIABLES if is_recording() and is_user_call(()) else ():
+        add_note(NoteKind.VARIABLE, name)
+    return original(*args, **kwargs)
 
 
 def _get_variable(original: Function, environ: Any, key: Any) -> Any:

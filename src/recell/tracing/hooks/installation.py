@@ -11,7 +11,7 @@ from recell.fingerprint.environment import ALL_MODULES, normalize_name
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import NoteKind
 from recell.tracing.binaries import is_platform_library
-from recell.tracing.hooks.callers import find_caller, is_user_call
+from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.library_graph import (
     VERSIONLESS_PACKAGES,
@@ -21,6 +21,7 @@ from recell.tracing.library_graph import (
     pending_imports,
 )
 from recell.tracing.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX
+from recell.tracing.path_literals import source_paths
 from recell.tracing.scope import add_note, is_recording
 
 # The variables that the compiled code of common packages reads. The files of others are searched.
@@ -138,6 +139,8 @@ def _find_module(original: Function, name: str, package: str | None = None) -> A
 def _execute_source(original: Function, loader: Any, module: ModuleType, is_compiled: bool = False) -> None:
     entry = (loader.name, is_compiled)
     add_module(loader.name, (loader.name.partition(".")[0], False) in _executing_modules)
+    if not is_compiled and not loader.path.startswith(get_library_prefixes()):
+        source_paths.add_file(loader.path)
     _executing_modules.append(entry)
     try:
         original(loader, module)

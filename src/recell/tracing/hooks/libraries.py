@@ -14,6 +14,7 @@ from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
     Mode,
     ThreadMode,
+    add_note,
     add_path_note,
     is_recording,
     mark_volatile,
@@ -44,6 +45,8 @@ def install_library_hooks() -> None:
         wrap_function("shutil", name, _copy_file)
     wrap_function("shutil", "rmtree", _remove_tree)
     wrap_function("xarray.backends.api", "_find_absolute_paths", _find_dataset_paths)
+    wrap_function("dask.bytes.core", "read_bytes", _read_with_paths)
+    wrap_function("dask.bag.text", "file_to_blocks", _read_with_paths)
     wrap_function("subprocess", "Popen.__init__", _start_program)
     wrap_function(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
@@ -80,6 +83,13 @@ def _start_program(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 def _find_dataset_paths(original: Function, /, *args: Any, **kwargs: Any) -> list[Any]:
     """`open_mfdataset(parallel=True)` passes these paths to tasks, which would take them as literals."""
     return [PortablePath(path) if type(path) is str else path for path in original(*args, **kwargs)]
+
+
+def _read_with_paths(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """With `include_path`, the absolute paths that fsspec derives become part of the data."""
+    if kwargs.get("include_path") or (args and args[0] is True):
+        add_note(NoteKind.LOCATION)
+    return original(*args, **kwargs)
 
 
 def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -> Any:

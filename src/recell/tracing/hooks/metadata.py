@@ -1,16 +1,20 @@
 """Observes the use of file times, modes and owners, which libraries fetch with every `stat` and ignore."""
 
+import contextlib
 import functools
 import os
+import sys
 from typing import Any
 
 from recell.tracing.access_log import NoteKind
 from recell.tracing.file_states import get_file_id
-from recell.tracing.hooks.callers import is_user_call
+from recell.tracing.hooks.callers import is_library_code, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.identity import USER_ID
 from recell.tracing.scope import add_note, add_path_note, is_recording, state
 
 _PATH_MODULES = frozenset({"genericpath", "posixpath", "pathlib", "pathlib._local", "pathlib._abc"})
+_FSSPEC_MODULES = frozenset({"fsspec.implementations.local", "fsspec.spec"})
 # The field of `os.stat_result` that is compared, for each attribute and index that code may read.
 _FIELDS_BY_ATTRIBUTE = {
     **{name: name for name in ("st_mode", "st_uid", "st_gid")},
@@ -34,6 +38,10 @@ def install_metadata_hooks() -> None:
     wrap_function("posixpath", "islink", _test_link)
     wrap_function("posixpath", "lexists", _test_link)
     wrap_function("pathlib", "Path.is_symlink", _test_link)
+    wrap_function("fsspec.implementations.local", "LocalFileSystem.info", _get_file_information)
+    wrap_function("os", "access", _test_access)
+    wrap_function("os", "getxattr", _read_extended_attributes)
+    wrap_function("os", "listxattr", _read_extended_attributes)
     status_type.__repr__ = functools.partialmethod(_expose_status, status_type.__repr__)
 
 
@@ -64,6 +72,42 @@ def _expose_status(status: os.stat_result, original: Function) -> Any:
 
 def _record_field(status: os.stat_result, field: str) -> None:
     add_note(NoteKind.METADATA, get_file_id(status), field)
+
+
+def _get_file_information(original: Function, file_system: Any, path: Any, **kwargs: Any) -> Any:
+    """fsspec copies every field. These methods return times to the user code that calls them."""
+    information = original(file_system, path, **kwargs)
+    if is_recording() and is_user_call(_FSSPEC_MODULES):
+        caller = sys._getframe(2)
+        method_name = caller.f_code.co_name if is_library_code(caller.f_code) else "info"
+        if method_name == "ls" and caller.f_locals.get("detail"):
+            method_name = "info"
+        if method_name in ("info", "stat", "modified", "created", "checksum", "ukey"):
+            _record_path_fields(
+                information["name"], "st_ctime_ns" if method_name == "created" else "st_mtime_ns"
+            )
+    return information
+
+
+def _test_access(original: Function, path: Any, mode: int, **kwargs: Any) -> Any:
+    if mode != os.F_OK and is_recording() and is_user_call(()):
+        _record_path_fields(path, "st_mode", "st_uid", "st_gid")
+        if not state.staging_directory:
+            add_note(NoteKind.IDENTITY, USER_ID)
+    return original(path, mode, **kwargs)
+
+
+def _record_path_fields(path: Any, *fields: str) -> None:
+    with contextlib.suppress(OSError):
+        for field in fields:
+            _record_field(os.stat(path), field)
+
+
+def _read_extended_attributes(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """Setting an extended attribute updates the change time."""
+    if is_recording() and is_user_call(()):
+        _record_path_fields(args[0] if args else kwargs.get("path") or ".", "st_ctime_ns")
+    return original(*args, **kwargs)
 
 
 def _test_link(original: Function, path: Any) -> Any:

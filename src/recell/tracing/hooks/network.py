@@ -4,6 +4,7 @@ Every other connection is seen by the tracer and makes the work volatile.
 """
 
 import functools
+import os
 import re
 from contextlib import AbstractContextManager
 from types import ModuleType
@@ -36,6 +37,7 @@ _LISTING_METHODS = ("_ls", "_find")
 def install_network_hooks() -> None:
     wrap_function("socket", "getaddrinfo", call_untraced)
     wrap_function("socket", "socket.connect", _connect_socket)
+    wrap_function("socket", "socket.sendto", _send_datagram)
     wrap_function("urllib.request", "OpenerDirector.open", _open_urllib_request)
     wrap_function("requests.sessions", "Session.send", _send_requests_request)
     wrap_function("aiohttp.client", "ClientSession._request", _send_aiohttp_request)
@@ -60,7 +62,15 @@ def _rebind_blocking_methods(class_name: str, module: ModuleType) -> None:
             setattr(owner, name[1:], sync_wrapper(coroutine_function))
 
 
+def _send_datagram(original: Function, /, *args: Any) -> Any:
+    if is_recording():
+        mark_volatile("sent a datagram")
+    return original(*args)
+
+
 def _connect_socket(original: Function, /, *args: Any) -> Any:
+    if isinstance(args[-1], str | bytes) and os.fsencode(args[-1]).startswith(b"\0") and is_recording():
+        mark_volatile("connected to an abstract Unix socket")
     return call_untraced(original, *args) if is_network_accounted.get() else original(*args)
 
 

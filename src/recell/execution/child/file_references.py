@@ -1,0 +1,40 @@
+"""The inputs of a task that show only in its arguments and its result: where files are, and their status."""
+
+import os
+import re
+from collections.abc import Iterable
+
+from recell.execution.child.channel import TaskDetails
+from recell.fingerprint.locators import restored_roots
+from recell.formats.digest import Buffer
+from recell.formats.trace import View
+from recell.tracing.access_log import AccessLog
+from recell.tracing.path_literals import find_literals, mark_dual_paths
+from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper
+from recell.tracing.resolution import observe_location
+
+_STATUS_CLASS = re.compile(b"stat_result")
+
+
+def observe_file_references(
+    details: TaskDetails, view: View, pickles: Iterable[Buffer], result: Buffer
+) -> None:
+    """Complete `details` for a task that loaded `pickles` and returned the pickle `result`."""
+    log = details.log or AccessLog()
+    if log.inputs and _STATUS_CLASS.search(result):
+        details.volatile_reasons.append("returned the whole status of a file")
+    if not restored_roots and not log.anchors:
+        return
+    texts = list(map(bytes, pickles))
+    mark_dual_paths(log, view, (path for text in texts for path in find_literals(text)))
+    log.knows_location |= NOTEBOOK_ROOT in restored_roots
+    while restored_roots:
+        root = restored_roots.pop()
+        directory = PathMapper(view).root_directories[root]
+        paths = [*(item.subject for item in log.inputs), *(item.path for item in log.writes)]
+        outer_paths = [path for path in paths if not f"{path}/".startswith(f"{directory}/")]
+        may_ascend = bool(outer_paths) and any(b".." in text for text in texts)
+        has_left_root = may_ascend or any(path.startswith(directory) for path in outer_paths)
+        outputs = (bytes(result), (details.stdout + details.stderr).encode(errors="replace"))
+        if has_left_root or any(os.fsencode(directory) in output for output in outputs):
+            details.observations.append(observe_location(view, root))

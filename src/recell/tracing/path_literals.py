@@ -1,0 +1,97 @@
+"""Absolute paths that are written out in code, arguments or configuration files.
+
+A system call shows the same string for a literal and for a path that was derived from a root. If the work
+derived a path and also has it as a literal, a copy of the notebook uses two different files.
+"""
+
+import contextlib
+import os
+import pickle
+import re
+import sys
+from collections.abc import Iterable, Iterator
+
+from recell.formats.trace import ObservationKind, View
+from recell.tracing.access_log import AccessLog, Note, NoteKind
+from recell.tracing.paths import NOTEBOOK_ROOT
+from recell.tracing.programs import LOCATION_REFERENCE, MAX_SCRIPT_SIZE
+from recell.tracing.scope import state, suspend_tracing
+
+_CONFIGURATION_SUFFIXES = (".cfg", ".ini", ".json", ".py", ".toml", ".txt", ".yaml", ".yml")
+_PATH_START = re.compile(rb"/(?=[\w.@-]+/)")
+_PATH_END = re.compile(rb"""[\0-\x1f'"{%*?\[,;)]| [/|<>&-]|$""")
+
+
+class SourcePaths:
+    """What the sources of the cells so far, and of their local modules, say about paths."""
+
+    def __init__(self) -> None:
+        self.literals: set[str] = set()
+        self._derives_paths = False
+        self._has_read_script = False
+
+    def add_source(self, source: str) -> None:
+        self.literals.update(find_literals(source.encode(errors="replace")))
+        self._derives_paths |= LOCATION_REFERENCE.search(source) is not None
+
+    def add_file(self, path: str) -> None:
+        self.add_source(_read_text(path).decode(errors="replace"))
+
+    def get_portable_roots(self, view: View) -> dict[str, str]:
+        """Return the roots whose absolute paths are probably different ones in a copy of the notebook.
+
+        A wrong guess about the notebook's directory costs a colleague a rerun, and never a right answer.
+        """
+        if not self._has_read_script:
+            self._has_read_script = True
+            self.add_file(next(iter(sys.argv), ""))
+        is_derived = self._derives_paths or state.has_module_location
+        if not is_derived or any(f"{path}/".startswith(f"{view.directory}/") for path in self.literals):
+            return view.roots
+        return {NOTEBOOK_ROOT: view.directory, **view.roots}
+
+
+source_paths = SourcePaths()
+
+
+def find_literals(data: bytes) -> Iterator[str]:
+    """Yield the absolute paths in a text or a pickle, each up to its first wildcard or format field."""
+    position = 0
+    while match := _PATH_START.search(data, position):
+        start, limit = match.start(), len(data)
+        if start >= 2 and data[start - 2] == pickle.SHORT_BINUNICODE[0]:
+            limit = start + data[start - 1]
+        elif start >= 5 and data[start - 5] == pickle.BINUNICODE[0] and not data[start - 1]:
+            limit = start + int.from_bytes(data[start - 4 : start], "little")
+        end = _PATH_END.search(data, start, limit)
+        position = max(end.start() if end else limit, start + 1)
+        yield os.fsdecode(data[start:position].rstrip())
+
+
+def mark_dual_paths(log: AccessLog, view: View, literals: Iterable[str]) -> None:
+    """Add to `log.dual_paths` the derived paths that `literals`, or the work's settings, also name."""
+    if not log.anchors:
+        return
+    texts = [
+        os.fsencode(view.environ.get(note.subject, ""))
+        for note in log.notes
+        if note.kind is NoteKind.VARIABLE
+    ]
+    texts += (_read_text(item.subject) for item in log.inputs if item.kind is ObservationKind.FILE)
+    prefixes = {*literals, *(path for text in texts for path in find_literals(text))}
+    lengths = set(map(len, prefixes))
+    for path in log.anchors if prefixes else ():
+        # A common ancestor, such as /scratch/project, prefixes many paths that were not built from it.
+        min_length = len(view.directory if path.startswith(view.directory + "/") else os.path.dirname(path))
+        if any(length >= min_length and path[:length] in prefixes for length in lengths):
+            log.dual_paths.add(path)
+            if path in log.derived_paths and os.path.isdir(path):
+                # A lazily opened store is saved under one of its two names, before its chunks are read.
+                log.notes.add(Note(NoteKind.LOCATION))
+
+
+def _read_text(path: str) -> bytes:
+    if path.endswith(_CONFIGURATION_SUFFIXES):
+        with suspend_tracing(), contextlib.suppress(OSError), open(path, "rb") as file:
+            return file.read(MAX_SCRIPT_SIZE)
+    return b""

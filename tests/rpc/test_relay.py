@@ -93,7 +93,7 @@ async def test_relayed_connection_is_encrypted_and_ends_with_its_relay(blocked_a
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO and socket filters")
 @run_async
 async def test_open_connection_is_relayed_when_its_packets_are_lost(monkeypatch):
-    monkeypatch.setattr(pool_module, "RELAY_DELAY", 0.1)
+    monkeypatch.setattr(pool_module, "STALL_POLL_INTERVAL", 0.03)
     async with start_server_and_relay() as (server, address, pool, relay):
         await pool.call(address, GET_USER, None)
         drop_incoming_packets(*server.peers)

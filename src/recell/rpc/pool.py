@@ -20,6 +20,7 @@ HANDSHAKE_TIMEOUT = 20.0
 """Long enough for a server to work through 1,000 simultaneous handshakes."""
 RELAY_DELAY = 2.9
 """A link must have failed for this long before a relay replaces it. A failover takes less."""
+STALL_POLL_INTERVAL = 1.0
 STALL_POLL_COUNT = 3
 DIRECT_RETRY_INTERVAL = 60.0
 
@@ -38,6 +39,7 @@ class ConnectionPool(HandlerTable):
         self._server_roles = server_roles
         self._failure_times: dict[str, float] = {}
         self._monitors = BackgroundTasks()
+        self._stall_monitor: asyncio.Task[None] | None = None
         self._connections: dict[str, Connection] = {}
         self._attempts: dict[str, asyncio.Task[Connection]] = {}
 
@@ -80,6 +82,7 @@ class ConnectionPool(HandlerTable):
         for attempt in self._attempts.values():
             attempt.cancel()
         self._monitors.cancel_tasks()
+        self._stall_monitor = None
         for connection in self._connections.values():
             connection.close()
         self._connections.clear()
@@ -109,12 +112,12 @@ class ConnectionPool(HandlerTable):
 
     def _add_connection(self, address: str, connection: Connection, relay_address: str | None) -> None:
         self._connections[address] = connection
-        monitors = [self._relay_when_stalled(address, connection)]
+        if self._stall_monitor is None:
+            self._stall_monitor = self._monitors.start_task(self._monitor_stalls())
         if relay_address:
             _logger.info("%s is unreachable from this process; relaying through %s", address, relay_address)
-            monitors.append(self._reconnect_when_reachable(address, connection))
-        for monitor in monitors:
-            connection.add_close_callback(self._monitors.start_task(monitor).cancel)
+            task = self._monitors.start_task(self._reconnect_when_reachable(address, connection))
+            connection.add_close_callback(task.cancel)
 
     def _choose_relay(self, address: str) -> str | None:
         relays = self.list_relays(address)
@@ -126,21 +129,32 @@ class ConnectionPool(HandlerTable):
         ]
         return random.SystemRandom().choice(connected or relays) if relays else None
 
-    async def _relay_when_stalled(self, address: str, connection: Connection) -> None:
-        """Replace `connection` if a relay reaches its server while its own packets stay unanswered."""
-        stalled_poll_count = 0
+    async def _monitor_stalls(self) -> None:
+        get_time, interval = asyncio.get_running_loop().time, STALL_POLL_INTERVAL
+        poll_counts: dict[tuple[str, Connection], int] = {}
         while True:
-            await asyncio.sleep(RELAY_DELAY / STALL_POLL_COUNT)
-            stalled_poll_count = stalled_poll_count + 1 if connection.measure_stall() else 0
-            if stalled_poll_count >= STALL_POLL_COUNT and (relay_address := self._choose_relay(address)):
-                stalled_poll_count = 0
-                with contextlib.suppress(RecellError):
-                    relayed = await self._open_connection(address, relay_address)
-                    if connection.measure_stall() >= RELAY_DELAY / 2:
-                        self._add_connection(address, relayed, relay_address)
-                        connection.close()
-                    else:
-                        relayed.close()
+            # Waking an idle process costs more than polling, so all pools wake at the same times.
+            await asyncio.sleep((round(get_time() / interval) + 1) * interval - get_time())
+            poll_counts = {
+                item: poll_counts.get(item, 0) + 1
+                for item in self._connections.items()
+                if item[1].measure_stall()
+            }
+            for (address, connection), poll_count in poll_counts.items():
+                if poll_count % STALL_POLL_COUNT == 0:
+                    task = self._monitors.start_task(self._replace_stalled(address, connection))
+                    connection.add_close_callback(task.cancel)
+
+    async def _replace_stalled(self, address: str, connection: Connection) -> None:
+        """Replace `connection` if a relay reaches its server while its own packets stay unanswered."""
+        if relay_address := self._choose_relay(address):
+            with contextlib.suppress(RecellError):
+                relayed = await self._open_connection(address, relay_address)
+                if connection.measure_stall() >= STALL_POLL_INTERVAL:
+                    self._add_connection(address, relayed, relay_address)
+                    connection.close()
+                else:
+                    relayed.close()
 
     async def _reconnect_when_reachable(self, address: str, relayed: Connection) -> None:
         while True:

@@ -39,6 +39,11 @@ def measure_stall(connected_socket: socket.socket) -> float:
     """Return the seconds since the last ACK if one is overdue, and 0 otherwise or outside Linux."""
     if sys.platform != "linux":
         return 0.0
-    info = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    # The methods of uvloop's socket objects duplicate the descriptor for each call.
+    borrowed = socket.SocketType(connected_socket.family, socket.SOCK_STREAM, 0, connected_socket.fileno())
+    try:
+        info = borrowed.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    finally:
+        borrowed.detach()
     retransmission_count, probe_count, milliseconds = _TCP_INFO.unpack(info)
     return milliseconds / 1000 if retransmission_count or probe_count else 0.0

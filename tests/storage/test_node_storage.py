@@ -237,6 +237,27 @@ def test_reader_resolves_again_when_compaction_removes_its_pack(tmp_path):
     run_with_storage(tmp_path, scenario)
 
 
+def test_compaction_removes_a_pack_only_after_the_deletions_in_it_are_durable(tmp_path):
+    async def scenario(storage):
+        engine, (_, digests) = storage.engine, await write_blobs(storage)
+        pending_write_counts = []
+
+        async def flush_then_delete():
+            del storage.flush_index
+            await storage.flush_index()
+            engine.on_write = lambda: None  # Only a sync starts a commit.
+            engine.delete_blobs(digests)
+
+        storage.flush_index = flush_then_delete
+        engine.files.remove = lambda _: pending_write_counts.append(
+            engine.write_position - engine.durable_position
+        )
+        await compact_packs(storage)
+        assert pending_write_counts == [0]
+
+    run_with_storage(tmp_path, scenario)
+
+
 def test_c11_full_disk_refuses_writes_and_loses_nothing(tmp_path):
     async def scenario(storage):
         written = await write_blobs(storage)

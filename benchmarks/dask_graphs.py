@@ -29,7 +29,8 @@ WORKLOADS = {
     "rechunk": 'tas.chunk(time=-1, lat=5).quantile(0.9, "time", skipna=False).values',
     "load": "(tas - 273.15).values[::50, ::9]",
     "function_chain": """tas.data.map_blocks(lambda block: block - block.mean())
-        .map_blocks(lambda block: np.tanh(block)).map_blocks(lambda block: np.sort(block)).max(0).compute()""",
+        .map_blocks(lambda block: np.tanh(block)).map_blocks(lambda block: np.sort(block))
+        .max(0).compute()""",
     "to_zarr": """(tas.chunk(time=30) - 273).to_zarr("out.zarr", mode="w", consolidated=False)
         and xr.open_zarr("out.zarr", chunks=None, consolidated=False).tas[::900].values""",
     "to_netcdf": """(tas - 272).to_netcdf("out.netcdf")

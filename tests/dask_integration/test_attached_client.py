@@ -108,6 +108,7 @@ options = dict(n_workers=1, processes=False, host="127.0.0.1", protocol="tcp")
 external = Client(ExternalCluster(dashboard_address="127.0.0.1:0", **options))
 """
     cells = [CLIENT, external_client, "print(da.ones(4).sum().compute())"]
+    project.environment["DASK_TEMPORARY_DIRECTORY"] = str(project.log_directory)
     first = project.run(cells)
     assert "`client = Client()`" in first.process.stderr + str(first.outputs)
     second = project.run()

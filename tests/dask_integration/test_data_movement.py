@@ -1,11 +1,14 @@
 """How much a graph reads and stores."""
 
 import dask.array as da
+import dask.dataframe as dd
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 import zarr
 
+from recell.client.dask import costs
 from recell.client.failures import InputMismatchError
 from recell.formats.content import get_size
 
@@ -53,3 +56,40 @@ def test_block_that_changes_after_it_is_hashed_fails_its_task(session, source):
     total = da.map_blocks(lambda a, b: a + b, block, block.map_blocks(overwrite_source, meta=block._meta))
     with pytest.raises(InputMismatchError, match="changed during the computation"):
         total.compute()
+
+
+def test_cheap_blocks_reach_the_client_without_being_saved(session, source):
+    array = xr.DataArray(da.from_zarr(source, chunks=(64, -1, -1)) - 1)
+    with session.record_tasks() as log:
+        np.testing.assert_equal(array.values, source[:] - 1)
+        array.to_netcdf("output.nc")
+    assert not log.batches
+    np.testing.assert_equal(xr.load_dataarray("output.nc").values, source[:] - 1)
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_workers_decompress_netcdf(session, is_compressed):
+    xr.DataArray(np.ones(SHAPE, "f4"), name="tas").to_netcdf(
+        "input.nc", encoding={"tas": {"zlib": is_compressed}}
+    )
+    array = xr.open_dataarray("input.nc").chunk(dim_0=128)
+    assert bool(measure_saved_size(session, array)) == is_compressed
+
+
+def test_client_does_not_read_cheap_blocks_from_the_array_that_it_writes(session, source):
+    expected = source[:][::-1]
+    da.store(da.from_zarr("input.zarr", chunks=(64, -1, -1))[::-1], source)
+    np.testing.assert_equal(source[:], expected)
+
+
+def test_client_does_not_write_blocks_that_exceed_its_memory_limit(session, source, monkeypatch):
+    monkeypatch.setattr(costs, "MAX_LOCAL_PEAK_SIZE", source.nbytes // 2)
+    array = xr.DataArray(da.from_zarr(source, chunks=(64, -1, -1)).rechunk((-1, 64, -1)))
+    assert measure_saved_size(session, array.to_netcdf("output.nc", compute=False)) > source.nbytes
+
+
+def test_dataframe_reduction_saves_under_a_tenth_of_its_input(session):
+    table = pd.DataFrame({"station": np.arange(100_000) % 7, "rain": np.random.default_rng().random(100_000)})
+    table.to_parquet("table.parquet")
+    means = dd.read_parquet("table.parquet").query("rain > 0.1").fillna(0).groupby("station").rain.mean()
+    assert measure_saved_size(session, means) < table.memory_usage().sum() / 10

@@ -1,7 +1,13 @@
 """An xarray notebook with no recell code executes only the blocks that a change affects."""
 
+import contextlib
+import io
+import shutil
+
+import dask
 import pytest
 import xarray as xr
+import zarr
 
 from tests.support.dask_workloads import (
     IMPORTS,
@@ -9,17 +15,54 @@ from tests.support.dask_workloads import (
     OPEN_ZARR,
     SMOOTH,
     build_analysis,
+    count_executed_tasks,
+    create_year,
     write_netcdf_files,
     write_zarr_store,
 )
 from tests.support.notebooks import Project
 
 
-def test_rewritten_file_executes_only_its_block(project):
+def check_analysis(project, open_cell, threshold):
+    """Run the analysis with a `Client()`, and compare its output and files with Dask's."""
+    cells = build_analysis(open_cell, threshold)
+    cells[0] += "\nfrom dask.distributed import Client\nclient = Client()"
+    cells[-1] += """
+hot = smoothed.where(smoothed > threshold).to_dataset()
+hot.to_netcdf("hot.nc")
+hot.to_zarr("hot.zarr", mode="w", consolidated=False);"""
+    result = project.run(cells)
+    with contextlib.chdir(project.directory), dask.config.set(scheduler="sync"):
+        namespace = {"COUNT": len}
+        with contextlib.redirect_stdout(io.StringIO()) as output:
+            exec("\n".join(build_analysis(open_cell, threshold)), namespace)
+        expected = namespace["smoothed"].where(namespace["smoothed"] > threshold).to_dataset().load()
+        namespace["dataset"].close()
+        xr.testing.assert_identical(xr.load_dataset("hot.nc"), expected)
+        xr.testing.assert_identical(xr.load_dataset("hot.zarr", consolidated=False), expected)
+    assert result.texts[-1] == output.getvalue()
+    return result
+
+
+def test_client_notebook_over_netcdf_executes_only_affected_blocks(project):
     write_netcdf_files(project.directory)
-    assert project.run(build_analysis(OPEN_NETCDF)).counts == {"smooth": 4}
-    write_netcdf_files(project.directory, range(2002, 2003), seed=1)
-    assert project.check().counts == {"smooth": 1}
+    assert check_analysis(project, OPEN_NETCDF, 0.5).counts == {"smooth": 4}
+    edited = check_analysis(project, OPEN_NETCDF, 0.7)
+    assert (edited.executed, edited.counts) == ([4, 5], {})
+    for rewritten_or_appended_year in (2002, 2005):
+        write_netcdf_files(project.directory, [rewritten_or_appended_year], seed=1)
+        assert check_analysis(project, OPEN_NETCDF, 0.7).counts == {"smooth": 1}
+
+
+def test_client_notebook_over_zarr_executes_only_affected_blocks(project):
+    path = write_zarr_store(project.directory)
+    assert check_analysis(project, OPEN_ZARR, 0.5).counts == {"smooth": 4}
+    edited = check_analysis(project, OPEN_ZARR, 0.7)
+    assert (edited.executed, edited.counts) == ([4, 5], {})
+    zarr.open_array(path / "tas")[15] = 0.9
+    assert check_analysis(project, OPEN_ZARR, 0.7).counts == {"smooth": 1}
+    create_year(2005).to_zarr(path, append_dim="time", consolidated=False)
+    assert check_analysis(project, OPEN_ZARR, 0.7).counts == {"smooth": 1}
 
 
 @pytest.mark.parametrize(
@@ -27,15 +70,16 @@ def test_rewritten_file_executes_only_its_block(project):
 )
 def test_touched_or_copied_files_execute_nothing(project, write_inputs, open_cell):
     write_inputs(project.directory)
-    project.run(build_analysis(open_cell))
+    check_analysis(project, open_cell, 0.5)
     for path in project.directory.rglob("*"):
         path.touch()
     assert project.run().executed == []
     colleague = project.copy_for_colleague()
-    assert colleague.run().executed == []
-    assert colleague.check(build_analysis(open_cell, 0.7), executed=[4, 5]).counts == {}
-    reopened = colleague.run(build_analysis(f"{open_cell}; unused = 1", 0.7))
-    assert sum(cell["tasks"]["executed"] for cell in reopened.report["cells"]) == 0
+    shutil.rmtree(colleague.directory / "hot.zarr")
+    assert check_analysis(colleague, open_cell, 0.5).executed == []
+    edited = check_analysis(colleague, open_cell, 0.7)
+    assert (edited.executed, edited.counts) == ([4, 5], {})
+    assert count_executed_tasks(check_analysis(colleague, f"{open_cell}; unused = 1", 0.5)) == 0
 
 
 def test_computing_a_collection_does_not_count_as_changing_it(project):

@@ -2,12 +2,13 @@
 
 import textwrap
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
 import xarray as xr
 
-from tests.support.notebooks import Project
+from tests.support.notebooks import Project, RunResult
 
 YEARS = range(2001, 2005)
 # One block per year, large enough to be identified by digest instead of being stored.
@@ -43,7 +44,7 @@ def create_year(year: int, seed: int = 0) -> xr.Dataset:
     return xr.Dataset({"tas": (("time", "lat", "lon"), values)}, {"time": times})
 
 
-def write_netcdf_files(directory: Path, years: range = YEARS, seed: int = 0) -> None:
+def write_netcdf_files(directory: Path, years: Iterable[int] = YEARS, seed: int = 0) -> None:
     (directory / "data").mkdir(exist_ok=True)
     for year in years:
         create_year(year, seed).to_netcdf(directory / "data" / f"{year}.nc")
@@ -54,6 +55,10 @@ def write_zarr_store(directory: Path) -> Path:
     dataset = xr.concat(map(create_year, YEARS), "time")
     dataset.to_zarr(path, consolidated=False, encoding={"tas": {"chunks": BLOCK_SHAPE}})
     return path
+
+
+def count_executed_tasks(result: RunResult) -> int:
+    return sum(cell["tasks"]["executed"] for cell in result.report["cells"])
 
 
 def run_script(project: Project, source: str) -> tuple[str, Counter]:

@@ -8,15 +8,18 @@ from recell.client.dask.graph import Node, Operation
 
 
 def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size: int) -> Node:
-    """Return the node for `key`. `size` is the block size that Dask declares for it, or 0."""
+    """Return the node for `key`. `size` is the block size that Dask declares for it, or UNKNOWN_SIZE.
+
+    It is 0 if `key` does not name a block.
+    """
     kind = Kind.LITERAL if operation.is_data else _classify_call(operation, operands)
-    if kind is Kind.READ:
-        size = size or costs.DEFAULT_BLOCK_SIZE
-    elif kind is Kind.LOCAL:
+    is_block = bool(size) or kind is Kind.READ or operation.profile.is_reader
+    if is_block and size <= 0:
+        size = 0 if kind is Kind.SLICE else costs.DEFAULT_BLOCK_SIZE  # Slices share the size of their source.
+    if kind is Kind.LOCAL:
         for target in operands[1:]:
             if target.kind is Kind.OPAQUE:
                 target.kind = Kind.LOCAL  # A task would return a copy of a delayed write target.
-    is_block = size > 0
     if not is_block and Kind.LITERAL < kind < Kind.PERSISTED:
         is_block = any(operand.is_block for operand in operands)
         if not is_block:

@@ -7,6 +7,7 @@ is opaque, and its result is always saved. See journal/dask-task-boundaries.md.
 
 import enum
 import functools
+import math
 import types
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
@@ -31,6 +32,12 @@ MIN_DIGEST_ONLY_SIZE = FILE_OPEN_COST // SAVE_COST_PER_BYTE
 MIN_WINDOWED_READ_SIZE = 2**20
 # The size assumed for a block or partition whose shape is unknown.
 DEFAULT_BLOCK_SIZE = 16 * 2**20
+UNKNOWN_SIZE = -1
+# The client computes the blocks that it needs itself if each is this cheap, if together they are this large,
+# and if it can write them to a file while keeping no more than this in memory.
+MAX_LOCAL_COST_PER_BYTE = 12
+MIN_LOCAL_SIZE = 16 * 2**20
+MAX_LOCAL_PEAK_SIZE = 512 * 2**20
 
 
 class Kind(enum.IntEnum):
@@ -47,11 +54,15 @@ class Kind(enum.IntEnum):
 
 
 class Profile(NamedTuple):
-    """`pass_count` multiplies the bytes processed, and `size_factor` the size that Dask declares."""
+    """`pass_count` multiplies the bytes processed, and `size_factor` the size that Dask declares.
+
+    `is_reader` says that the operation returns a partition of a file.
+    """
 
     kind: Kind
     pass_count: int = 1
-    size_factor: int = 1
+    size_factor: float = 1
+    is_reader: bool = False
 
 
 OPAQUE_PROFILE = Profile(Kind.OPAQUE)
@@ -66,9 +77,9 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
     Profile(Kind.READ): {"dask": "getter getter_inline getter_nofancy"},
     Profile(Kind.EXACT): {
         "_operator": "abs add and_ eq ge gt inv invert le lt mul ne neg not_ or_ pos sub truediv xor",
-        "dask": """_concatenate2 _enforce_dtype _isin_kernel _numpy_vindex _trim _vindex_merge
-            _vindex_slice_and_transpose astype concatenate3 concatenate_arrays concatenate_axes
-            concatenate_shaped finalize setitem view""",
+        "dask": """_concatenate2 _enforce_dtype _isin_kernel _numpy_vindex _reshape_blockwise _trim
+            _vindex_merge _vindex_slice_and_transpose astype concatenate3 concatenate_arrays concatenate_axes
+            concatenate_shaped finalize reify setitem view""",
         "method": "astype copy reshape",
         "numpy": """absolute add all any around array asanyarray asarray bitwise_and bitwise_or bitwise_xor
             broadcast_to ceil clip concatenate divide equal expand_dims fabs floor full full_like greater
@@ -79,9 +90,9 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
         "xarray": "_apply_mask _scale_offset_decoding",
     },
     Profile(Kind.INEXACT): {
-        "dask": """_cumsum_merge _gradient_kernel _nanargmax _nanargmin _nanmax_skip _nanmin_skip _sqrt
-            arange arg_agg arg_chunk arg_combine chunk_max chunk_min linspace mean_agg moment_agg nanarg_agg
-            nannumel numel safe_sqrt""",
+        "dask": """_chunk_sum _cumsum_merge _gradient_kernel _nanargmax _nanargmin _nanmax_skip _nanmin_skip
+            _sqrt arange arg_agg arg_chunk arg_combine chunk_max chunk_min linspace mean_agg moment_agg
+            nanarg_agg nannumel numel safe_sqrt""",
         "numpy": """amax amin argmax argmin conjugate cumsum deg2rad degrees fmax fmin max min nancumsum
             nanmax nanmin nanprod nansum prod rad2deg radians sum""",
     },
@@ -91,6 +102,27 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
         "dask": "_apply_random _apply_random_func",
         "numpy": """arccos arcsin arctan arctan2 cos cosh exp expm1 floor_divide hypot log log10 log1p log2
             power remainder sin sinh tan tanh""",
+    },
+    Profile(Kind.INEXACT, 16): {"dask": "_block_hist"},
+    Profile(Kind.EXACT, 4, is_reader=True): {"dask": "decode file_to_blocks read_block_from_file"},
+    # Dataframe steps count as inexact, so the input of a user function is saved, not parsed twice.
+    Profile(Kind.INEXACT, 8, is_reader=True): {
+        "dask": "ParquetFunctionWrapper _read_csv",
+    },
+    Profile(Kind.INEXACT, 0): {
+        "dask": """_call_with_list_arg _to_string_dtype apply_and_enforce dtype_info is_object_string_dtype
+            is_object_string_index mean_aggregate safe_head""",
+        "method": "count head max min sum tail to_frame",
+        "pandas": "read_csv",
+    },
+    Profile(Kind.INEXACT, 2): {
+        "dask": """_apply_func_to_column _combined_parts _compute_sum_of_squares _concat _overlap_chunk assign
+            concat operation set_partitions_pre values""",
+        "method": "abs clip cumsum diff dropna fillna isin isna mask query reset_index round shift where",
+    },
+    Profile(Kind.INEXACT, 12): {"dask": "_shuffle_group", "method": "drop_duplicates sort_index sort_values"},
+    Profile(Kind.INEXACT, 4, size_factor=1 / 64): {
+        "dask": "_groupby_apply_funcs _mean_chunk _var_chunk aggregate chunk combine percentiles_summary",
     },
     Profile(Kind.PERSISTED): {"recell": "load_persisted_block"},
     Profile(Kind.LOCAL): {"dask": "load_chunk load_store_chunk"},
@@ -132,6 +164,10 @@ def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
             yield "method", value.method
         elif (package, type_name) in _NUMPY_FUNCTION_TYPES:
             yield "numpy", value.__name__
+        elif (package, type_name) == ("dask", "ParquetFunctionWrapper"):
+            yield package, type_name
+        elif type(value) is types.MethodType and isinstance(value.__self__, type):
+            yield get_package(value.__self__), value.__name__
         elif isinstance(value, type) and get_package(value) == "numpy":
             continue  # A scalar type given as a dtype.
         elif isinstance(value, types.FunctionType | types.BuiltinFunctionType | type):
@@ -146,8 +182,15 @@ def estimate_profile(constants: Iterable[Any]) -> Profile:
     return Profile(
         max((profile.kind for profile in profiles), default=Kind.LITERAL),
         sum(profile.pass_count for profile in profiles),
-        max((profile.size_factor for profile in profiles), default=1),
+        math.prod({profile.size_factor for profile in profiles}),
+        any(profile.is_reader for profile in profiles),
     )
+
+
+def estimate_einsum_profile(subscripts: str) -> Profile:
+    """A weighted sum, in which one operand has every index, is cheap. A matrix product is not."""
+    operands = [set(indices) for indices in subscripts.partition("->")[0].split(",")]
+    return Profile(Kind.INEXACT, 4) if set().union(*operands) in operands else OPAQUE_PROFILE
 
 
 def is_opaque_function(value: Any) -> bool:

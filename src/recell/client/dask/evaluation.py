@@ -43,8 +43,7 @@ def compute_keys(dask_graph: Any, keys: Any) -> Any:
             return _nest_values(keys, map(values.__getitem__, graph.outputs))
         except SerializationError as error:
             # A value that cannot leave its process, such as an open file, is produced and used here.
-            is_unserializable = str(error).startswith("Cannot serialize")
-            if not (is_unserializable and (failed_nodes := submission.find_failed_nodes())):
+            if not (failed_nodes := submission.find_unserializable_nodes()):
                 submission.cancel_tasks()
                 raise
             report_local_fallback(error)

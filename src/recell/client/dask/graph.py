@@ -1,9 +1,11 @@
 """A task graph that is independent of Dask's classes and keys."""
 
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from recell.client.dask.costs import Kind, Profile
+from recell.client.dask.expressions import compile_code
 
 
 @dataclass(slots=True, eq=False)
@@ -54,3 +56,30 @@ class Graph:
 
     nodes: list[Node]
     outputs: list[Node]
+
+
+def evaluate_node(node: Node, *first_operands: Any) -> Any:
+    """Return the value of `node`, whose operands after `first_operands` are literals."""
+    constants = [constant.value for constant in node.operation.constants]
+    operands = [*first_operands, *map(evaluate_node, node.operands[len(first_operands) :])]
+    return compile_code(node.operation.code)(constants, operands)
+
+
+def collect_unsaved_nodes(outputs: Sequence[Node], given: Iterable[Node]) -> tuple[list[Node], list[Node]]:
+    """Return `outputs` with their unsaved ancestors in postorder, and the saved or `given` nodes they use."""
+    boundary = list(given)
+    visited = {*boundary, *outputs}
+    nodes = []
+    for output in outputs:
+        stack = [(output, iter(output.operands))]
+        while stack:
+            for operand in stack[-1][1]:
+                if operand not in visited:
+                    visited.add(operand)
+                    if not operand.is_saved:
+                        stack.append((operand, iter(operand.operands)))
+                        break
+                    boundary.append(operand)
+            else:
+                nodes.append(stack.pop()[0])
+    return nodes, boundary

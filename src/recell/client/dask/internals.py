@@ -33,6 +33,8 @@ from recell.client.dask.classification import create_node
 from recell.client.dask.costs import Kind
 from recell.client.dask.expressions import CALL, LIST, OPERAND, TUPLE, Expression, encode_literal
 from recell.client.dask.graph import Constant, Graph, Node, Operation
+from recell.client.dask.reducers import is_local_file_system
+from recell.fingerprint.files import PortablePath
 
 DaskKey: TypeAlias = Any
 # An operation and the keys of its operands. An alias has no operation and one key.
@@ -76,8 +78,8 @@ def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
         if operation is None:
             translated[key] = node = translated[operand_keys[0]]
             if node.kind is Kind.OPAQUE and not node.is_block:  # As `from_delayed` makes it one.
-                node.size = source.get_block_size(key)
-                node.is_block = node.size > 0
+                size = source.get_block_size(key)
+                node.size, node.is_block = costs.DEFAULT_BLOCK_SIZE if size < 0 else size, bool(size)
         else:
             operands = tuple(map(translated.__getitem__, operand_keys))
             translated[key] = node = create_node(key, operation, operands, source.get_block_size(key))
@@ -149,11 +151,32 @@ def _encode_task(task: Any, constants: list[Any], keys: dict[DaskKey, int]) -> E
         return encode_literal(task, constants)
     if not isinstance(task, Task):
         return encode_literal(task({}), constants)
-    arguments = [_encode_task(argument, constants, keys) for argument in task.args]
+    function: Any = task.func
+    is_local_read = type(function).__name__ == "ParquetFunctionWrapper" and is_local_file_system(function.fs)
+    task_arguments = map(_make_part_portable, task.args) if is_local_read else task.args
+    arguments = [_encode_task(argument, constants, keys) for argument in task_arguments]
     if task_type is List or task_type is Tuple:
         return [LIST if task_type is List else TUPLE, *arguments]
     keywords = {name: _encode_task(argument, constants, keys) for name, argument in task.kwargs.items()}
     return [CALL, encode_literal(task.func, constants), arguments, keywords]
+
+
+def _make_part_portable(part: Any) -> Any:
+    """Return the description of a Parquet partition with its paths relative to their roots."""
+    if type(part) is list:
+        return list(map(_make_part_portable, part))
+    if type(part) is dict and type(piece := part.get("piece")) is tuple and type(piece[0]) is str:
+        return {**part, "piece": (PortablePath(piece[0]), *piece[1:])}
+    return part
+
+
+def _reads_files(expression: Any) -> bool:
+    steps = [
+        inner
+        for step in expression.walk()
+        for inner in (step.exprs if type(step).__name__ == "Fused" else [step])
+    ]
+    return any(step._name.startswith(("read_parquet", "read-csv")) for step in steps)
 
 
 def _estimate_block_size(layer: Any) -> int:
@@ -168,7 +191,7 @@ def _estimate_block_size(layer: Any) -> int:
         if isinstance(axes, tuple):
             shape = [length for axis, length in enumerate(shape) if axis not in axes]
     size = math.prod(shape) * annotations["dtype"].itemsize
-    return costs.DEFAULT_BLOCK_SIZE if math.isnan(size) else max(int(size), 1)
+    return costs.UNKNOWN_SIZE if math.isnan(size) else max(int(size), 1)
 
 
 class _GraphSource:
@@ -196,7 +219,16 @@ class _GraphSource:
             self._tasks.update(graph)
         else:
             self._tasks.update(graph.__dask_graph__())
-            self._default_size = costs.DEFAULT_BLOCK_SIZE
+            self._default_size = costs.UNKNOWN_SIZE
+            self._reseed_quantile_samples(graph)
+
+    def _reseed_quantile_samples(self, expression: Any) -> None:
+        """Dask seeds the sampling for `set_index` from a token of the input files' paths and times."""
+        for step in expression.walk():
+            if type(step).__name__ == "RepartitionQuantiles" and _reads_files(step):
+                for index in range(step.frame.npartitions):
+                    if type(task := self._tasks.get((step._name, 1, index))) is tuple:
+                        self._tasks[step._name, 1, index] = (*task[:-1], index)
 
     def _add_layer(self, name: str, layer: Any) -> None:
         self._block_sizes[name] = _estimate_block_size(layer)
@@ -245,8 +277,15 @@ class _GraphSource:
         operation = self._operations.get(identity)
         if operation is None:
             constants = tuple(self._constants.setdefault(id(value), Constant(value)) for value in values)
+            profile = costs.estimate_profile(values)
+            if (
+                isinstance(task, Task)
+                and "subscripts" in task.kwargs
+                and costs.get_package(task.func) == "dask"
+            ):
+                profile = costs.estimate_einsum_profile(task.kwargs["subscripts"])
             operation = self._operations[identity] = Operation(
-                code, constants, costs.estimate_profile(values), is_data=not isinstance(task, Task)
+                code, constants, profile, is_data=not isinstance(task, Task)
             )
         return operation, list(keys)
 

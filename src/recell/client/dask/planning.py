@@ -4,6 +4,7 @@ The choice for a node depends on its ancestors and on how often it is used, neve
 literals. Editing a threshold therefore leaves the tasks upstream of it unchanged.
 """
 
+import math
 from collections import Counter, defaultdict
 
 from recell.client.dask import costs
@@ -92,7 +93,7 @@ def _plan_step(node: Node) -> None:
                 _mark_saved(operand)
         input_cost = sum(operand.cost for operand in operands)
     profile = node.operation.profile
-    node.size = (node.size or input_size) * profile.size_factor
+    node.size = math.ceil((node.size or input_size) * profile.size_factor)
     node.is_exact = is_exact
     node.loaded_size = loaded_size or max(input_size, node.size)
     if node.kind is Kind.READ:

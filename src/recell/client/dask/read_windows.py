@@ -12,8 +12,7 @@ import msgspec
 
 from recell.client.dask import costs
 from recell.client.dask.costs import Kind
-from recell.client.dask.expressions import compile_code
-from recell.client.dask.graph import Node
+from recell.client.dask.graph import Node, evaluate_node
 
 
 class ReadWindow(msgspec.Struct, array_like=True):
@@ -70,7 +69,7 @@ def _find_window(read: Node, consumers: list[Node]) -> ReadWindow | None:
         return None
     if read.operation.profile.pass_count != 1:  # The step does more than one read.
         return None
-    index = _evaluate_node(read.operands[-1])
+    index = evaluate_node(read.operands[-1])
     if type(index) is not tuple or not all(map(_is_block_slice, index)):
         return None
     shape = [int(axis.stop - axis.start) for axis in index]
@@ -94,17 +93,10 @@ def _is_block_slice(axis: Any) -> bool:
 def _find_index(consumer: Node) -> tuple[Any, ...]:
     """Return the index that `consumer` applies to its block, or () if it does anything else."""
     try:
-        selection = _evaluate_node(consumer, _IndexProbe())
+        selection = evaluate_node(consumer, _IndexProbe())
     except (LookupError, TypeError, ValueError):
         return ()
     return selection.index if isinstance(selection, _Selection) else ()
-
-
-def _evaluate_node(node: Node, *first_operands: Any) -> Any:
-    """Return the value of `node`, whose operands after `first_operands` are literals."""
-    constants = [constant.value for constant in node.operation.constants]
-    operands = [*first_operands, *map(_evaluate_node, node.operands[len(first_operands) :])]
-    return compile_code(node.operation.code)(constants, operands)
 
 
 def _compute_bounds(index: tuple[Any, ...], shape: list[int]) -> list[tuple[int, int]]:

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import reduce_path
 from recell.fingerprint.registry import Reduction, Sharing, reduce_with_state, register_reducer
 
 MIN_PACKED_TASK_COUNT = 8
@@ -18,6 +19,18 @@ def register_dask_reducers() -> None:
     register_reducer("dask.highlevelgraph.HighLevelGraph")(_reduce_graph)
     register_reducer("dask.highlevelgraph.Layer", subclasses=True)(_reduce_layer)
     register_reducer("dask.utils.SerializableLock")(_reduce_lock)
+    register_reducer("fsspec.core.OpenFile")(_reduce_open_file)
+
+
+def is_local_file_system(file_system: object) -> bool:
+    return type(file_system).__module__ == "fsspec.implementations.local"
+
+
+def _reduce_open_file(file: Any, encoder: Encoder) -> Reduction:
+    """`read_csv` and `read_text` make their paths absolute, which would tie them to one directory."""
+    function, (file_system, path, *options) = file.__reduce__()
+    is_portable = is_local_file_system(file_system) and file.mode in ("r", "rb", "rt")
+    return Reduction(function, (file_system, reduce_path(path) if is_portable else path, *options))
 
 
 def _reduce_graph(graph: Any, encoder: Encoder) -> Reduction:

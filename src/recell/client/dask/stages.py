@@ -10,7 +10,7 @@ import msgspec
 from recell.client.dask import costs
 from recell.client.dask.constants import CapturedConstant
 from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Constant, Graph, Node, Operation
+from recell.client.dask.graph import Constant, Graph, Node, Operation, collect_unsaved_nodes
 from recell.client.dask.program import Program, ResultMode
 from recell.client.dask.read_windows import find_read_windows
 
@@ -120,7 +120,7 @@ class StageBuilder:
         self, outputs: Sequence[Node], mode: ResultMode, operand_sources: dict[Node, Source]
     ) -> tuple[Program, tuple[CapturedConstant, ...], tuple[Source, ...]]:
         """Return the program of `outputs` and their unsaved ancestors, with its functions and inputs."""
-        nodes, boundary = _collect_nodes(outputs, operand_sources)
+        nodes, boundary = collect_unsaved_nodes(outputs, operand_sources)
         constants = {
             operation: [self._constants[constant] for constant in operation.constants]
             for operation in dict.fromkeys([node.operation for node in nodes])
@@ -162,23 +162,3 @@ class _InputTable:
             if self._should_merge:
                 self._indices[source] = index
         return index
-
-
-def _collect_nodes(outputs: Sequence[Node], given: Iterable[Node]) -> tuple[list[Node], list[Node]]:
-    """Return `outputs` with their unsaved ancestors in postorder, and the saved or `given` nodes they use."""
-    boundary = list(given)
-    visited = {*boundary, *outputs}
-    nodes = []
-    for output in outputs:
-        stack = [(output, iter(output.operands))]
-        while stack:
-            for operand in stack[-1][1]:
-                if operand not in visited:
-                    visited.add(operand)
-                    if not operand.is_saved:
-                        stack.append((operand, iter(operand.operands)))
-                        break
-                    boundary.append(operand)
-            else:
-                nodes.append(stack.pop()[0])
-    return nodes, boundary

@@ -9,24 +9,33 @@ from dask.utils import key_split
 from recell.client.capture import Unhashed
 from recell.client.dask.constants import CapturedConstant, ConstantTable
 from recell.client.dask.costs import Kind
-from recell.client.dask.futures import has_failed
+from recell.client.dask.futures import Future
 from recell.client.dask.graph import Graph, Node
+from recell.client.dask.local_blocks import replace_cheap_blocks
 from recell.client.dask.planning import plan_graph, propagate_local_nodes
 from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
 from recell.client.dask.stages import Part, Source, Stage, StageBuilder
+from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.client.task import Task
+from recell.formats.errors import SerializationError
 
 
 def report_local_fallback(error: Exception) -> None:
     get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {error}")
 
 
+def _is_task_step(node: Node) -> bool:
+    return Kind.LITERAL < node.kind < Kind.LOCAL
+
+
 class Submission:
-    """The running tasks of `graph`. `results` has a Ref for each non-LOCAL node that the client needs."""
+    """The running tasks of `graph`. `results` has a Ref for each node that the client needs from a task."""
 
     def __init__(self, graph: Graph) -> None:
+        writes = find_independent_writes(graph)
+        distribute_writes(graph, writes or [])
         propagate_local_nodes(graph)
         constants = ConstantTable()
         if errors := constants.capture_graph(graph):
@@ -34,11 +43,12 @@ class Submission:
             propagate_local_nodes(graph)
         builder = StageBuilder(constants.captured)
         builder.add_saved_nodes(graph, plan_graph(graph))
-        needed = [operand for node in graph.nodes if node.kind is Kind.LOCAL for operand in node.operands]
+        operands = [operand for node in graph.nodes if node.kind is Kind.LOCAL for operand in node.operands]
+        needed = list(filter(_is_task_step, operands))
+        if writes is not None:
+            needed = replace_cheap_blocks(needed, is_streamed=bool(writes))
         sources = {
-            node: builder.get_source(node)
-            for node in (*needed, *graph.outputs)
-            if Kind.LITERAL < node.kind < Kind.LOCAL
+            node: builder.get_source(node) for node in (*needed, *filter(_is_task_step, graph.outputs))
         }
         self._stages = builder.stages
         self._refs: dict[Source, Ref] = {}
@@ -52,10 +62,10 @@ class Submission:
     def cancel_tasks(self) -> None:
         RefList(self._refs.values()).cancel()
 
-    def find_failed_nodes(self) -> list[Node]:
-        """Wait for every task, and return the nodes whose own task or whose inputs failed."""
-        RefList(self._refs.values()).wait()
-        return [stage.root for stage in self._stages if has_failed(self._refs[stage])]
+    def find_unserializable_nodes(self) -> list[Node]:
+        """Wait for every task. Return the nodes with a result or an input that cannot be transferred."""
+        errors = {stage.root: Future(self._refs[stage]).exception() for stage in self._stages}
+        return [node for node, error in errors.items() if isinstance(error, SerializationError)]
 
     def _submit_stages(self) -> None:
         batches: defaultdict[tuple[Any, ...], list[Stage]] = defaultdict(list)

@@ -20,10 +20,8 @@ def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
         store = bound.get("store")
         root = store if isinstance(store, str | os.PathLike) else getattr(store, "root", None)
         if bound.get("mode") == "w" and root is not None:
-            for source in _iterate_source_directories(dataset):
-                if source.resolve().is_relative_to(
-                    Path(root, (bound.get("group") or "").strip("/")).resolve()
-                ):
+            for source in _iterate_source_paths(dataset):
+                if source.is_relative_to(Path(root, (bound.get("group") or "").strip("/")).resolve()):
                     raise ValueError(
                         f"to_zarr(mode='w') would delete {source} before the dataset has read it. "
                         "Write to another store, or call load() first"
@@ -33,15 +31,11 @@ def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
     return write_dataset
 
 
-def _iterate_source_directories(dataset: Any) -> Iterator[Path]:
-    """Yield the directory of each local Zarr array that the Dask graph of `dataset` reads."""
+def _iterate_source_paths(dataset: Any) -> Iterator[Path]:
+    """Yield the path of each local array that the Dask graph of `dataset` reads."""
     if not any(variable.chunks is not None for variable in dataset.variables.values()):
         return
-    from recell.client.dask.costs import get_package
+    from recell.client.dask.array_files import locate_array
     from recell.client.dask.internals import list_constants
 
-    for source in list_constants(dataset):
-        while get_package(type(source)) == "xarray":
-            source = source.get_array() if hasattr(source, "get_array") else getattr(source, "array", None)
-        if get_package(type(source)) == "zarr" and hasattr(getattr(source, "store", None), "root"):
-            yield Path(source.store.root, source.path)
+    yield from filter(None, map(locate_array, list_constants(dataset)))

@@ -1,0 +1,52 @@
+"""Finds the local files behind the arrays that a graph reads and writes."""
+
+import os
+import re
+from pathlib import Path
+from typing import Any
+
+from recell.client.dask.costs import get_package
+from recell.tracing.scope import suspend_tracing
+
+_SLOW_CODECS = re.compile("bz2|bzip2|gzip|lzma|szip|zlib", re.IGNORECASE)
+
+
+def locate_array(array: Any) -> Path | None:
+    """Return the physical path of the local netCDF file or Zarr array that `array` is or wraps, if any."""
+    array = _unwrap_array(array)
+    if is_local_zarr_array(array):
+        path: object = os.path.join(array.store.root, array.path)
+    elif get_package(type(array)) == "xarray":
+        path = getattr(getattr(array, "datastore", None), "_filename", None)
+    else:
+        return None
+    with suspend_tracing():
+        return Path(path).resolve() if isinstance(path, str) and "://" not in path else None
+
+
+def is_local_zarr_array(value: Any) -> bool:
+    if (get_package(type(value)), type(value).__name__) != ("zarr", "Array"):
+        return False
+    return (get_package(type(value.store)), type(value.store).__name__) == ("zarr", "LocalStore")
+
+
+def is_fast_to_decode(array: Any) -> bool:
+    """Return whether one thread reads the locatable `array` about as fast as it would receive the data."""
+    array = _unwrap_array(array)
+    if is_local_zarr_array(array):
+        return not _SLOW_CODECS.search(repr(array.compressors))
+    try:
+        with suspend_tracing():
+            variable = array.get_array()
+            return not any(
+                _SLOW_CODECS.search(name) for name, used in (variable.filters() or {}).items() if used
+            )
+    except (AttributeError, OSError):
+        return False
+
+
+def _unwrap_array(array: Any) -> Any:
+    """Remove xarray's indexing and decoding layers, down to a Zarr array or a netCDF backend array."""
+    while get_package(type(array)) == "xarray" and not hasattr(array, "datastore"):
+        array = array.get_array() if hasattr(array, "get_array") else getattr(array, "array", None)
+    return array

@@ -1,0 +1,120 @@
+"""Decodes the steps of `dask.array.store`, and moves those that create whole Zarr chunks into tasks.
+
+Such a task is the only writer of its chunks, and they are its written files: staged, saved, and put back on a
+hit. Every other write runs in the client's thread, after all tasks have finished.
+"""
+
+import inspect
+import itertools
+import os
+import sys
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from recell.client.dask.array_files import is_local_zarr_array, locate_array
+from recell.client.dask.costs import Kind, Profile
+from recell.client.dask.expressions import CALL, OPERAND, compile_code, encode_literal
+from recell.client.dask.graph import Constant, Graph, Node, Operation, evaluate_node
+from recell.tracing.scope import ignore_reads, suspend_tracing
+
+_RETURN_OPERAND = Operation(msgspec.msgpack.encode([OPERAND, 0]), (), Profile(Kind.LOCAL), is_data=False)
+
+
+class Write(NamedTuple):
+    """`node` assigns its first operand to `target[index]`. `path` is the target's file or directory."""
+
+    node: Node
+    target: Any
+    index: Any
+    path: Path | None
+
+
+def find_independent_writes(graph: Graph) -> list[Write] | None:
+    """Return the writes of `graph`, or None if it may write to an array that it reads."""
+    nodes = [node for node in graph.nodes if node.operation.profile.kind is Kind.LOCAL]
+    if not nodes:
+        return []
+    reads = [item for node in graph.nodes if node.kind is Kind.READ for item in (node, *node.operands)]
+    sources = {constant for node in reads for constant in node.operation.constants}
+    read_paths = {None, *(locate_array(constant.value) for constant in sources)}
+    target_paths: dict[int, Path | None] = {}
+    writes = []
+    for node in nodes:
+        target, index = _decode_write(node)
+        if id(target) not in target_paths:
+            target_paths[id(target)] = locate_array(target)
+        writes.append(Write(node, target, index, target_paths[id(target)]))
+    return writes if read_paths.isdisjoint(target_paths.values()) else None
+
+
+def distribute_writes(graph: Graph, writes: list[Write]) -> None:
+    """Give each of `writes` that can run in a task a node that does so, for which its LOCAL node waits."""
+    if sys.platform != "linux":
+        return  # A task that writes files would be volatile.
+    constants: dict[int, Constant] = {}
+    writers: dict[Node, Node] = {}
+    with suspend_tracing():
+        writes = list(filter(_creates_whole_chunks, writes))
+    for node, target, index, _ in writes:
+        values: list[Any] = []
+        function, *arguments = [encode_literal(item, values) for item in (write_chunks, target, index)]
+        operation = Operation(
+            msgspec.msgpack.encode([CALL, function, [*arguments, [OPERAND, 0]], {}]),
+            tuple(constants.setdefault(id(value), Constant(value)) for value in values),
+            Profile(Kind.INEXACT),
+            is_data=False,
+        )
+        writers[node] = Node(node.key, operation, node.operands[:1], Kind.INEXACT, size=1, is_block=False)
+        node.operation, node.operands = _RETURN_OPERAND, (writers[node],)
+    if writers:
+        graph.nodes = [item for node in graph.nodes for item in (writers.get(node), node) if item]
+
+
+def write_chunks(target: Any, index: tuple[slice, ...], block: Any) -> None:
+    """Replace whole chunks of `target`. Their new content does not depend on what Zarr reads meanwhile."""
+    with ignore_reads():
+        target[index] = block
+
+
+def _decode_write(node: Node) -> tuple[Any, Any]:
+    """Return the target and index of a LOCAL step that only assigns its first operand, or else Nones."""
+    from dask.array.core import load_store_chunk
+    from dask.array.optimization import fuse_slice
+
+    def bind_arguments(*arguments: Any, **keywords: Any) -> dict[str, Any]:
+        return inspect.signature(load_store_chunk).bind(*arguments, **keywords).arguments
+
+    values = [constant.value for constant in node.operation.constants]
+    if list(filter(callable, values)) != [load_store_chunk] or node.operation.is_data:
+        return None, None
+    if any(operand.kind is not Kind.LITERAL for operand in node.operands[1:]):
+        return None, None
+    call = compile_code(node.operation.code)(
+        [bind_arguments if callable(value) else value for value in values],
+        [node, *map(evaluate_node, node.operands[1:])],
+    )
+    if call["x"] is not node or call["return_stored"]:
+        return None, None
+    region, index = call["region"], call["index"]
+    return call["out"], fuse_slice(region, index) if region and index else region or index
+
+
+def _creates_whole_chunks(write: Write) -> bool:
+    """A task does not replace a chunk, because installing its file would first back the old one up."""
+    target, index = write.target, write.index
+    if not is_local_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
+        return False
+    try:
+        chunk_shape = target.shards or target.chunks
+    except NotImplementedError:  # The chunk grid is not regular.
+        return False
+    positions = []
+    for item, length, chunk_length in zip(index, target.shape, chunk_shape, strict=True):
+        start, stop, step = item.indices(length) if type(item) is slice else (0, 0, 0)
+        if step != 1 or start >= stop or start % chunk_length or (stop < length and stop % chunk_length):
+            return False
+        positions.append(range(start // chunk_length, -(-stop // chunk_length)))
+    keys = map(target.metadata.encode_chunk_key, itertools.product(*positions))
+    return not any(os.path.lexists(f"{write.path}/{key}") for key in keys)

@@ -40,6 +40,7 @@ DaskKey: TypeAlias = Any
 # An operation and the keys of its operands. An alias has no operation and one key.
 Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
 
+_ABSENT = object()
 _LAYER_CACHE_NAMES = ("_cached_dict", "_dims", "has_legacy_tasks")
 
 
@@ -245,14 +246,13 @@ class _GraphSource:
         layer = self._blockwise_layers.get(key[0]) if type(key) is tuple and key else None
         if layer is None or not isinstance(key, tuple) or len(key) != len(layer.output_indices) + 1:
             return False
-        return all(
-            coordinate in range(layer.dims[index])
-            for coordinate, index in zip(key[1:], layer.output_indices, strict=True)
-        )
+        return all(map(range.__contains__, map(range, map(layer.dims.get, layer.output_indices)), key[1:]))
 
     def define_key(self, key: DaskKey) -> Definition:
-        if key in self._tasks:
-            return self._define_task(key, convert_legacy_task(key, self._tasks[key], self))
+        task = self._tasks.get(key, _ABSENT)
+        if task is not _ABSENT:
+            is_modern = isinstance(task, GraphNode)
+            return self._define_task(key, task if is_modern else convert_legacy_task(key, task, self))
         name = key[0] if type(key) is tuple and key else None
         if name not in self._blockwise_definers:
             if name not in self._blockwise_layers:
@@ -321,10 +321,12 @@ class _GraphSource:
             return lambda key: shared_key
         key_positions = {index: position for position, index in enumerate(layer.output_indices, 1)}
         positions = [
-            0 if block_count == 1 else key_positions[index]
+            0 if block_count == 1 < layer.dims[index] else key_positions[index]
             for index, block_count in zip(indices, layer.numblocks[argument], strict=False)
         ]
         if argument not in layer.io_deps:
+            if positions == list(range(1, len(layer.output_indices) + 1)):
+                return lambda key: (argument, *key[1:])
             return lambda key: (argument, *[position and key[position] for position in positions])
 
         def build_generated_key(key: DaskKey) -> DaskKey:

@@ -71,11 +71,16 @@ def _rebuild_array(data: bytes, dtype: str, shape: tuple[int, ...]) -> Any:
     return np.frombuffer(data, dtype).reshape(shape).copy()
 
 
+def _is_small_index(array: Any) -> bool:
+    return bool(array.dtype.kind in "iu" and array.ndim == 1 and array.nbytes <= MAX_PACKED_ARRAY_SIZE)
+
+
 def _reduce_array(array: Any) -> tuple[Any, ...]:
     return _rebuild_array, (array.tobytes(), array.dtype.str, array.shape)
 
 
-_CONSTRUCTOR_IDS = frozenset(map(id, (_rebuild_array, rebuild_task, slice, *GRAPH_NODE_REDUCERS)))
+# They have negative indices. A pickle without a memo would import them by name once per task.
+_CONSTRUCTORS = (_rebuild_array, rebuild_task, slice, *GRAPH_NODE_REDUCERS)
 
 
 class _TaskPickler(pickle.Pickler):
@@ -87,7 +92,7 @@ class _TaskPickler(pickle.Pickler):
         self.fast = True  # Without a memo, the bytes do not depend on object identity.
         self.root = root
         self.objects: list[Any] = []
-        self._indices: dict[int, int] = {}
+        self._indices = {id(value): index for index, value in enumerate(_CONSTRUCTORS, -len(_CONSTRUCTORS))}
 
     def persistent_id(self, value: Any) -> int | None:
         value_type = type(value)
@@ -96,10 +101,7 @@ class _TaskPickler(pickle.Pickler):
         if value_type is tuple or value_type is list or value_type is dict:
             if len(value) <= MAX_PACKED_CONTAINER_LENGTH or value is self.root:
                 return None
-        elif value_type is np.ndarray:
-            if value.dtype.kind in "iu" and value.ndim == 1 and value.nbytes <= MAX_PACKED_ARRAY_SIZE:
-                return None
-        elif id(value) in _CONSTRUCTOR_IDS:
+        elif value_type is np.ndarray and _is_small_index(value):
             return None
         index = self._indices.setdefault(id(value), len(self.objects))
         if index == len(self.objects):
@@ -110,7 +112,7 @@ class _TaskPickler(pickle.Pickler):
 class _TaskUnpickler(pickle.Unpickler):
     def __init__(self, data: bytes, objects: tuple[Any, ...]) -> None:
         super().__init__(io.BytesIO(data))
-        self._objects = objects
+        self._objects = (*objects, *_CONSTRUCTORS)
 
     def persistent_load(self, index: int) -> Any:
         return self._objects[index]

@@ -73,12 +73,16 @@ def _find_window(read: Node, consumers: list[Node]) -> ReadWindow | None:
     if type(index) is not tuple or not all(map(_is_block_slice, index)):
         return None
     shape = [int(axis.stop - axis.start) for axis in index]
-    boxes = [_compute_bounds(_find_index(consumer), shape) for consumer in consumers]
-    bounds = [
-        (min(start for start, _ in axis), max(stop for _, stop in axis)) for axis in zip(*boxes, strict=True)
-    ]
-    is_narrow = 0 < 2 * math.prod(stop - start for start, stop in bounds) <= math.prod(shape)
-    return ReadWindow(len(read.operands) - 1, bounds) if is_narrow else None
+    # The first and last slices usually span the block, which spares decoding the others.
+    for sample in ([consumers[0], consumers[-1]], consumers):
+        boxes = [_compute_bounds(_find_index(consumer), shape) for consumer in sample]
+        bounds = [
+            (min(start for start, _ in axis), max(stop for _, stop in axis))
+            for axis in zip(*boxes, strict=True)
+        ]
+        if not 0 < 2 * math.prod(stop - start for start, stop in bounds) <= math.prod(shape):
+            return None
+    return ReadWindow(len(read.operands) - 1, bounds)
 
 
 def _is_block_slice(axis: Any) -> bool:

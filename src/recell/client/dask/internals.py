@@ -35,6 +35,7 @@ from recell.client.dask.expressions import CALL, LIST, OPERAND, TUPLE, Expressio
 from recell.client.dask.graph import Constant, Graph, Node, Operation
 from recell.client.dask.reducers import is_local_file_system
 from recell.fingerprint.files import PortablePath
+from recell.formats.cyclic_gc import pause_cyclic_gc
 
 DaskKey: TypeAlias = Any
 # An operation and the keys of its operands. An alias has no operation and one key.
@@ -53,6 +54,7 @@ class PersistedTask(Task):
         return self()
 
 
+@pause_cyclic_gc()
 def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
     """Return the part of `dask_graph`, an expression or a mapping, that the flat list `keys` needs."""
     source = _GraphSource()

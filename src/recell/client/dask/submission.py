@@ -19,6 +19,7 @@ from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.client.task import Task
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import SerializationError
 
 
@@ -33,6 +34,7 @@ def _is_task_step(node: Node) -> bool:
 class Submission:
     """The running tasks of `graph`. `results` has a Ref for each node that the client needs from a task."""
 
+    @pause_cyclic_gc()
     def __init__(self, graph: Graph) -> None:
         writes = find_independent_writes(graph)
         distribute_writes(graph, writes or [])

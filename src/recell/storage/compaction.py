@@ -30,7 +30,7 @@ async def compact_packs(storage: AsyncStorage) -> int:
     sizes = {pack: size for pack, size in engine.files.list_packs().items() if pack <= last_pack}
     live_bytes: Counter[int] = Counter()
     blob_counts: Counter[int] = Counter()
-    async for locations in iterate_locations(engine):
+    async for locations in iterate_locations(storage):
         for location in locations.values():
             live_bytes[location.pack] += location.size + LOGGED_ROW_SIZE
             blob_counts[location.pack] += 1
@@ -54,7 +54,7 @@ def _should_rewrite(size: int, live_size: int, blob_count: int) -> bool:
 async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
     engine = storage.engine
     contents: dict[int, dict[Digest, Location]] = {pack: {} for pack in packs}
-    async for locations in iterate_locations(engine):
+    async for locations in iterate_locations(storage):
         for digest, location in locations.items():
             if location.pack in contents:
                 contents[location.pack][digest] = location
@@ -62,6 +62,7 @@ async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
         for digests in split_reads(locations):
             engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
             await storage.sync()
+            await storage.pacer.pause()
         # A deletion that emptied the pack may not be durable yet.
         await storage.sync()
         await storage.run_blocking(functools.partial(engine.files.remove, pack))

@@ -21,6 +21,7 @@ from recell.formats.pack import RECORD_HEADER_SIZE, parse_record_header
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
 from recell.storage.index import LmdbIndex, Steps
+from recell.storage.pacing import Pacer
 from recell.storage.reads import parse_records, read_records
 from recell.storage.rows import Location
 
@@ -45,6 +46,7 @@ class AsyncStorage:
 
     def __init__(self, engine: StorageEngine) -> None:
         self.engine = engine
+        self.pacer = Pacer()
         # Called whenever `engine.durable_position` advances.
         self.on_durable: Callable[[], None] = lambda: None
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
@@ -132,7 +134,12 @@ class AsyncStorage:
         async with self._index_lock:
             with contextlib.closing(steps):
                 for step in steps:
-                    await (asyncio.sleep(0) if step is None else self._run_to_completion(step))
+                    if step is not None:
+                        await self._run_to_completion(step)
+                    elif self.engine.table.unflushed_row_count < MAX_UNFLUSHED_ROWS:
+                        await self.pacer.pause()
+                    else:
+                        await asyncio.sleep(0)
 
     async def _run_to_completion(self, function: Callable[[], object]) -> None:
         """Delay cancellation until the thread returns, so that the index never has two writers."""

@@ -1,39 +1,37 @@
 """Whole-store scans in batches that are short enough to share the event loop with requests."""
 
-import asyncio
 from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
 
 from recell.formats.batches import split_by_size
 from recell.formats.digest import Digest
 from recell.formats.entry import EntryKind, Key
-from recell.storage.engine import StorageEngine
+from recell.storage.node_storage import AsyncStorage
 from recell.storage.rows import ALL_PREFIXES, Location
 
 BATCH_SIZE = 256
-BATCH_PAUSE = 0.001
 BATCH_BYTES = 2 * 1024 * 1024
 
 
 async def iterate_records(
-    engine: StorageEngine, prefixes: range = ALL_PREFIXES, kinds: Iterable[EntryKind] = EntryKind
+    storage: AsyncStorage, prefixes: range = ALL_PREFIXES, kinds: Iterable[EntryKind] = EntryKind
 ) -> AsyncIterator[list[tuple[Key, bytes]]]:
     """Yield every record that exists throughout the scan, and possibly others."""
     after = b""
-    while records := engine.scan_records(prefixes, after, BATCH_SIZE, kinds):
+    while records := storage.engine.scan_records(prefixes, after, BATCH_SIZE, kinds):
         after = records[-1][0]
         yield records
-        await asyncio.sleep(BATCH_PAUSE)
+        await storage.pacer.pause()
 
 
 async def iterate_locations(
-    engine: StorageEngine, prefixes: range = ALL_PREFIXES
+    storage: AsyncStorage, prefixes: range = ALL_PREFIXES
 ) -> AsyncIterator[dict[Digest, Location]]:
     """Yield every blob that exists throughout the scan, and possibly others."""
     after = b""
-    while locations := engine.scan_locations(prefixes, after, BATCH_SIZE):
+    while locations := storage.engine.scan_locations(prefixes, after, BATCH_SIZE):
         after = max(locations)
         yield locations
-        await asyncio.sleep(BATCH_PAUSE)
+        await storage.pacer.pause()
 
 
 def split_reads(locations: Mapping[Digest, Location]) -> Iterator[list[Digest]]:

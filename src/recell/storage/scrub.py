@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from recell.formats.digest import Digest
 from recell.storage.node_storage import AsyncStorage
 from recell.storage.rows import ALL_PREFIXES, Location
-from recell.storage.scans import BATCH_PAUSE, iterate_locations, iterate_records, split_reads
+from recell.storage.scans import iterate_locations, iterate_records, split_reads
 
 SCRUB_PERIOD = 7 * 86400.0
 SLICE_COUNT = 4096
@@ -23,9 +23,8 @@ async def find_corrupt_blobs(
     for digests in split_reads(locations):
         await storage.read_blobs(digests)
         corrupt_digests += [digest for digest in digests if digest in storage.engine.corrupt_digests]
-        await asyncio.sleep(
-            BATCH_PAUSE + sum(locations[digest].size for digest in digests) / bytes_per_second
-        )
+        await storage.pacer.pause()
+        await asyncio.sleep(sum(locations[digest].size for digest in digests) / bytes_per_second)
     return corrupt_digests
 
 
@@ -45,8 +44,8 @@ class Scrubber:
         slice_index = int(engine.get_metadata(_PROGRESS_NAME) or 0) % SLICE_COUNT
         slice_size = len(ALL_PREFIXES) // SLICE_COUNT
         prefixes = range(slice_index * slice_size, (slice_index + 1) * slice_size)
-        async for _ in iterate_records(engine, prefixes):
+        async for _ in iterate_records(self._storage, prefixes):
             pass  # The index verifies each row that it reads.
-        async for locations in iterate_locations(engine, prefixes):
+        async for locations in iterate_locations(self._storage, prefixes):
             await find_corrupt_blobs(self._storage, locations, SCRUB_BYTES_PER_SECOND)
         engine.set_metadata(_PROGRESS_NAME, str(slice_index + 1).encode())

@@ -25,7 +25,7 @@ class Sweeper:
     async def sweep_entries(self, traversal: Traversal, kinds: Collection[EntryKind]) -> None:
         """Sweep the entries of `kinds` and mark the survivors, which are roots for the later phases."""
         for prefixes in traversal.list_primary_prefixes():
-            async for records in iterate_records(traversal.store.storage.engine, prefixes, kinds):
+            async for records in iterate_records(traversal.store.storage, prefixes, kinds):
                 sizes = {key: len(key) + len(record) for key, record in records}
                 marked = traversal.marks.select_marked(list(sizes), marks.ENTRY)
                 marked.update(key for key in sizes if key[0] == EntryKind.SUPERSEDED)
@@ -38,7 +38,7 @@ class Sweeper:
 
     async def sweep_blobs(self, traversal: Traversal) -> None:
         for prefixes in traversal.list_primary_prefixes():
-            async for locations in iterate_locations(traversal.store.storage.engine, prefixes):
+            async for locations in iterate_locations(traversal.store.storage, prefixes):
                 sizes = {digest: location.size for digest, location in locations.items()}
                 marked = traversal.marks.select_marked(list(sizes), marks.BLOB, marks.OPTIONAL_BLOB)
                 garbage = self._select_garbage(traversal, sizes, marked, "blobs")

@@ -1,6 +1,5 @@
 """One node's share of a traversal: it follows the references of the objects whose primary it is."""
 
-import asyncio
 import contextlib
 import io
 import itertools
@@ -26,8 +25,9 @@ from recell.formats.entry import EntryKind, Key, make_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.records import decode_record
 from recell.formats.task_tree import iterate_column_items
-from recell.storage.scans import BATCH_BYTES, BATCH_PAUSE, BATCH_SIZE
+from recell.storage.scans import BATCH_BYTES, BATCH_SIZE
 
+MARKS_PER_STEP = 4 * BATCH_SIZE
 MAX_LISTED_PROBLEMS = 100
 UNREADABLE_CHECKPOINT = "unreadable checkpoint"
 
@@ -37,7 +37,7 @@ async def send_marks(
 ) -> None:
     """Return when the primary of each mark has added it to its set."""
     remaining = iter(new_marks)
-    while batch := list(itertools.islice(remaining, 8 * BATCH_SIZE)):
+    while batch := list(itertools.islice(remaining, MARKS_PER_STEP)):
         marks_by_address = defaultdict(list)
         for mark, index in zip(batch, placement.get_indexes(batch), strict=True):
             marks_by_address[placement.members[placement.partitions[index].replicas[0]].address].append(mark)
@@ -83,7 +83,10 @@ class Traversal:
         return result
 
     async def send_marks(self, new_marks: Iterable[Mark]) -> None:
-        await send_marks(self.store.client, self.placement, self.plan.traversal_id, new_marks)
+        for batch in split_by_size(new_marks, lambda mark: 1, MARKS_PER_STEP):
+            await send_marks(self.store.client, self.placement, self.plan.traversal_id, batch)
+            if len(batch) == MARKS_PER_STEP:
+                await self.store.storage.pacer.pause()
 
     async def trace_marks(self) -> None:
         """Mark what each new mark references, until this node has no new marks."""
@@ -103,7 +106,7 @@ class Traversal:
                     await self._trace_large_task_tree(mark)
             for batch in split_by_size(record_sizes, record_sizes.__getitem__, BATCH_BYTES):
                 await self._trace_records(batch)
-            await asyncio.sleep(BATCH_PAUSE)
+            await self.store.storage.pacer.pause()
 
     async def _trace_entries(self, keys: list[Key]) -> None:
         new_marks = []

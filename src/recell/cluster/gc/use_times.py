@@ -10,7 +10,7 @@ from recell.cluster.placement import ObjectName
 from recell.cluster.store_service import StoreService
 from recell.formats.digest import DIGEST_SIZE
 from recell.formats.errors import ClusterError
-from recell.storage.scans import BATCH_PAUSE, BATCH_SIZE
+from recell.storage.scans import BATCH_SIZE
 
 SAMPLE_INTERVAL = 1.0
 # A use stays in memory for this long, so that a burst of lookups is not followed by a burst of writes.
@@ -79,4 +79,4 @@ class UseTimes:
             if outdated:
                 self._engine.touch_blobs([name for name in outdated if len(name) == DIGEST_SIZE])
                 await self._store.touch_records([name for name in outdated if len(name) != DIGEST_SIZE])
-            await asyncio.sleep(BATCH_PAUSE)
+            await self._store.storage.pacer.pause()

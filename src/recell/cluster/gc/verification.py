@@ -25,13 +25,13 @@ async def verify_storage(traversal: Traversal) -> None:
         if store.node_id not in partition.replicas:
             continue
         prefixes = traversal.placement.get_prefixes(index)
-        async for records in iterate_records(store.storage.engine, prefixes):
+        async for records in iterate_records(store.storage, prefixes):
             keys = [key for key, _ in records]
             traversal.counts["verified_entries"] += len(keys)
             if partition.primary == store.node_id:
                 traversal.marks.add([marks.ENTRY + key for key in keys])
             await _mark_suspects(traversal, keys)
-        async for locations in iterate_locations(store.storage.engine, prefixes):
+        async for locations in iterate_locations(store.storage, prefixes):
             traversal.counts["verified_blobs"] += len(locations)
             traversal.counts["verified_bytes"] += sum(location.size for location in locations.values())
             for digest in await find_corrupt_blobs(store.storage, locations):

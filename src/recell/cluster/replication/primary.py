@@ -188,6 +188,7 @@ class Primary:
         """Make the local state of `names` current, unless the operation `is_blind` to it, and stamp them."""
         tracker = self._tracker
         self.request_count += 1
+        self._storage.pacer.record_request()
         if len(names) > SMALL_REQUEST_SIZE:
             await self._budget.acquire(len(names))
         _validate_names(kind, names)

@@ -55,8 +55,8 @@ class QueueDriver:
         grant = self.queue.grant_leases(worker, protocol.PullRequest(1))
         return [task_id for lease in grant.leases for task_id in lease.task_ids]
 
-    def complete_attempts(self, worker, *attempts, task_cost=0.0):
-        completion = protocol.create_completion(b"group", 1, list(attempts), task_cost)
+    def complete_attempts(self, worker, *attempts):
+        completion = protocol.create_completion(b"group", 1, list(attempts))
         keys = [protocol.get_task_key(result.task_id) for result in completion.results]
         self.queue.complete_tasks(worker, completion, [self.index.setdefault(key, [ENTRY]) for key in keys])
         self.read_outbox()
@@ -249,7 +249,7 @@ def test_new_map_wakes_every_home_worker_and_few_others():
     other_workers = [f"other-{index}" for index in range(100)]
     for worker in home_workers + other_workers:
         driver.pull_tasks(worker)
-    driver.submit_calls("alice", range(1000))
+    driver.submit_calls("alice", range(200))
     driver.answer_lookups()
     assert sorted(driver.wakes) == sorted(home_workers)
     for answered_count, worker in enumerate(driver.wakes):
@@ -258,10 +258,20 @@ def test_new_map_wakes_every_home_worker_and_few_others():
     assert sorted(driver.wakes) == sorted(home_workers + other_workers)
 
 
+def test_large_map_of_unknown_cost_reaches_other_workers_at_the_next_tick():
+    driver = QueueDriver(is_home="home".__eq__)
+    driver.pull_tasks("home"), driver.pull_tasks("other")
+    driver.submit_calls("alice", range(100))
+    assert driver.pull_tasks("home")
+    driver.read_outbox()
+    assert driver.wakes == ["home"]
+    driver.queue.advance_time(0.1)
+    driver.read_outbox()
+    assert driver.wakes == ["home", "other"]
+
+
 def test_cost_from_one_worker_sizes_the_leases_and_wakes_of_all(driver):
-    driver.submit_calls("alice", [0])
-    [task_id] = driver.pull_tasks("first")
-    driver.complete_attempts("first", protocol.TaskResult(task_id, ENTRY), task_cost=20e-6)
+    driver.queue.costs.record_cost(b"group", 20e-6, 1)
     for index in range(10):
         driver.pull_tasks(f"worker-{index}")
     driver.submit_calls("alice", range(1, 101))

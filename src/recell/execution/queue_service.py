@@ -134,6 +134,9 @@ class QueueService:
         )
 
     async def _complete_tasks(self, completion: protocol.Completion, peer: Connection) -> None:
+        # The cost sizes the leases that are granted during the commit.
+        task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
+        self._queue.costs.record_cost(completion.group_id, completion.task_cost, task_count)
         task_ids = [result.task_id for result in completion.results]
         items = [(result.task_id[:KEY_SIZE], result.entry) for result in completion.results]
         gc_epoch = completion.gc_epoch

@@ -17,9 +17,14 @@ class TaskCosts:
     def __init__(self) -> None:
         self._totals: OrderedDict[GroupId, tuple[float, float]] = OrderedDict()
 
+    def __contains__(self, group_id: GroupId) -> bool:
+        return group_id in self._totals
+
     def record_cost(self, group_id: GroupId, task_cost: float, task_count: int) -> None:
         """Earlier reports lose half their weight for this one, and half again per LEASE_DURATION in it."""
         duration = task_cost * task_count
+        if not duration > 0:
+            return
         decay = 0.5 ** (1 + duration / LEASE_DURATION)
         total_duration, total_count = self._totals.pop(group_id, (0.0, 0.0))
         self._totals[group_id] = (total_duration * decay + duration, total_count * decay + task_count)

@@ -33,6 +33,7 @@ from recell.formats.entry import DIGEST_ONLY, Entry
 
 MAX_CALL_COUNT = 500_000
 MAX_INLINE_GROUP_SIZE = 32 * 1024
+PROBING_BACKLOG = 4  # Tasks per worker slot.
 MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
@@ -137,7 +138,7 @@ class TaskQueue:
                 for waiter in tasks.waiters:
                     queued_counts[waiter.batch.lane] += len(tasks.ids)
         for lane, count in queued_counts.items():
-            self._wake_workers(lane, self._count_leases(lane, count))
+            self._wake_workers(lane, self._count_leases(lane, count), self._is_probing(lane))
 
     def fail_lookup(self, lookup: Lookup, error: bytes) -> None:
         """Drop every batch that waits for the tasks of `lookup`, so that its client resubmits."""
@@ -188,7 +189,7 @@ class TaskQueue:
             leases.append(self._create_lease(lane, worker))
         if lane is None:
             self.workers.park_worker(worker)
-        else:
+        elif not self._is_probing(lane):
             self._wake_workers(
                 lane, self._count_leases(lane, lane.queued_count) - len(self.workers.pending_wakes)
             )
@@ -237,9 +238,6 @@ class TaskQueue:
         """
         worker = self.workers.get(peer)
         self.counters["saved_tasks_total"] += len(entry_lists)
-        task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
-        if completion.task_cost > 0 and task_count:
-            self.costs.record_cost(completion.group_id, completion.task_cost, task_count)
         entries_by_id = dict(zip([result.task_id for result in completion.results], entry_lists, strict=True))
         for tasks in self.table.select_tasks(entries_by_id):
             if tasks.claimant is not worker:
@@ -285,8 +283,20 @@ class TaskQueue:
 
     # Transitions
 
+    def _get_slot_share(self) -> float:
+        return max(self.workers.slot_count, 1) / self._queue_count
+
+    def _is_probing(self, lane: Lane) -> bool:
+        """Return whether `lane` is part of a large map of unknown cost.
+
+        The other queues have parts of it too. Their home workers would only take more leases of one task.
+        """
+        return (
+            lane.group.id not in self.costs and lane.queued_count > PROBING_BACKLOG * self._get_slot_share()
+        )
+
     def _get_lease_size(self, lane: Lane) -> int:
-        slot_count = max(self.workers.slot_count, 1) / self._queue_count
+        slot_count = self._get_slot_share()
         is_contended = self.table.queued_count - lane.queued_count >= slot_count
         return self.costs.get_lease_size(
             lane.group.id, math.ceil(lane.queued_count / slot_count), is_contended
@@ -295,8 +305,8 @@ class TaskQueue:
     def _count_leases(self, lane: Lane, task_count: int) -> int:
         return -(-task_count // self._get_lease_size(lane))
 
-    def _wake_workers(self, lane: Lane, count: int) -> None:
-        self._outbox.wakes += self.workers.wake_workers(lane, count)
+    def _wake_workers(self, lane: Lane, count: int, prefers_home: bool = False) -> None:
+        self._outbox.wakes += self.workers.wake_workers(lane, count, prefers_home)
 
     def _create_lease(self, lane: Lane, worker: WorkerRecord) -> Lease:
         group, size = lane.group, self._get_lease_size(lane)

@@ -59,10 +59,14 @@ class WorkerRegistry:
         self._parked_others.pop(worker, None)
         self.pending_wakes.discard(worker)
 
-    def wake_workers(self, lane: Lane, count: int) -> list[Hashable]:
-        """Unpark up to `count` workers that can run `lane`, and return the peers to send WAKE to."""
+    def wake_workers(self, lane: Lane, count: int, prefers_home: bool) -> list[Hashable]:
+        """Unpark up to `count` workers that can run `lane`, and return the peers to send WAKE to.
+
+        With `prefers_home`, another worker is woken only if no wake-up is pending.
+        """
         peers = self._wake_random_workers(self._parked_home, lane, count)
-        other_count = min(count - len(peers), MAX_PENDING_WAKE_COUNT - len(self.pending_wakes))
+        pending_limit = 1 if prefers_home else MAX_PENDING_WAKE_COUNT
+        other_count = min(count - len(peers), pending_limit - len(self.pending_wakes))
         return peers + self._wake_random_workers(self._parked_others, lane, other_count)
 
     def explain_blockage(self, lane: Lane) -> tuple[str, bool] | None:

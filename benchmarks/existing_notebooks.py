@@ -1,7 +1,7 @@
 """Compares recell with nbclient on any notebooks: outputs, time, and executions after harmless edits.
 
 Each notebook runs twice under nbclient, to find the cells whose outputs are deterministic. It then runs under
-recell cold, unchanged, and after each edit. An edit inserts `pass` into two random cells, so that they execute
+recell cold, unchanged, and after each edit. An edit inserts `pass` into two random cells, which then execute
 on restored state. Every run uses a copy of ROOT. Run it without network access.
 """
 
@@ -92,7 +92,7 @@ def compare_notebook(path: Path, root: Path, scratch: Path, edit_count: int) -> 
                 counts["compared"] += index in expected
                 if expected.get(index, actual) != actual:
                     counts["different"] += 1
-                    start = max(0, len(os.path.commonprefix([actual, expected[index]])) - 40)
+                    start = max(0, len(os.path.commonprefix([actual, expected[index]])) - 40)  # noqa: RUF071
                     excerpt = slice(start, start + 200)
                     print(
                         f"DIFFERENT {location}: {actual[excerpt]!r}, expected {expected[index][excerpt]!r}",

@@ -3,8 +3,8 @@
 import ast
 import os
 import sys
-import threading
 from dataclasses import dataclass, field
+from typing import Any
 
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
@@ -16,16 +16,19 @@ from recell.formats.trace import (
     View,
 )
 from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.background_work import BACKGROUND_WORK
 from recell.notebook.called_modules import find_called_modules
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
+from recell.notebook.holders import HolderSearch
+from recell.notebook.lazy_arrays import get_cached_digest, is_array_cache
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import find_accessor_modules, get_import_setting
 from recell.notebook.outputs import has_mime_type
 from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY, is_secret
-from recell.notebook.records import CellRecord, Message, Read, ReadKind, get_owner_module
+from recell.notebook.records import CellRecord, IndexLink, Message, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder, get_library_setting
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupScope
@@ -36,7 +39,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
 from recell.tracing.library_inputs import LibraryInputs
-from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
+from recell.tracing.library_state.packages import ENGINE_PACKAGES, get_package, is_audited
 from recell.tracing.resolution import Trace, observe_location, resolve_trace
 
 # Methods through which pandas and xarray use matplotlib without a variable that references it.
@@ -71,7 +74,8 @@ class CellExecution:
         self.tracker = AccessTracker(runtime.variables)
         self._setup = SetupRecorder(runtime.variables, runtime.libraries, self.tracker, source.digest)
         runtime.libraries.start_listening(self._setup)
-        self._initial_threads = set(threading.enumerate())
+        runtime.lazy_arrays.begin_cell()
+        self.tracker.read_variables(runtime.background_work.exposed_names)
         self._reads: set[Read] = set()
         self._observed_imports: set[str] = set()
         take_imports()
@@ -112,11 +116,19 @@ class CellExecution:
         self._setup.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
         if self._source.is_empty:
             self._setup.commit_changes()
+        # A job that is not listed has ended, so the variables that are captured next have its changes.
+        background_work = runtime.background_work
+        for job in (jobs := background_work.list_jobs()):
+            tracker.read_variables(job.global_names)
+            runtime.libraries.watch.mark_opaque(map(get_package, job.modules))
         read_names = set(filter(is_tracked_name, tracker.reads))
-        holder_names = self._read_library_object_holders()
+        search = HolderSearch(runtime.variables, self._setup, self._reads)
+        holder_names = search.find_library_object_holders() - tracker.writes
+        tracker.read_variables(holder_names)
         modules, imported_modules = self._find_used_modules(read_names)
         self._setup.record_local_modules(imported_modules)
         local_modules = {name for name in modules | imported_modules if is_local_module(name)}
+        local_modules |= background_work.local_modules
         uses_plots = has_mime_type(messages, "image/") or not _PLOT_ATTRIBUTES.isdisjoint(tracker.attributes)
         if uses_plots and "matplotlib" in sys.modules:
             modules.add("matplotlib")
@@ -124,7 +136,9 @@ class CellExecution:
         uses_plots = "matplotlib" in get_environment(modules)
         variables = self._capture_variables(read_names | holder_names, local_modules, uses_plots)
         if (
-            holders := (self._find_definition_holders(variables) | self._find_index_holders())
+            holders := (
+                search.find_definition_holders(variables) | search.find_index_holders(read_names, variables)
+            )
             - tracker.writes
         ):
             # Each holder was saved with a copy of what the cell changed.
@@ -133,12 +147,12 @@ class CellExecution:
             variables = self._capture_variables(
                 set(filter(is_tracked_name, tracker.reads)), local_modules, uses_plots
             )
-        runtime.variables.indexes.link_groups(
-            variables.groups,
-            variables.indexes,
-            self._state,
-            tracker.reads | variables.values.keys() - tracker.writes,
+        source_names = [*sorted(tracker.reads), *sorted(variables.values.keys() - tracker.writes)]
+        indexes = runtime.variables.indexes.link_groups(
+            variables.groups, variables.indexes, self._state, source_names
         )
+        record.cached_arrays = self._capture_array_caches(indexes, variables)
+        record.volatile_reasons += background_work.capture_jobs(jobs, variables, self._state)
         for group in variables.groups:
             modules.update(*(variable.modules for variable in group.variables.values()))
         environment = get_environment(modules)
@@ -178,19 +192,25 @@ class CellExecution:
             }
             self.tracker.read_variables(names)
             self.tracker.writes |= names
-        for thread in set(threading.enumerate()) - self._initial_threads:
-            code_owners = (thread, getattr(thread, "_target", None), getattr(thread, "function", None))
-            if any(getattr(owner, "__module__", None) == "__main__" for owner in code_owners):
-                reasons.append(f"left the thread {thread.name} running")
         return reasons
 
-    def _read_library_object_holders(self) -> set[str]:
-        """Load and return the variables that hold an object that the cell changed through its library."""
-        keys = self._setup.holder_keys
-        self._reads.update(Read(ReadKind.HOLDERS, key) for key in keys)
-        holders = {name for key in keys for name in self._state.list_holders(key)} - self.tracker.writes
-        self.tracker.read_variables(holders)
-        return holders
+    def _capture_array_caches(
+        self, indexes: dict[IndexLink, Any], changes: VariableChanges
+    ) -> list[tuple[IndexLink, bytes]]:
+        """Return the caches among `indexes` that the cell left filled. Depend on them if they mattered."""
+        monitor = self._runtime.lazy_arrays
+        caches = {link: index for link, index in indexes.items() if is_array_cache(index)}
+        if earlier_names := {link.name for link in caches if link.is_earlier} & self.tracker.reads:
+            new_names = changes.values.keys() - changes.inherited_names
+            if shares_memory := monitor.is_memory_shared(changes.collect_object_ids(new_names)):
+                changes.inherited_names = []  # A saved dataset lacks that memory, so rebasing would lose it.
+            if shares_memory or not all(link.is_earlier for link in caches) or monitor.is_cell_dependent():
+                self._reads.update(Read(ReadKind.CACHED_ARRAYS, name) for name in earlier_names)
+        return [
+            (link, digest)
+            for link, cache in caches.items()
+            if (digest := get_cached_digest(cache)) and (monitor.is_requested(cache) or not link.is_earlier)
+        ]
 
     def _capture_library_state(
         self, modules: set[str], read_names: set[str], changes: VariableChanges
@@ -207,34 +227,6 @@ class CellExecution:
         if not all(map(is_audited, packages)):
             called_modules |= find_called_modules(self._setup.statements, read_names, variables)
         self._setup.complete_actions(called_modules)
-
-    def _find_index_holders(self) -> set[str]:
-        """Return the variables that hold an index whose name or attributes the cell changed."""
-        holders: set[str] = set()
-        for name, position, _ in self._runtime.variables.indexes.find_mutated_indexes(
-            self._state, self.tracker.reads
-        ):
-            self._reads.add(Read(ReadKind.INDEX_HOLDERS, f"{name} {position}"))
-            holders.update(holder for holder, _ in self._state.list_index_holders(name, position))
-        return holders
-
-    def _find_definition_holders(self, changes: VariableChanges) -> set[str]:
-        """Return the variables that may hold a class or function that the cell mutated."""
-        variables, namespace = self._state.get_variables(), self._runtime.shell.namespace
-        holders: set[str] = set()
-        for name in sorted(changes.mutated_names & variables.keys()):
-            value = self._runtime.variables.get_loaded_values()[name]
-            if not variables[name].is_definition:
-                continue
-            if isinstance(value, type) and (
-                value.__qualname__ == name or namespace.get(value.__qualname__) is value
-            ):
-                self._reads.add(Read(ReadKind.HOLDERS, value.__qualname__))
-                holders.update(self._state.list_holders(value.__qualname__))
-            else:
-                self._setup.record_unrestorable_change(f"set an attribute of {name}")
-                holders.update(other for other, item in variables.items() if item.has_notebook_code)
-        return holders
 
     def _find_used_modules(self, read_names: set[str]) -> tuple[set[str], set[str]]:
         """Return the modules that the cell could use, and the local modules that it could have imported."""
@@ -294,7 +286,11 @@ class CellExecution:
     def _capture_settings(self, libraries: set[str], imported_modules: set[str]) -> dict[str, bytes]:
         runtime = self._runtime
         settings = runtime.process_settings.capture_changes(self._source.text, runtime.assigned_environment)
-        read_settings = {WORKING_DIRECTORY, SetupScope.PROCESS.value}
+        read_settings = {BACKGROUND_WORK, WORKING_DIRECTORY, SetupScope.PROCESS.value}
+        if (
+            is_running := bool(runtime.background_work.descriptions)
+        ) or BACKGROUND_WORK in self._state.settings:
+            settings[BACKGROUND_WORK] = b"running" if is_running else b""
         read_settings.update(runtime.library_options.list_used_settings(libraries, self.tracker.attributes))
         cumulative_settings = {}
         try:

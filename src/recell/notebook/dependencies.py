@@ -56,6 +56,10 @@ def _resolve_read(state: State, read: Read) -> Dependency:
         case ReadKind.INDEX_HOLDERS:
             name, position = read.name.rsplit(" ", 1)
             return Dependency(read, hash_parts(repr(state.list_index_holders(name, int(position))).encode()))
+        case ReadKind.CACHED_ARRAYS:
+            return Dependency(
+                read, b" ".join(b"%d" % item for item in state.list_cached_positions(read.name))
+            )
         case ReadKind.SETTING:
             value = state.settings.get(read.name)
             return Dependency(read, hash_parts(value) if value else b"")
@@ -86,6 +90,8 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
             return f"the {'instances of' if name.isidentifier() else 'variables that hold'} {name} changed"
         case ReadKind.INDEX_HOLDERS:
             return f"the variables that share an index with {name.split()[0]} changed"
+        case ReadKind.CACHED_ARRAYS:
+            return f"other variables of {name} are in memory"
         case ReadKind.SETTING:
             return f"{name} changed"
         case ReadKind.IMPORT:

@@ -2,8 +2,8 @@
 
 import re
 import threading
-from collections.abc import Callable, Iterable
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, Protocol
 
 from recell.fingerprint.definitions import mark_outdated
 from recell.formats.content import ContentStore
@@ -11,10 +11,11 @@ from recell.formats.errors import SerializationError
 from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.external_variables import install_external_values
 from recell.notebook.group_values import deserialize_group
+from recell.notebook.lazy_arrays import is_filled
 from recell.notebook.namespace import Namespace
 from recell.notebook.records import get_owner_module
 from recell.notebook.shared_indexes import SharedIndexes
-from recell.notebook.state import Binding, State
+from recell.notebook.state import Binding, Origin, State
 from recell.notebook.value_description import hash_live_values
 from recell.tracing.scope import suspend_tracing
 
@@ -33,12 +34,23 @@ def is_tracked_name(name: object) -> bool:
     return isinstance(name, str) and not (name.startswith("_") and _INTERPRETER_NAMES.fullmatch(name))
 
 
+class ValueRestorer(Protocol):
+    """Does what the store alone cannot."""
+
+    def prepare_modules(self, module_names: set[str]) -> None:
+        """Bring the libraries of `module_names` to their present state, before code uses them."""
+
+    def rebuild_group(self, binding: Binding, cause: str) -> dict[str, Any]:
+        """Return the values of a group that cannot be loaded."""
+
+    def fill_cache(self, cache: Any, origin: Origin, expected_digest: bytes) -> None:
+        """Read the data that the cell `origin` left in an array cache of xarray."""
+
+
 class LiveVariables:
     """Keeps `namespace` equal to the loaded part of `state`.
 
-    `shell_values` are the bindings that IPython adds to the namespace. `rebuild(binding, cause)` returns
-    the values of a group that cannot be loaded. `prepare_modules(names)` is called before the
-    variables that reference those modules are made available.
+    `shell_values` are the bindings that IPython adds to the namespace.
     """
 
     def __init__(
@@ -47,8 +59,7 @@ class LiveVariables:
         shell_values: dict[str, Any],
         store: ContentStore,
         imports: DeferredImports,
-        rebuild: Callable[[Binding, str], dict[str, Any]],
-        prepare_modules: Callable[[set[str]], None],
+        restorer: ValueRestorer,
     ) -> None:
         self.namespace = namespace
         self.imports = imports
@@ -56,8 +67,7 @@ class LiveVariables:
         self.state = State()
         self._shell_values = shell_values
         self._store = store
-        self._rebuild = rebuild
-        self._prepare_modules = prepare_modules
+        self._restorer = restorer
         self._values: dict[Binding, dict[str, Any]] = {}
         self._digests: dict[Binding, dict[str, bytes]] = {}
         self._lock = threading.RLock()
@@ -122,22 +132,36 @@ class LiveVariables:
             for name in variable.modules
         }
         if all(map(self.is_loaded, bindings)):
-            self._prepare_modules(modules)
-            return
+            self._restorer.prepare_modules(modules)
+        else:
+            self._load_groups(list(bindings), modules, overwritten_names)
+        if cached_arrays := self.state.cached_arrays:
+            members = [name for binding in bindings for name in self.state.list_members(binding)]
+            for _, (cache, token, _) in self.indexes.iterate_indexes(self.state, members):
+                if token in cached_arrays and not is_filled(cache):
+                    self._restorer.fill_cache(cache, *cached_arrays[token])
+
+    def _load_groups(
+        self, bindings: list[Binding], modules: set[str], overwritten_names: Iterable[str]
+    ) -> None:
         with self._lock, suspend_tracing():
             self.imports.complete_imports(modules)
-            self._prepare_modules(modules)
+            self._restorer.prepare_modules(modules)
             # Rebuilding comes first: it also provides the classes of the rebuilt objects.
             for binding in bindings:
                 if not self.is_loaded(binding) and (cause := self._find_serialization_error(binding)):
-                    self.install_values(binding, self._rebuild(binding, cause), overwritten_names)
+                    self.install_values(
+                        binding, self._restorer.rebuild_group(binding, cause), overwritten_names
+                    )
             stored = [binding for binding in bindings if not self.is_loaded(binding)]
             payloads = self._store.get([binding.group.content for binding in stored])
             for binding, frames in zip(stored, payloads, strict=True):
                 try:
                     values = deserialize_group(binding.group, frames, self.namespace.globals)
                 except SerializationError as error:
-                    values = self._rebuild(binding, f"{', '.join(binding.group.variables)} ({error})")
+                    values = self._restorer.rebuild_group(
+                        binding, f"{', '.join(binding.group.variables)} ({error})"
+                    )
                 self.install_values(binding, values, overwritten_names)
 
     def install_values(
@@ -148,8 +172,7 @@ class LiveVariables:
             return
         values = install_external_values({name: values[name] for name in self.state.list_members(binding)})
         self._values[binding] = values
-        for name, value in values.items():
-            self.indexes.attach_loaded_value(binding, name, value, self.namespace.globals)
+        self.indexes.attach_loaded_values(binding, values, self.namespace.globals)
         if all(
             item.size <= MAX_REHASHED_SIZE and not item.error for item in binding.group.variables.values()
         ):

@@ -74,6 +74,7 @@ class ReadKind(enum.IntEnum):
     IMPORT = 8  # Whether an earlier cell imported the module `name`.
     HOLDERS = 9  # The set of variables that reference the class `name`.
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
+    CACHED_ARRAYS = 11  # Which lazily opened arrays of the variable `name` are in memory.
 
 
 class Read(NamedTuple):
@@ -125,7 +126,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     the identity of each task function, for explanations.
 
     `inherited_names` are the members of `groups` that are there only because a new value shares objects
-    with them. It is empty if the cell mutated any variable.
+    with them. It is empty if the cell mutated any variable. `cached_arrays` has the array caches that the
+    cell left filled, each with the digest of its data (see lazy_arrays.py).
     """
 
     code: Digest
@@ -140,6 +142,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     task_components: dict[str, dict[str, Digest]] = {}
     volatile_reasons: list[str] = []
     has_widgets: bool = False
+    cached_arrays: list[tuple[IndexLink, Digest]] = []
 
     def encode(self) -> Payload:
         return encode_record(self, [self.outputs, *(group.content for group in self.groups)])

@@ -9,11 +9,13 @@ from typing import Any
 
 from recell.fingerprint.variables import set_variable_resolver
 from recell.formats.content import ContentStore
-from recell.formats.errors import ClusterError, RecellError
+from recell.formats.errors import ClusterError, RecellError, SerializationError
 from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.background_work import BackgroundWork
 from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.external_variables import PYPLOT, get_open_figures, set_open_figures
 from recell.notebook.group_values import deserialize_group
+from recell.notebook.lazy_arrays import LazyArrayMonitor
 from recell.notebook.library_options import LibraryOptions
 from recell.notebook.library_tracker import LibraryTracker
 from recell.notebook.live_variables import LiveVariables
@@ -28,6 +30,7 @@ from recell.notebook.state import Binding, Origin, State
 from recell.notebook.value_description import hash_live_values
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.library_caches import LibraryCaches
+from recell.tracing.scope import suspend_tracing
 
 _AUDITED_EVENTS = frozenset({"exec", "pickle.find_class", "sys._getframe", "os.putenv", "os.unsetenv"})
 _ENVIRON_MODULES = frozenset({__name__, "os"})
@@ -65,6 +68,8 @@ class Runtime:
         self.random_states = create_random_states()
         self.assigned_environment: dict[str, bool] = {}
         self._guard_rebuild = guard_rebuild
+        self.lazy_arrays = LazyArrayMonitor()
+        self.background_work = BackgroundWork()
         self.libraries = LibraryTracker()
         self._player = SetupPlayer(
             self.libraries, self.imports, shell.namespace.globals, self._repeat_statement, self._replay_setup
@@ -105,8 +110,7 @@ class Runtime:
         if origin.has_unsaved_values:
             self._replayed_values[origin] = values
 
-    def _prepare_modules(self, module_names: set[str]) -> None:
-        """Bring the libraries of `module_names` to their present state, before code uses them."""
+    def prepare_modules(self, module_names: set[str]) -> None:
         if module_names:
             self.libraries.watch_modules(module_names)
             self._player.complete_replays(module_names)
@@ -134,16 +138,17 @@ class Runtime:
 
     def _create_variables(self) -> LiveVariables:
         shell = self.shell
-        return LiveVariables(
-            shell.namespace,
-            shell.user_ns_hidden,
-            self._store,
-            self.imports,
-            self._rebuild_group,
-            self._prepare_modules,
-        )
+        return LiveVariables(shell.namespace, shell.user_ns_hidden, self._store, self.imports, self)
 
-    def _rebuild_group(self, binding: Binding, cause: str) -> dict[str, Any]:
+    def fill_cache(self, cache: Any, origin: Origin, expected_digest: bytes) -> None:
+        with suspend_tracing():
+            with contextlib.suppress(OSError, RuntimeError, LookupError, SerializationError):
+                if self.lazy_arrays.fill_cache(cache) == expected_digest:
+                    return
+            with self._guard_rebuild(origin, "the data of a dataset"):
+                raise RebuildError(f"The file of a dataset has changed since cell {origin.index} read it")
+
+    def rebuild_group(self, binding: Binding, cause: str) -> dict[str, Any]:
         """Return the values of `binding`, and install the other groups that its cell reproduced."""
         self._player.complete_replays()
         values = self._replayed_values.pop(binding.origin, None) or self.replay_cell(binding.origin, cause)[0]
@@ -230,7 +235,7 @@ class Runtime:
                 caller = str(dict.get(sys._getframe(1).f_globals, "__name__"))
                 if caller not in _CODE_GENERATORS and not is_library_import():
                     tracker.handle_code(arguments[0], has_separate_locals=not caller.startswith("IPython."))
-                    self._prepare_modules(tracker.imports | find_accessor_modules(tracker.attributes))
+                    self.prepare_modules(tracker.imports | find_accessor_modules(tracker.attributes))
 
         def prepare_fork() -> None:
             # A shell escape forks too, but its child runs no notebook code.

@@ -1,21 +1,23 @@
-"""Indexes that variables of different groups share: pandas Index objects and xarray index coordinates.
+"""Objects that variables of different groups share: indexes, and what xarray's attributes hold.
 
-Nearly every derived table or array shares its source's index, so indexes do not join groups. A record
-links each index to the earlier variable that it came from, and loading makes linked indexes one again.
-Their values are immutable. A cell that changes their metadata saves all of their holders again.
+Nearly every derived table or array shares its source's pandas Index, index coordinates and attribute
+values, so these "indexes" do not join groups. A record links each to the earlier variable that it came
+from, and loading makes linked indexes one again. A cell that changes one saves all of its holders again.
+xarray's array caches are linked in the same way, only to identify them (see lazy_arrays.py).
 """
 
-import operator
-from collections.abc import Iterable, Iterator
+import sys
+from collections.abc import Container, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from recell.formats.errors import SerializationError
 from recell.notebook.group_values import serialize_group
+from recell.notebook.lazy_arrays import is_array_cache
 from recell.notebook.records import Group, IndexLink, Variable
 from recell.notebook.state import Binding, IndexToken, State
 
 
-class _LiveIndex(NamedTuple):
+class LiveIndex(NamedTuple):
     value: Any
     token: IndexToken
     metadata: list[Any]
@@ -25,11 +27,11 @@ class SharedIndexes:
     """The indexes of the loaded variables, in the order in which the serializer meets them."""
 
     def __init__(self) -> None:
-        self._indexes: dict[tuple[Binding, str], list[_LiveIndex]] = {}
+        self._indexes: dict[tuple[Binding, str], list[LiveIndex]] = {}
 
     def add_variable(self, binding: Binding, name: str, indexes: list[Any]) -> None:
         self._indexes[binding, name] = [
-            _LiveIndex(index, binding.get_index_token(name, position), _list_metadata(index))
+            LiveIndex(index, binding.get_index_token(name, position), _list_metadata(index))
             for position, index in enumerate(indexes)
         ]
 
@@ -38,61 +40,71 @@ class SharedIndexes:
             key: items for key, items in self._indexes.items() if key[1] in values.get(key[0], ())
         }
 
-    def attach_loaded_value(
-        self, binding: Binding, name: str, value: object, namespace: dict[str, Any]
+    def attach_loaded_values(
+        self, binding: Binding, values: dict[str, Any], namespace: dict[str, Any]
     ) -> None:
-        """Make the newly loaded `value` share the indexes that loaded variables already have."""
-        if not can_hold_indexes(binding.group.variables[name]):
-            return
-        try:
-            serialized = serialize_group([value], namespace)
-        except SerializationError:
-            return
+        """Make the newly loaded `values` share the indexes that loaded variables already have."""
         originals = {item.token: item.value for items in self._indexes.values() for item in items}
-        replacements = {}
-        for position, index in enumerate(serialized.indexes):
-            original = originals.setdefault(binding.get_index_token(name, position), index)
-            if original is index or type(original) is not type(index):
+        replacements: dict[int, Any] = {}
+        containers: list[object] = [values]
+        for name, value in values.items():
+            if not can_hold_indexes(binding.group.variables[name]):
                 continue
-            if _is_pandas_index(index):
-                index.__dict__ = original.__dict__
-            else:
-                replacements[id(index)] = original
-        for container in serialized.objects.values() if replacements else ():
-            if type(container) is dict:
-                container.update(
-                    {
-                        key: replacements[id(item)]
-                        for key, item in container.items()
-                        if id(item) in replacements
-                    }
-                )
-        self.add_variable(binding, name, [replacements.get(id(index), index) for index in serialized.indexes])
+            try:
+                serialized = serialize_group([value], namespace)
+            except SerializationError:
+                continue
+            for position, index in enumerate(serialized.indexes):
+                original = originals.setdefault(binding.get_index_token(name, position), index)
+                if original is index or type(original) is not type(index) or is_array_cache(index):
+                    continue
+                if _is_instance(index, "pandas", "Index"):
+                    index.__dict__ = original.__dict__
+                else:
+                    replacements[id(index)] = original
+            containers += [*serialized.objects.values(), *serialized.borrowed.values(), serialized.indexes]
+            self.add_variable(
+                binding, name, [replacements.get(id(item), item) for item in serialized.indexes]
+            )
+        for container in containers if replacements else ():
+            _replace_items(container, replacements)
 
-    def find_mutated_indexes(self, state: State, read_names: Iterable[str]) -> list[IndexLink]:
-        """Return the indexes of `read_names` whose metadata changed since they were added."""
+    def find_changed_indexes(
+        self, state: State, read_names: Iterable[str], held_ids: Container[int]
+    ) -> list[IndexLink]:
+        """Return the indexes of `read_names` that were mutated, or that a variable now holds directly.
+
+        Such a variable holds the objects `held_ids`, and has to be in one group with all other holders.
+        """
         return [
             link
-            for link, item in self._iterate_indexes(state, read_names)
+            for link, item in self.iterate_indexes(state, read_names)
             if len(present := _list_metadata(item.value)) != len(item.metadata)
-            or not all(map(operator.is_, present, item.metadata))
+            or not all(map(_is_same, present, item.metadata))
+            or any(id(part) in held_ids for part in _list_mutable_parts(item.value))
         ]
 
     def link_groups(
-        self, groups: list[Group], indexes: dict[str, list[Any]], state: State, read_names: Iterable[str]
-    ) -> None:
-        """Set the `index_links` of the variables of `groups`, which a cell derived from `read_names`."""
-        sources = {id(item.value): link for link, item in self._iterate_indexes(state, read_names)}
+        self, groups: list[Group], indexes: dict[str, list[Any]], state: State, source_names: Iterable[str]
+    ) -> dict[IndexLink, Any]:
+        """Set the `index_links` of the variables of `groups`, which a cell derived from `source_names`.
+
+        A link leads to the first of those that has the index. Return every index by such a link.
+        """
+        sources: dict[int, tuple[IndexLink, Any]] = {}
+        for link, item in self.iterate_indexes(state, source_names):
+            sources.setdefault(id(item.value), (link, item.value))
         for name, variable in (item for group in groups for item in group.variables.items()):
             variable.index_links = {}
             for position, index in enumerate(indexes[name]):
                 if id(index) in sources:
-                    variable.index_links[position] = sources[id(index)]
+                    variable.index_links[position] = sources[id(index)][0]
                 else:
-                    sources[id(index)] = IndexLink(name, position, is_earlier=False)
+                    sources[id(index)] = IndexLink(name, position, is_earlier=False), index
+        return dict(sources.values())
 
-    def _iterate_indexes(self, state: State, names: Iterable[str]) -> Iterator[tuple[IndexLink, _LiveIndex]]:
-        for name in sorted(state.bindings.keys() & names):
+    def iterate_indexes(self, state: State, names: Iterable[str]) -> Iterator[tuple[IndexLink, LiveIndex]]:
+        for name in filter(state.bindings.__contains__, names):
             for position, item in enumerate(self._indexes.get((state.bindings[name], name), ())):
                 yield IndexLink(name, position, is_earlier=True), item
 
@@ -103,13 +115,32 @@ def can_hold_indexes(variable: Variable) -> bool:
     return not packages.isdisjoint({"pandas", "xarray"}) and "matplotlib" not in packages
 
 
-def _is_pandas_index(index: object) -> bool:
-    return not hasattr(type(index), "encoding")
+def _is_instance(value: object, package: str, class_name: str) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get(package), class_name, ()))
+
+
+def _is_same(first: object, second: object) -> bool:
+    return first is second or (type(first) is bytes is type(second) and first == second)
+
+
+def _replace_items(container: Any, replacements: dict[int, Any]) -> None:
+    if type(container) in (dict, list):
+        for key, item in list(container.items() if type(container) is dict else enumerate(container)):
+            if id(item) in replacements:
+                container[key] = replacements[id(item)]
+
+
+def _list_mutable_parts(index: Any) -> list[object]:
+    if _is_instance(index, "xarray", "IndexVariable"):
+        return [index._attrs, index._encoding]
+    return [] if _is_instance(index, "pandas", "Index") or is_array_cache(index) else [index]
 
 
 def _list_metadata(index: Any) -> list[Any]:
-    if _is_pandas_index(index):
+    if _is_instance(index, "pandas", "Index"):
         return [*index.names, getattr(vars(index).get("_data"), "_freq", None)]
-    return [
-        part for fields in (index._attrs, index._encoding) for item in (fields or {}).items() for part in item
-    ]
+    if _is_instance(index, "numpy", "ndarray"):
+        return [index.tobytes()]
+    from recell.fingerprint.adapters.xarray import list_attribute_parts
+
+    return [item for part in _list_mutable_parts(index) for item in list_attribute_parts(part) or ()]

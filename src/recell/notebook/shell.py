@@ -176,6 +176,13 @@ class TrackedShell(InteractiveShell):
             add_note(NoteKind.LOCATION)
         return super().run_line_magic(magic_name, line, _stack_depth + 1)
 
+    def get_local_scope(self, stack_depth: int) -> Any:
+        """Give %timeit no locals at the top level: it would copy each of them into the same namespace."""
+        scope = super().get_local_scope(stack_depth + 1)  # type: ignore[no-untyped-call]
+        return (
+            {} if scope is self.user_ns and sys._getframe(1).f_locals.get("magic_name") == "timeit" else scope
+        )
+
     async def run_code(self, *arguments: Any, **options: Any) -> Any:
         statements, self._magic_statements = self._statements[-1:], []
         del self._statements[-1:]

@@ -32,7 +32,7 @@ class Binding:
 
     def __post_init__(self) -> None:
         self.linked_tokens = {
-            (name, position): self._resolve_link(link)
+            (name, position): _resolve_link(link, self.origin)
             for name, variable in self.group.variables.items()
             for position, link in variable.index_links.items()
         }
@@ -40,26 +40,25 @@ class Binding:
     def get_index_token(self, name: str, position: int) -> IndexToken:
         return self.linked_tokens.get((name, position), (self.origin, name, position))
 
-    def _resolve_link(self, link: IndexLink) -> IndexToken:
-        source = self.origin.state.bindings.get(link.name) if link.is_earlier else None
-        return (
-            source.get_index_token(link.name, link.position)
-            if source
-            else (self.origin, link.name, link.position)
-        )
+
+def _resolve_link(link: IndexLink, origin: Origin) -> IndexToken:
+    source = origin.state.bindings.get(link.name) if link.is_earlier else None
+    return source.get_index_token(link.name, link.position) if source else (origin, link.name, link.position)
 
 
 @dataclass(frozen=True, eq=False)
 class State:
     """Immutable. `settings` has the process settings that differ from their defaults.
 
-    `setup_origins` has the cell of each action in `setup`.
+    `setup_origins` has the cell of each action in `setup`. `cached_arrays` has, for each filled array cache,
+    the cell that filled it and the digest of its data.
     """
 
     bindings: dict[str, Binding] = field(default_factory=dict)
     settings: dict[str, bytes] = field(default_factory=dict)
     setup: tuple[SetupAction, ...] = ()
     setup_origins: tuple[Origin, ...] = ()
+    cached_arrays: dict[IndexToken, tuple[Origin, bytes]] = field(default_factory=dict)
 
     def apply_record(self, record: CellRecord, origin: Origin) -> "State":
         """Return the state after the cell `origin`, whose changes `record` describes."""
@@ -71,7 +70,16 @@ class State:
             bindings.update(dict.fromkeys(group.variables, Binding(group, origin)))
         settings = {name: value for name, value in (self.settings | record.settings).items() if value}
         setup_origins = self.setup_origins + (origin,) * len(record.setup)
-        return State(bindings, settings, self.setup + tuple(record.setup), setup_origins)
+        cached_arrays = {
+            _resolve_link(link, origin): (origin, digest) for link, digest in record.cached_arrays
+        }
+        return State(
+            bindings,
+            settings,
+            self.setup + tuple(record.setup),
+            setup_origins,
+            cached_arrays | self.cached_arrays,
+        )
 
     def wait_until_saved(self, names: Iterable[str]) -> None:
         """Wait for the tasks whose Refs the variables `names` hold."""
@@ -126,6 +134,13 @@ class State:
             for key in candidates
             if key[0] in self.bindings and self.bindings[key[0]].get_index_token(*key) == token
         )
+
+    def list_cached_positions(self, name: str) -> list[int]:
+        """Return the positions of the filled array caches of the variable `name`."""
+        if (binding := self.bindings.get(name)) is None:
+            return []
+        positions = {token[2] for token in self.cached_arrays} | {key[1] for key in binding.linked_tokens}
+        return sorted(item for item in positions if binding.get_index_token(name, item) in self.cached_arrays)
 
     def hash_aliases(self, name: str) -> bytes:
         """Return the identity of the group of `name`, or b"" if it shares no object with another variable."""

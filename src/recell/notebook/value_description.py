@@ -143,7 +143,19 @@ def _holds_data(definition: object) -> bool:
 
 
 def _describe_unserializable(value: object, error: str) -> ValueDescription:
-    """Find what `value` reaches by following the garbage collector's references."""
+    objects, global_names = search_references(value)
+    variable = Variable(
+        os.urandom(DIGEST_SIZE),
+        _get_type_name(value),
+        error=error,
+        global_names=sorted(global_names),
+        modules=sorted({type(value).__module__} - {"__main__"}),
+    )
+    return ValueDescription(variable, objects | {id(value): value})
+
+
+def search_references(value: object) -> tuple[dict[int, object], set[str]]:
+    """Return the mutable objects, by id, and the globals that `value` reaches, as the collector sees it."""
     visited: dict[int, object] = {}
     global_names: set[str] = set()
     level: list[Any] = [value]
@@ -161,19 +173,12 @@ def _describe_unserializable(value: object, error: str) -> ValueDescription:
                 level.append(item.base)
             level += gc.get_referents(item)
         del level[MAX_SEARCHED_OBJECTS:]
-    variable = Variable(
-        os.urandom(DIGEST_SIZE),
-        _get_type_name(value),
-        error=error,
-        global_names=sorted(global_names),
-        modules=sorted({type(value).__module__} - {"__main__"}),
-    )
     objects = {
         key: item
         for key, item in visited.items()
         if type(item) not in _IMMUTABLE_TYPES and not _is_stateless_definition(item)
     }
-    return ValueDescription(variable, objects | {id(value): value})
+    return objects, global_names
 
 
 def _is_searched(item: Any) -> bool:

@@ -1,5 +1,6 @@
 """Finding the variables that a cell bound, mutated or deleted, by rehashing what it could reach."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -21,18 +22,22 @@ class VariableChanges:
 
     `mutated_bindings` are the earlier groups whose objects the cell changed or made part of new values.
     `mutated_names` are the variables whose earlier values it changed.
-    `inherited_names` is as in CellRecord.
+    `inherited_names` is as in CellRecord. `objects` has the mutable objects of every examined variable.
     """
 
     groups: list[Group] = field(default_factory=list)
     values: dict[str, Any] = field(default_factory=dict)
     indexes: dict[str, list[Any]] = field(default_factory=dict)
+    objects: dict[str, dict[int, object]] = field(default_factory=dict)
     trees: list[ContentTree] = field(default_factory=list)
     pickles: list[Buffer] = field(default_factory=list)
     deleted_names: list[str] = field(default_factory=list)
     mutated_bindings: set[Binding] = field(default_factory=set)
     mutated_names: set[str] = field(default_factory=set)
     inherited_names: list[str] = field(default_factory=list)
+
+    def collect_object_ids(self, names: Iterable[str]) -> set[int]:
+        return set().union(*(self.objects[name] for name in names))
 
     def add_group(self, members: dict[str, ValueDescription], namespace: dict[str, Any]) -> None:
         """Add the group of `members`, whose objects are in `values`."""
@@ -77,6 +82,7 @@ def capture_variables(
     for name in external_values:
         if descriptions[name].variable.error and name not in inherited:
             del descriptions[name]
+    changes.objects = {name: description.objects for name, description in descriptions.items()}
 
     def is_modified(name: str) -> bool:
         variable = descriptions[name].variable

@@ -1,6 +1,8 @@
 """Reducers for xarray, without caches, lock tokens, file manager ids or absolute paths."""
 
+import enum
 import os
+import types
 from typing import Any
 
 import numpy
@@ -9,6 +11,9 @@ from xarray.backends import locks
 from xarray.backends.common import AbstractDataStore
 from xarray.backends.file_manager import CachingFileManager
 
+import recell.fingerprint.adapters.xarray_cache  # noqa: F401  (registers a reducer)
+from recell.fingerprint.atoms import ATOM_ENCODERS, is_flat
+from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_file, reduce_path
 from recell.fingerprint.registry import (
@@ -44,13 +49,56 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
     fields.pop("_cache", None)
     if fields.get("_close") and _is_in_memory(value):
         fields["_close"] = None  # It leads to the file, which a loaded dataset no longer needs.
-    for name in fields.keys() & {"_attrs", "_encoding"}:
-        if fields[name] is not None and (is_index or not encoder.is_attribute_dict_shared(fields[name])):
-            metadata = dict(fields[name])
-            if name == "_encoding" and "source" in metadata:
-                metadata["source"] = reduce_path(metadata["source"])
-            fields[name] = Unaliased(metadata, is_borrowed=True) if metadata else None
+    for name in sorted(fields.keys() & {"_attrs", "_encoding"}):
+        if fields[name] is not None:
+            fields[name] = _reduce_metadata(fields[name], name == "_encoding", is_index, encoder)
     return reduce_with_state(value, (None, fields), Sharing.PRESERVED if is_index else Sharing.ALIASED)
+
+
+def _reduce_metadata(metadata: dict[Any, Any], is_encoding: bool, is_index: bool, encoder: Encoder) -> object:
+    findings = encoder.findings
+    is_shared = encoder.is_attribute_dict_shared(metadata)
+    if is_index and not encoder.has_encoded(metadata):
+        findings.borrowed[id(metadata)] = findings.objects.pop(id(metadata))
+    if encoder.context.namespace is not None and not is_flat(metadata.values()):
+        findings.indexes += _find_mutable_parts(metadata)
+    if is_shared:
+        return metadata
+    copy = dict(metadata)
+    if is_encoding and "source" in copy:
+        copy["source"] = reduce_path(copy["source"])
+    return Unaliased(copy, is_borrowed=True) if copy else None
+
+
+def list_attribute_parts(value: Any) -> list[Any] | None:
+    """Return the objects directly inside an attribute value, or None if nothing can change it."""
+    if isinstance(value, dict):
+        return [part for item in value.items() for part in item]
+    if isinstance(value, tuple):
+        return list(value) if any(list_attribute_parts(item) is not None for item in value) else None
+    if isinstance(value, list | set | bytearray):
+        return list(value)
+    if isinstance(value, numpy.ndarray):
+        return []
+    is_record = type(value) is types.SimpleNamespace or is_user_class(type(value))
+    return (
+        list_attribute_parts(getattr(value, "__dict__", None))
+        if is_record and not isinstance(value, enum.Enum)
+        else None
+    )
+
+
+def _find_mutable_parts(metadata: dict[Any, Any]) -> list[Any]:
+    found: dict[int, Any] = {}
+    for value in (pending := list(metadata.values())):
+        if (
+            type(value) not in ATOM_ENCODERS
+            and id(value) not in found
+            and (parts := list_attribute_parts(value)) is not None
+        ):
+            found[id(value)] = value
+            pending += parts
+    return list(found.values())
 
 
 def _is_in_memory(value: Any) -> bool:

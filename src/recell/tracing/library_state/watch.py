@@ -110,6 +110,10 @@ class LibraryWatch:
         """Return the packages whose modules, definitions or data the unaudited `package` holds."""
         return self._references.get(package, set())
 
+    def mark_opaque(self, packages: Iterable[str]) -> None:
+        """Declare that the state of `packages` can change unobserved, as it does in their own threads."""
+        self._opaque_packages.update(packages)
+
     def is_opaque(self, package: str) -> bool:
         """Return whether the watched `package` may have state that cannot be read, as in native code."""
         return not is_audited(package) and (

@@ -1,0 +1,52 @@
+"""The data that xarray keeps in memory after reading a whole variable of a dataset opened without chunks.
+
+While that data is unmodified, a notebook variable is encoded as if it had not been read. The kernel
+restores the cache separately (see notebook/lazy_arrays.py).
+"""
+
+from typing import Any
+
+from xarray.core.indexing import MemoryCachedArray, NumpyIndexingAdapter
+
+from recell.fingerprint.adapters.array_memory import ArrayUse, find_memory_owner, make_layout_key
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.registry import Reduction, make_call, reduce_with_state, register_reducer
+from recell.fingerprint.values import hash_value, serialize
+from recell.formats.content import get_digest
+from recell.formats.merkle import build_tree
+
+
+class CachedData(NumpyIndexingAdapter):
+    """An `array` that was read from the lazy `source`. Construction raises SerializationError."""
+
+    __slots__ = ("digest", "last_request", "source", "source_digest")
+
+    def __init__(self, array: Any, source: object) -> None:
+        super().__init__(array)  # type: ignore[no-untyped-call]
+        self.source, self.source_digest = source, hash_value(source)
+        self.digest = hash_array(array)
+        self.last_request: object = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return NumpyIndexingAdapter, (self.array,)
+
+    def equals_source(self) -> bool:
+        """Return whether neither the array nor the files behind `source` have changed."""
+        return hash_value(self.source) == self.source_digest and hash_array(self.array) == self.digest
+
+
+def hash_array(array: Any) -> bytes:
+    return get_digest(build_tree(serialize(array)).content)
+
+
+@register_reducer(MemoryCachedArray)
+def _reduce_cache(cache: Any, encoder: Encoder) -> Reduction:
+    encoder.findings.indexes.append(cache)
+    data = cache.array
+    if type(data) is CachedData and encoder.context.namespace is not None and data.equals_source():
+        use, owner = ArrayUse(data.array, False), find_memory_owner(data.array)
+        encoder.findings.arrays.append(use)
+        encoder.findings.borrowed[id(owner)] = owner
+        is_shared = make_layout_key(use) in encoder.context.array_layouts
+        data = make_call(CachedData, data.array, data.source) if is_shared else data.source
+    return reduce_with_state(cache, (None, {"array": data}))

@@ -1,0 +1,150 @@
+"""Threads and asyncio tasks that outlive their cell, and can change variables while later cells run."""
+
+import builtins
+import sys
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from types import FrameType
+from typing import Any
+
+from recell.fingerprint.code_analysis import analyze_code
+from recell.fingerprint.modules import is_local_module
+from recell.notebook.live_variables import is_tracked_name
+from recell.notebook.records import Variable
+from recell.notebook.state import State
+from recell.notebook.value_description import search_references
+from recell.notebook.variable_capture import VariableChanges
+from recell.tracing.library_state.packages import ENGINE_PACKAGES, get_package
+
+# Every cell depends on this setting. No cell that started while it was set is reused.
+BACKGROUND_WORK = "background work"
+
+_SCHEDULING_PACKAGES = ENGINE_PACKAGES - {"__main__", "asyncio", "importlib"}
+_CODE_TYPE_NAMES = frozenset({"builtin_function_or_method", "function", "module", "type"})
+
+
+@dataclass
+class BackgroundJob:
+    """`objects` has what the job holds, by id. Its code is from `modules`, and names `global_names`."""
+
+    description: str
+    objects: dict[int, object] = field(default_factory=dict)
+    global_names: set[str] = field(default_factory=set)
+    modules: set[str] = field(default_factory=set)
+
+
+class BackgroundWork:
+    """There is one per process. The threads that exist at construction are the engine's.
+
+    The jobs that were running when the last cell ended are `descriptions`. They can reach the variables
+    `exposed_names` and the data of `local_modules`.
+    """
+
+    def __init__(self) -> None:
+        self.descriptions: list[str] = []
+        self.exposed_names: set[str] = set()
+        self.local_modules: set[str] = set()
+        self._known_descriptions: set[str] = set()
+        self._engine_threads = set(threading.enumerate())
+
+    def list_jobs(self) -> list[BackgroundJob]:
+        threads = [
+            thread
+            for thread in threading.enumerate()
+            if thread not in self._engine_threads and not thread.name.startswith(("recell-", "coordinator"))
+        ]
+        top_frames = sys._current_frames() if threads else {}
+        candidates = [
+            (f"the thread {thread.name}", thread, list(_iterate_frames(top_frames.get(thread.ident or 0))))
+            for thread in threads
+        ] + [
+            (f"the asyncio task {task.get_name()}", task.get_coro(), task.get_stack())
+            for task in _list_tasks()
+        ]
+        return [
+            _describe_job(description, root, frames)
+            for description, root, frames in candidates
+            if _find_entry_package(frames) not in _SCHEDULING_PACKAGES
+        ]
+
+    def capture_jobs(self, jobs: list[BackgroundJob], changes: VariableChanges, state: State) -> list[str]:
+        """Remember the `jobs` that can change a variable, and return why the cell is volatile, if it is."""
+        reasons = [f"overlapped with {description}" for description in self.descriptions]
+        earlier_descriptions, self._known_descriptions = (
+            self._known_descriptions,
+            {job.description for job in jobs},
+        )
+        self.descriptions, self.exposed_names, self.local_modules = [], set(), set()
+        variables = state.get_variables() if jobs else {}
+        variables.update(item for group in changes.groups for item in group.variables.items())
+        for job in jobs:
+            # A value that cannot be saved counts as changed by every use anyway.
+            names = {
+                name
+                for name, objects in changes.objects.items()
+                if name in variables
+                and not variables[name].error
+                and not objects.keys().isdisjoint(job.objects)
+            }
+            names.update(_find_data_globals(job.global_names, variables))
+            if (local_modules := set(filter(is_local_module, job.modules))) or names:
+                self.descriptions.append(job.description)
+                self.exposed_names |= names
+                self.local_modules |= local_modules
+            is_new = "__main__" in job.modules and job.description not in earlier_descriptions
+            if not reasons and (local_modules or names or is_new):
+                reasons.append(f"left {job.description} running")
+        return reasons
+
+
+def _find_data_globals(names: set[str], variables: dict[str, Variable]) -> Iterator[str]:
+    """Yield the globals that code with `names` can rebind or mutate."""
+    for name in (closure := list(names)):
+        if (variable := variables.get(name)) is None:
+            if is_tracked_name(name) and name.isidentifier() and not hasattr(builtins, name):
+                yield name
+            continue
+        closure += set(variable.global_names) - set(closure)
+        if not (variable.error or variable.is_definition or variable.type_name in _CODE_TYPE_NAMES):
+            yield name
+
+
+def _list_tasks() -> set[Any]:
+    asyncio = sys.modules["asyncio"]
+    loop = asyncio._get_running_loop() or getattr(
+        sys.modules["IPython.core.async_helpers"], "_asyncio_event_loop", None
+    )
+    return asyncio.all_tasks(loop) if loop else set()
+
+
+def _iterate_frames(frame: FrameType | None) -> Iterator[FrameType]:
+    """Yield the outermost frame first."""
+    frames = []
+    while frame is not None:
+        frames.append(frame)
+        frame = frame.f_back
+    return reversed(frames)
+
+
+def _get_module_name(frame: FrameType) -> str:
+    return str(dict.get(frame.f_globals, "__name__"))
+
+
+def _find_entry_package(frames: list[FrameType]) -> str:
+    packages = (get_package(_get_module_name(frame)) for frame in frames)
+    return next((package for package in packages if package not in sys.stdlib_module_names), "")
+
+
+def _describe_job(description: str, root: object, frames: list[FrameType]) -> BackgroundJob:
+    local_values = [value for frame in frames for value in list(frame.f_locals.values())]
+    job = BackgroundJob(
+        description, *search_references([root, *local_values]), set(map(_get_module_name, frames))
+    )
+    job.modules.update(
+        str(getattr(getattr(root, name, None), "__module__", "builtins")) for name in ("_target", "function")
+    )
+    for frame in frames:
+        if _get_module_name(frame) == "__main__":
+            job.global_names |= analyze_code(frame.f_code).global_names
+    return job

@@ -11,13 +11,14 @@ def main() -> None:
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
 
     from recell.formats.cyclic_gc import pause_cyclic_gc
+    from recell.formats.frame_stack import call_with_large_stack
 
     with pause_cyclic_gc():
         from recell.cli.main import main as run_command
 
         if subcommand == "run":
             import recell.cli.commands.run  # noqa: F401
-    run_command()
+    call_with_large_stack(run_command)
 
 
 def _find_subcommand(arguments: list[str]) -> str:

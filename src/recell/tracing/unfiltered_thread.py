@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
+from recell.formats.frame_stack import call_with_large_stack
 from recell.tracing.scope import suspend_tracing
 
 T = TypeVar("T")
@@ -32,6 +33,6 @@ def call_unfiltered(function: Callable[..., T], *arguments: Any) -> T:
     if (executor := _executors_by_process_id.pop(process_id, None)) is None:
         return call_untraced()
     try:
-        return executor.submit(call_untraced).result()
+        return executor.submit(call_with_large_stack, call_untraced).result()
     finally:
         _executors_by_process_id[process_id] = executor

@@ -1,9 +1,11 @@
 """A replay engine for notebooks whose cells fan out large distributed computations."""
 
-import importlib
-from typing import TYPE_CHECKING, Any
+# `recell run` imports this module twice, so it avoids even the import of `typing`.
+TYPE_CHECKING = False
 
 if TYPE_CHECKING:
+    from typing import Any
+
     from recell.client.dask.scheduler import dask_get as dask_get
     from recell.client.executor import Executor as Executor
     from recell.client.failures import TaskError as TaskError
@@ -37,9 +39,11 @@ _MODULES = {
 __all__ = list(_MODULES)
 
 
-def __getattr__(name: str) -> Any:
+def __getattr__(name: str) -> "Any":
     if name not in _MODULES:
         raise AttributeError(f"module 'recell' has no attribute {name!r}")
+    import importlib
+
     return getattr(importlib.import_module(f"recell.{_MODULES[name]}"), name)
 
 

@@ -36,6 +36,8 @@ class EncodingContext(msgspec.Struct):
     digests: dict[int, tuple[Digest, set[str], object]] = {}
     probes: dict[int, tuple[bool, object]] = {}
     scopes: dict[int, object] = {}
+    # The reference of each bare `object()` that is a global of a library.
+    library_sentinels: dict[object, Any] | None = None
 
     def copy(self) -> "EncodingContext":
         return msgspec.structs.replace(

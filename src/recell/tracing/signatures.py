@@ -2,11 +2,11 @@
 
 import contextlib
 import os
-import subprocess
 import sys
 import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from subprocess import DEVNULL, PIPE, Popen
 
 from recell.formats.batches import split_by_length
 from recell.formats.trace import Observation, ObservationKind
@@ -50,12 +50,16 @@ def skip_untouched_files(
             unproven.append(item)
     is_small = len(paths) <= _SAMPLE_SIZE
     signatures = _read_signatures(paths) if is_small else call_unfiltered(_read_signatures_in_parallel, paths)
+    if signatures == b"".join([item.signature for item in files]):
+        return unproven
     return unproven + [
-        item for item, present in zip(files, signatures, strict=True) if item.signature != present
+        item
+        for item, present in zip(files, split_by_length(signatures, len(_NO_SIGNATURE)), strict=True)
+        if item.signature != present
     ]
 
 
-def _read_signatures_in_parallel(paths: list[str]) -> list[bytes]:
+def _read_signatures_in_parallel(paths: list[str]) -> bytes:
     """A slow file system gets threads. A fast one is bound by the interpreter, and gets processes."""
     start_time = time.monotonic()
     signatures, remaining = _read_signatures(paths[:_SAMPLE_SIZE]), paths[_SAMPLE_SIZE:]
@@ -68,23 +72,25 @@ def _read_signatures_in_parallel(paths: list[str]) -> list[bytes]:
             parts = list(pool.map(_read_signatures_in_subprocess, batches))
     else:
         parts = [_read_signatures(remaining)]
-    return sum(parts, signatures)
+    return b"".join([signatures, *parts])
 
 
-def _read_signatures_in_subprocess(paths: list[str]) -> list[bytes]:
-    command, output = [sys.executable, "-I", "-S", "-c", _STAT_PROGRAM], b""
-    with contextlib.suppress(OSError):
-        output = subprocess.run(command, input=os.fsencode("\0".join(paths)), capture_output=True).stdout
-    if len(output) != len(paths) * len(_NO_SIGNATURE):  # For example, the process limit was reached.
-        return _read_signatures(paths)
-    return split_by_length(output, len(_NO_SIGNATURE))
+def _read_signatures_in_subprocess(paths: list[str]) -> bytes:
+    command, signatures = [sys.executable, "-I", "-S", "-c", _STAT_PROGRAM], b""
+    with contextlib.suppress(OSError), Popen(command, stdin=PIPE, stdout=PIPE, stderr=DEVNULL) as process:
+        assert process.stdin and process.stdout
+        with process.stdin:  # `communicate` writes only 4 KiB at a time.
+            process.stdin.write(os.fsencode("\0".join(paths)))
+        signatures = process.stdout.read()
+    # The program may have failed to start, for example at the process limit.
+    return signatures if len(signatures) == len(paths) * len(_NO_SIGNATURE) else _read_signatures(paths)
 
 
-def _read_signatures(paths: list[str]) -> list[bytes]:
+def _read_signatures(paths: list[str]) -> bytes:
     signatures = []
     for path in paths:
         try:
             signatures.append(get_signature(os.stat(path)))
         except OSError:
             signatures.append(_NO_SIGNATURE)
-    return signatures
+    return b"".join(signatures)

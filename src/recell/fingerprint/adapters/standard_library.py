@@ -87,23 +87,22 @@ _sentinels: dict[object, Reference | None] = {}
 @register_reducer(object)
 def _reduce_sentinel(value: object, encoder: Encoder) -> Reduction | Reference:
     """A bare `object()` matters only by identity, so a library's must be restored by reference."""
-    if reference := _find_library_global(value, sorted(encoder.findings.modules)):
-        return reference
     if value not in _sentinels:
-        # A module enters `sys.modules` again when its import ends, so the defining one comes first.
-        _sentinels[value] = _find_library_global(value, list(sys.modules))
+        if encoder.context.library_sentinels is None:
+            encoder.context.library_sentinels = _find_library_sentinels()
+        _sentinels[value] = encoder.context.library_sentinels.get(value)
     return _sentinels[value] or Reduction(object, ())
 
 
-def _find_library_global(value: object, module_names: list[str]) -> Reference | None:
-    references = (
-        Reference(module_name, name)
-        for module_name in module_names
-        if type(module := sys.modules.get(module_name)) is types.ModuleType
-        for name, candidate in vars(module).copy().items()
-        if candidate is value and module_name != "builtins" and not is_user_module(module_name)
-    )
-    return next(references, None)
+def _find_library_sentinels() -> dict[object, Reference]:
+    # A module enters `sys.modules` again when its import ends, so the defining one comes first.
+    return {
+        value: Reference(module_name, name)
+        for module_name, module in reversed(sys.modules.copy().items())
+        if type(module) is types.ModuleType
+        for name, value in reversed(vars(module).copy().items())
+        if type(value) is object and module_name != "builtins" and not is_user_module(module_name)
+    }
 
 
 @register_reducer(BaseException, subclasses=True)

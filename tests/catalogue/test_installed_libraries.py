@@ -26,7 +26,8 @@ LOOKUPS = {
     ),
 }
 STATEFUL_LIBRARY = """
-import functools, itertools
+import functools, itertools, numpy
+def extend_numpy(): numpy.typecodes['Float'] += '!'; return numpy.typecodes['Float']
 factors, counter = [], itertools.count()
 class Model:
     _offset = 0
@@ -41,6 +42,8 @@ STATE_CHANGES = {
     "imported by name": "return __import__('STATEFUL'.lower()).calibrate()",
     "class attribute": "xr.Dataset.seen = getattr(xr.Dataset, 'seen', 0) + 1; return xr.Dataset.seen",
     "class of a value": "cls = type(xr.Dataset().coords); cls.seen = hasattr(cls, 'seen'); return cls.seen",
+    "class under an alias": "Table.seen = hasattr(Table, 'seen'); return Table.seen",
+    "through another library": "return stateful.extend_numpy()",
     "audited container": "np.typecodes['All'] += '!'; return np.typecodes['All']",
     "registry": "names = csv.list_dialects(); csv.register_dialect('semicolon', delimiter=';'); return names",
     "native setting": "return csv.field_size_limit(csv.field_size_limit() + 1)",
@@ -168,12 +171,27 @@ def test_s14_compiled_library_reads_variables_and_keeps_state(tmp_path, site_dir
 
 def test_library_state_does_not_reach_later_tasks(tmp_path, site_directory, private_cluster):
     install_library(site_directory, "stateful", "1.0", STATEFUL_LIBRARY)
-    script = "import calendar, csv, os, recell, stateful, numpy as np, xarray as xr\n"
+    script = "import calendar, csv, os, recell, stateful, numpy as np, xarray as xr\nTable = xr.Dataset\n"
     for name, body in STATE_CHANGES.items():
         script += f"def change(_): {body}\n"
         script += "results = recell.task(change).map(range(4)).result()\n"
         script += f"if results != results[:1] * 4: print({name!r}, results)\n"
     assert run_script(Project(tmp_path), script) == ""
+
+
+def test_preloaded_patching_import_reaches_only_its_own_tasks(tmp_path, site_directory, private_cluster):
+    install_library(site_directory, "patcher", "1.0", "import numpy\nnumpy.pi = 3")
+    install_library(site_directory, "formatter", "1.0", "import numpy\nnumpy.set_printoptions(precision=1)")
+    script = """
+        import recell
+        def use_patcher(_): import patcher, numpy; return str(numpy.array([numpy.pi]))
+        def use_formatter(_): import formatter, numpy; return str(numpy.array([numpy.pi]))
+        def use_numpy(_): import numpy; return str(numpy.array([numpy.pi]))
+        for index, function in enumerate([use_patcher, use_numpy, use_formatter, use_numpy, use_patcher]):
+            print(recell.task(function).submit(index).result())
+    """
+    expected = ["[3]", "[3.14159265]", "[3.1]", "[3.14159265]", "[3]"]
+    assert run_script(Project(tmp_path), script).split() == expected
 
 
 def test_tasks_that_change_no_library_state_share_a_process(tmp_path, site_directory, private_cluster):

@@ -147,12 +147,14 @@ class Started(_Message):
 class BatchFinished(_Message):
     """If `is_exiting`, the process is not reusable, and `imported_modules` are worth preloading.
 
-    It ran no task if its libraries read `outdated_variables` with other values than the group has.
+    It ran no task if its libraries read `outdated_variables` with other values than the group has, or were
+    changed by the import of `foreign_patches`, which the group does not use.
     """
 
     is_exiting: bool
     imported_modules: list[str]
     outdated_variables: list[str]
+    foreign_patches: list[str]
 
 
 class SetBlocked(_Message):

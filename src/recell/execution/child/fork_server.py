@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import gc
 import importlib
+import itertools
 import os
 import select
 import shutil
@@ -18,7 +19,9 @@ import msgspec
 
 from recell.execution.child import channel
 from recell.execution.child.libraries import cache_library_states
+from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import TaskLoop
+from recell.tracing.library_state.packages import get_package
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
 
@@ -128,10 +131,14 @@ class ForkServer:
 
 
 def _import_modules(modules: list[str]) -> None:
-    for name in modules:
-        # A task that needs the module repeats the import and reports the error.
-        with contextlib.suppress(Exception, SystemExit):
-            importlib.import_module(name)
+    for package, names in itertools.groupby(
+        (name for name in modules if name not in sys.modules), get_package
+    ):
+        with watch_import(package):
+            for name in names:
+                # A task that needs the module repeats the import and reports the error.
+                with contextlib.suppress(Exception, SystemExit):
+                    importlib.import_module(name)
     if plugins := sys.modules.get("xarray.backends.plugins"):
         with contextlib.suppress(Exception):
             plugins.list_engines()  # Scans every installed distribution once per process.

@@ -13,7 +13,7 @@ from typing import Any
 from recell.execution.child.dict_snapshot import DictSnapshot
 from recell.fingerprint.code import decoded_code
 from recell.fingerprint.code_analysis import analyze_code, iterate_code
-from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.modules import ModuleSnapshot, is_user_module
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import get_attribute_dict
 from recell.tracing.library_state.packages import IGNORED_DATA, get_package, is_audited
@@ -31,13 +31,13 @@ _REFLECTION_NAMES = frozenset(
 _LOOKUP_NAMES = frozenset({"type", "getattr", "__class__", "__bases__", "__mro__", "__func__"})
 _IMMUTABLE_TYPE_FLAG = 1 << 8
 
-_watch = LibraryWatch()
+library_watch = LibraryWatch()
 
 
 def watch_loaded_libraries() -> None:
     """Record the state of the unaudited libraries. Processes forked from this one inherit the record."""
     packages = {name for name in list(sys.modules) if "." not in name and not is_audited(name)}
-    _watch.add_packages(name for name in packages if not is_user_module(name))
+    library_watch.add_packages(name for name in packages if not is_user_module(name))
 
 
 class LibraryChanges:
@@ -56,12 +56,23 @@ class LibraryChanges:
                     nested.co_names,
                     (item for item in nested.co_consts if "getattr" in nested.co_names and type(item) is str),
                 )
+        # A global may hold a library's class or function under another name.
+        scopes = (vars(module) for module in list(sys.modules.values()) if type(module) is ModuleSnapshot)
+        for value in (value for scope in scopes for value in scope.values() if _is_definition(value)):
+            self._names.update(getattr(value, "__qualname__", "").split("."))
         for name in {*module_names, *map(get_package, module_names)}.intersection(sys.modules):
             self._add_namespace(sys.modules[name], name)
+            for value in list(get_attribute_dict(sys.modules[name]).values()) if assigns_attributes else ():
+                if issubclass(type(value), type) and value.__module__ == name:  # It may be an argument.
+                    self._namespaces[id(value)] = get_attribute_dict(value)
+        # A function of an unaudited library may configure any library that it uses.
+        self._whole_packages |= find_usage(
+            frozenset(name for name in module_names if not is_audited(get_package(name)))
+        ).packages
         if self._names & _REFLECTION_NAMES or (assigns_attributes and self._names & _LOOKUP_NAMES):
             self._whole_packages.update(find_usage(frozenset(module_names)).packages)
             self._whole_packages.update(map(get_package, module_names))
-        _watch.add_packages(self._whole_packages)
+        library_watch.add_packages(self._whole_packages)
         self._snapshot = DictSnapshot(self._namespaces.values())
         self._module_names = set(sys.modules)
         self._module_count = len(sys.modules)
@@ -76,7 +87,9 @@ class LibraryChanges:
                 return True
         if self._calls_setter or self._snapshot.has_changed():
             return True
-        return bool(compared and (any(map(_watch.is_opaque, compared)) or _watch.find_changes(compared)))
+        return bool(
+            compared and (any(map(library_watch.is_opaque, compared)) or library_watch.find_changes(compared))
+        )
 
     def _add_namespace(self, owner: object, module_name: str) -> None:
         attributes = get_attribute_dict(owner)

@@ -2,12 +2,11 @@
 
 import _thread
 import contextlib
-import ctypes
 import posix
 import sys
 import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from recell.execution.child.libraries import GroupLibraries
@@ -17,7 +16,7 @@ from recell.fingerprint.code import decoded_code
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.packages import get_package
 from recell.tracing.scope import suspend_tracing
-from recell.tracing.seccomp.syscalls import AT_EMPTY_PATH, AT_FDCWD
+from recell.tracing.seccomp.untraced_status import get_untraced_status
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
@@ -32,10 +31,6 @@ _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     "matplotlib": lambda matplotlib: list(dict.values(matplotlib.rcParams)),
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
 }
-
-_statx = getattr(ctypes.PyDLL(None), "statx", None)
-_statx_buffer = ctypes.create_string_buffer(256)
-_STATX_INO = 0x100
 
 
 class ProcessState:
@@ -94,14 +89,9 @@ class ProcessState:
             packages |= {"os", "decimal", "locale"}
         if packages - sys.stdlib_module_names - {"numpy", "scipy"}:
             packages.add("matplotlib")  # pandas and xarray draw without depending on it.
-        readers: list[tuple[Callable[[Any], object], object]] = []
-        for name in _SETTINGS_READERS.keys() & sys.modules.keys():
-            # Another version of the library may keep its settings elsewhere.
-            with contextlib.suppress(AttributeError):
-                if get_package(name) in packages:
-                    _SETTINGS_READERS[name](sys.modules[name])
-                    readers.append((_SETTINGS_READERS[name], sys.modules[name]))
-        return readers
+        return list(
+            _find_readers(name for name in _SETTINGS_READERS if get_package(name) in packages).values()
+        )
 
     def _read_settings(self) -> list[object]:
         settings = [_identify_working_directory(), sys.path, sys.stdout, sys.stderr, _count_threads()]
@@ -110,11 +100,26 @@ class ProcessState:
         return settings
 
 
+def read_library_options() -> dict[str, object]:
+    """Return a copy of the options of each loaded library. Dask's grow as its subpackages are imported."""
+    names = (
+        name for name in _SETTINGS_READERS if name not in sys.stdlib_module_names and name != "dask.config"
+    )
+    return {name: _copy_containers(read(module)) for name, (read, module) in _find_readers(names).items()}
+
+
+def _find_readers(module_names: Iterable[str]) -> dict[str, tuple[Callable[[Any], object], object]]:
+    readers: dict[str, tuple[Callable[[Any], object], object]] = {}
+    for name in sys.modules.keys() & module_names:
+        with contextlib.suppress(AttributeError):  # This version of the library keeps its settings elsewhere.
+            _SETTINGS_READERS[name](sys.modules[name])
+            readers[name] = (_SETTINGS_READERS[name], sys.modules[name])
+    return readers
+
+
 def _identify_working_directory() -> object:
-    """Unlike `getcwd`, a `statx` with AT_EMPTY_PATH needs no round trip to the tracing supervisor."""
-    if _statx is None or _statx(AT_FDCWD, b"", AT_EMPTY_PATH, _STATX_INO, _statx_buffer):
-        return posix.getcwd()
-    return _statx_buffer[32:40], _statx_buffer[136:144]  # stx_ino, stx_dev_major and stx_dev_minor
+    status = get_untraced_status("")
+    return status.st_dev, status.st_ino
 
 
 def _read_umask() -> int:

@@ -17,6 +17,7 @@ from recell.execution.child.file_references import observe_file_references
 from recell.execution.child.file_retention import list_open_files, release_files
 from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.output import OutputCapture
+from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import (
     ProcessState,
 )
@@ -71,6 +72,7 @@ class TaskLoop:
         self._initial_files = list_open_files()
         self._is_reusable = True
         self._outdated_variables: list[str] = []
+        self._foreign_patches: list[str] = []
         self._random_state = RandomState()
         set_process_store_factory(lambda: self._store)
 
@@ -87,7 +89,10 @@ class TaskLoop:
                 self._write_record(self._run_task(arguments))
             self._store.send_message(
                 channel.BatchFinished(
-                    not self._is_reusable, self._list_new_libraries(), self._outdated_variables
+                    not self._is_reusable,
+                    self._list_new_libraries(),
+                    self._outdated_variables,
+                    self._foreign_patches,
                 )
             )
 
@@ -101,6 +106,8 @@ class TaskLoop:
             apply_view(group.view)
             sys.path[:] = [group.view.directory, *self._library_path]
             set_file_resolver(ViewFileResolver(group.view, FileDigests(self._store)))
+        self._foreign_patches = list_foreign_patches(group.preload_modules)
+        self._is_reusable &= not self._foreign_patches
         self._state = ProcessState(group)
 
     def _run_task(self, arguments: Sequence[Argument]) -> TaskRecord:

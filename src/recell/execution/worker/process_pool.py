@@ -3,17 +3,23 @@
 import logging
 import signal
 from collections import Counter
+from typing import NamedTuple
 
 from recell.execution.messages import TaskGroup
 from recell.execution.protocol import GroupId
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.task_process import TaskProcess
-from recell.formats.trace import View
+from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES, get_package
 
 MAX_INACTIVE_FORK_SERVERS = 3
 
-# The variables in which a fork server's environment differs from the worker's. None unsets one.
-_Overrides = frozenset[tuple[str, str | None]]
+
+class _ServerKey(NamedTuple):
+    """How a fork server's `variables` differ from the worker's (None unsets one), and its `packages`."""
+
+    variables: frozenset[tuple[str, str | None]] = frozenset()
+    packages: frozenset[str] = frozenset()
+
 
 _logger = logging.getLogger(__name__)
 
@@ -22,7 +28,7 @@ class ProcessPool:
     """A process that a task made unusable is replaced by a fresh fork. Its imports are preloaded first.
 
     Libraries read environment variables while they are imported. Clients that differ in such a variable
-    get separate fork servers.
+    get separate fork servers. So do groups with different libraries, once one library has patched another.
     """
 
     def __init__(
@@ -32,8 +38,9 @@ class ProcessPool:
         self._scratch_directory = scratch_directory
         self._environ = environ
         self._variable_names: set[str] = set()
-        self._overrides: _Overrides = frozenset()
-        self._inactive: dict[_Overrides, ForkClient] = {}
+        self._patching_packages: set[str] = set()
+        self._key = _ServerKey()
+        self._inactive: dict[_ServerKey, ForkClient] = {}
         self._counters = counters
         self._fork_client = self._start_fork_client()
         self._replaced: list[ForkClient] = []
@@ -43,7 +50,7 @@ class ProcessPool:
     def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
         """Return a process that has imported the modules of `group`. It may still be starting."""
         modules = group.preload_modules
-        self._select_fork_server(group.view)
+        self._select_fork_server(group)
         self._preload_modules(modules)
         required = self._fork_client.modules.intersection(modules)
         while self._idle:
@@ -60,7 +67,12 @@ class ProcessPool:
             return
         process.close()
         self._variable_names.update(process.outdated_variables)
-        self._preload_modules(process.imported_modules)
+        self._patching_packages.update(process.foreign_patches)
+        if process.foreign_patches and process.fork_client not in self._replaced:
+            self.replace_fork_server()
+        self._preload_modules(
+            [name for name in process.imported_modules if get_package(name) not in self._patching_packages]
+        )
         for outdated in [
             idle for idle in self._idle if idle.preloaded_modules is not self._fork_client.modules
         ]:
@@ -88,23 +100,25 @@ class ProcessPool:
         for client in (*self._replaced, *self._inactive.values(), self._fork_client):
             client.close()
 
-    def _select_fork_server(self, view: View) -> None:
+    def _select_fork_server(self, group: TaskGroup) -> None:
+        view = group.view
         values = {
             name: view.replaced_variables.get(name, view.environ.get(name)) for name in self._variable_names
         }
         overrides = frozenset(item for item in values.items() if item[1] != self._environ.get(item[0]))
-        if overrides == self._overrides:
+        packages = map(get_package, group.preload_modules if self._patching_packages else ())
+        key = _ServerKey(overrides, frozenset(packages) - SELF_CONTAINED_PACKAGES)
+        if key == self._key:
             return
         while self._idle:
             self._idle.pop().close()
-        self._inactive[self._overrides], self._overrides = self._fork_client, overrides
-        is_running = overrides in self._inactive
-        self._fork_client = self._inactive.pop(overrides) if is_running else self._start_fork_client()
+        self._inactive[self._key], self._key = self._fork_client, key
+        self._fork_client = self._inactive.pop(key) if key in self._inactive else self._start_fork_client()
         if len(self._inactive) > MAX_INACTIVE_FORK_SERVERS:
             self._replaced.append(self._inactive.pop(next(iter(self._inactive))))
 
     def _start_fork_client(self) -> ForkClient:
-        variables = {**self._environ, **dict(self._overrides)}
+        variables = {**self._environ, **dict(self._key.variables)}
         environ = {name: value for name, value in variables.items() if value is not None}
         return ForkClient(self._slot_count, self._scratch_directory, environ)
 

@@ -44,6 +44,7 @@ class TaskProcess:
         self.preloaded_modules = fork_client.modules
         self.imported_modules: list[str] = []
         self.outdated_variables: list[str] = []
+        self.foreign_patches: list[str] = []
         self.group_id: GroupId = b""
         self.is_reusable = True
         self.has_died = False
@@ -165,6 +166,7 @@ class TaskProcess:
             self.is_reusable &= not message.is_exiting
             self.imported_modules = message.imported_modules
             self.outdated_variables = message.outdated_variables
+            self.foreign_patches = message.foreign_patches
             self._set_idle()
         elif self._listener is None:
             raise ConnectionAbortedError("the process sent a request between batches")

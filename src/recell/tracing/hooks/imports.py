@@ -6,6 +6,7 @@ Unfiltered, every import would depend on the listing of the notebook's directory
 import contextlib
 import functools
 import os
+import posix
 import sys
 from typing import Any
 
@@ -14,6 +15,7 @@ from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.paths import NOTEBOOK_ROOT
 from recell.tracing.scope import add_note, is_recording, resume_tracing, state
+from recell.tracing.seccomp.untraced_status import get_untraced_status
 
 _IMPORT_MODULES = frozenset(
     {
@@ -36,6 +38,12 @@ def install_import_hooks() -> None:
     wrap_function("inspect", "getsourcefile", call_untraced)
     wrap_function("inspect", "getmodule", call_untraced)
     sys.path_hooks[-1] = functools.partial(call_untraced, sys.path_hooks[-1])
+    vars(sys.modules["_frozen_importlib_external"])["_path_stat"] = _get_module_status
+
+
+def _get_module_status(path: str) -> object:
+    """A local module may be a staged file, which only the supervisor finds."""
+    return get_untraced_status(path) if f"{path}/".startswith(get_library_prefixes()) else posix.stat(path)
 
 
 def _find_module(original: Function, finder: Any, name: str, target: Any = None) -> Any:
@@ -76,4 +84,4 @@ def _mark_as_derived(path: str) -> None:
 
 
 def _is_local(path: str) -> bool:
-    return not os.path.join(path, "").startswith(get_library_prefixes())
+    return not f"{path}/".startswith(get_library_prefixes())

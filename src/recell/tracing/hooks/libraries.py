@@ -5,7 +5,7 @@ import threading
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
-from recell.tracing.access_log import NoteKind
+from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.file_states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_function
@@ -98,6 +98,14 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
     path = manager._args[0] if manager._args else None
     is_writable = manager._mode in ("w", "a", "r+")
     if isinstance(path, str | os.PathLike) and "://" not in str(path) and not is_writable:
+        # An input is checked again when the work ends, so each handle is examined once per observation.
+        marker = Note(NoteKind.READ, os.fspath(path), f"handle {hash(manager._key)}")
+        if is_recording():
+            if is_cached and marker in state.sent_notes:
+                return file, is_cached
+            state.sent_notes.add(marker)
+        elif is_cached:
+            return file, is_cached
         with suspend_tracing():
             status = get_status(os.fspath(path))
         signature = get_signature(status) if status else b""
@@ -108,7 +116,7 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
                 for key in _opened_signatures.keys() - set(manager._cache):
                     _opened_signatures.pop(key, None)
             _opened_signatures[manager._key] = signature
-        elif is_recording():
+        else:
             record_read(path)
             if _opened_signatures.setdefault(manager._key, signature) != signature:
                 mark_volatile(f"read {path} through a handle that was opened before the file changed")

@@ -76,7 +76,7 @@ def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
     is_ancestor = os.path.basename(given_path) in (".", "..")
     if is_ancestor:
         add_note(NoteKind.WORKING_DIRECTORY)
-    elif _is_relative_to_notebook():
+    elif (state.view and path == f"{state.view.directory}/{given_path}") or _is_relative_to_notebook():
         _record_origin(path, NOTEBOOK_ROOT)
     if is_user_call(_PATH_MODULES):
         # Any path derived from the result has the name of the directory that the leading ".." reach.

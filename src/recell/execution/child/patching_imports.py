@@ -1,0 +1,77 @@
+"""Finds the preloaded libraries whose import changes another library, which other tasks must not see."""
+
+import contextlib
+import functools
+import sys
+from collections.abc import Iterator
+from types import ModuleType
+
+from recell.execution.child.library_changes import library_watch, watch_loaded_libraries
+from recell.execution.child.process_state import read_library_options
+from recell.tracing.import_hooks import call_after_import
+from recell.tracing.library_graph import find_usage
+from recell.tracing.library_state.containers import NAMESPACE
+from recell.tracing.library_state.packages import AUDITED_PACKAGES, SELF_CONTAINED_PACKAGES
+from recell.tracing.library_state.watch import INITIAL_EPOCH, Change
+
+_patching_packages: set[str] = set()
+# While an import is watched, this holds the options that each library had before it.
+_initial_options: list[dict[str, object]] = []
+
+
+@contextlib.contextmanager
+def watch_import(package: str) -> Iterator[None]:
+    """Note whether the imports of `package` in this context replace data or options of other packages."""
+    if package in SELF_CONTAINED_PACKAGES:
+        yield
+        return
+    _watch_audited_packages()
+    watch_loaded_libraries()
+    library_watch.commit_changes(library_watch.find_changes(), INITIAL_EPOCH)
+    _initial_options.append(read_library_options())
+    try:
+        yield
+    finally:
+        initial, present = _initial_options.pop(), read_library_options()
+        changes = library_watch.find_changes()
+        library_watch.commit_changes(changes, INITIAL_EPOCH)
+        has_set_options = any(repr(present[name]) != repr(initial[name]) for name in initial)
+        if has_set_options or any(change.node.package != package and _is_patch(change) for change in changes):
+            _patching_packages.add(package)
+
+
+def list_foreign_patches(modules: list[str]) -> list[str]:
+    """Return the loaded patching packages that importing `modules` would not have loaded."""
+    return sorted(_patching_packages and _patching_packages - find_usage(frozenset(modules)).packages)
+
+
+@functools.cache
+def _watch_audited_packages() -> None:
+    library_watch.add_packages(AUDITED_PACKAGES)
+    for package in AUDITED_PACKAGES - sys.modules.keys():
+        call_after_import(package, _watch_dependency)
+
+
+def _watch_dependency(module: ModuleType) -> None:
+    if _initial_options and not _is_audited_import_running(module):
+        library_watch.add_packages()
+        _initial_options[0] = read_library_options() | _initial_options[0]
+
+
+def _is_audited_import_running(finished: ModuleType) -> bool:
+    specs = (
+        getattr(module, "__spec__", None)
+        for name, module in list(sys.modules.items())
+        if module is not finished and name.partition(".")[0] in AUDITED_PACKAGES
+    )
+    return any(getattr(spec, "_initializing", False) for spec in specs)
+
+
+def _is_patch(change: Change) -> bool:
+    """An addition, such as an accessor or a colormap, affects only code that would otherwise fail."""
+    if change.node.package in sys.stdlib_module_names and change.node.accessor is not NAMESPACE:
+        return False
+    return not change.node.accessor.is_positional and any(
+        key in change.old_items
+        for key in [*change.difference.assigned_items, *(change.difference.removed_keys or ())]
+    )

@@ -16,6 +16,7 @@ from recell.formats.trace import (
     View,
 )
 from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.accessors import find_accessor_modules
 from recell.notebook.background_work import BACKGROUND_WORK
 from recell.notebook.called_modules import find_called_modules
 from recell.notebook.cell_source import CellSource
@@ -25,7 +26,7 @@ from recell.notebook.holders import HolderSearch
 from recell.notebook.lazy_arrays import get_cached_digest, is_array_cache
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.local_modules import find_import_closure
-from recell.notebook.module_state import find_accessor_modules, get_import_setting
+from recell.notebook.module_state import get_import_setting
 from recell.notebook.outputs import has_mime_type
 from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY, is_secret
 from recell.notebook.records import CellRecord, IndexLink, Message, Read, ReadKind, get_owner_module
@@ -176,7 +177,9 @@ class CellExecution:
         observations, reasons = runtime.modules.inherit_cached_inputs(
             local_modules, values.values(), trace.observations, trace.volatile_reasons
         )
-        observations = runtime.library_caches.inherit_observations(modules, observations, view)
+        observations = runtime.library_caches.inherit_observations(
+            self._find_library_usage(modules).packages.union(map(get_package, modules)), observations, view
+        )
         trace.observations = [*observations, *self._observe_process(modules, outputs, view)]
         record.settings |= self._setup.add_inputs(observations)
         record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
@@ -224,9 +227,9 @@ class CellExecution:
         variables = {name: item for name in read_names if (item := self._state.get_variable(name))}
         variables.update(item for group in changes.groups for item in group.variables.items())
         called_modules = self._observed_imports - self.tracker.imports
-        if not all(map(is_audited, packages)):
+        if "ctypes" in modules or not all(map(is_audited, packages.union(map(get_package, modules)))):
             called_modules |= find_called_modules(self._setup.statements, read_names, variables)
-        self._setup.complete_actions(called_modules)
+        self._setup.complete_actions(called_modules, self._runtime.modules.is_opaque)
 
     def _find_used_modules(self, read_names: set[str]) -> tuple[set[str], set[str]]:
         """Return the modules that the cell could use, and the local modules that it could have imported."""
@@ -245,7 +248,8 @@ class CellExecution:
                 imported.update(variable.modules)
         imported |= self._find_library_usage(modules).local_modules
         closure = find_import_closure(imported)
-        self._reads.update(Read(ReadKind.LOCAL_MODULE, name) for name in closure)
+        search_path = self._runtime.process_settings.describe_search_path() if closure else ""
+        self._reads.update(Read(ReadKind.LOCAL_MODULE, f"{name} {search_path}".rstrip()) for name in closure)
         return modules, closure
 
     def _find_library_usage(self, modules: set[str]) -> Usage:

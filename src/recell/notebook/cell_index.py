@@ -5,6 +5,7 @@ set against the present state gives a CELL key, whose entries differ only in the
 The cost of a lookup is therefore independent of how many values an upstream variable has had.
 """
 
+import itertools
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -26,6 +27,8 @@ from recell.notebook.records import (
     compute_rebase_fingerprint,
 )
 from recell.notebook.state import State
+
+ReadSet = tuple[Entry, list[Dependency]]
 
 
 @dataclass
@@ -79,7 +82,9 @@ class CellIndex:
         self.pending_paths: set[str] = set()
         self.used_assumptions: set[Observation] = set()
         self._session = session
-        self._prefetched: dict[Digest, list[tuple[Entry, list[Dependency]]]] = {}
+        # The state and the read sets of the last lookup of each source.
+        self._lookups: dict[Digest, tuple[State, list[ReadSet]]] = {}
+        self._prefetched: dict[Digest, list[ReadSet]] = {}
 
     def prefetch_read_sets(self, codes: Sequence[Digest]) -> None:
         """Do the first phase for several cells in one batch."""
@@ -107,15 +112,26 @@ class CellIndex:
                     EntryKind.CELL, compute_rebase_fingerprint(record.code, record.dependencies), entry
                 )
             )
-        _, entries, *_ = store.publish(
+        # A rival may have read other variables. Files that this execution wrote would falsify its inputs.
+        state, read_sets = self._lookups.pop(record.code, (None, []))
+        state = None if entry.effects else state
+        if rival := self._find_rival(record.code, state, read_sets, reads_variant):
+            return rival
+        reads_entries, entries, *_ = store.publish(
             [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in items]
         )
+        known_variants = {item.variant for item, _ in read_sets}
+        if state and any(item.variant not in {reads_variant, *known_variants} for item in reads_entries):
+            read_sets = self._fetch_read_sets([record.code])[0]
+            earlier_sets = list(itertools.takewhile(lambda item: item[0].variant != reads_variant, read_sets))
+            if rival := self._find_rival(record.code, state, earlier_sets, reads_variant):
+                return rival
         for winner in entries:
             index_entries = _list_index_entries(record.code, reads_entry, fingerprint, winner)
             if winner == entry:
                 return SavedCell(record, entry, index_entries)
             try:
-                if winner.variant == entry.variant or not self.find_changed_inputs(winner):
+                if winner.variant == entry.variant or not (entry.effects or self.find_changed_inputs(winner)):
                     self._require_current_tasks(winner)
                     return self._load_cell(*index_entries)
             except ContentMissingError:
@@ -138,9 +154,15 @@ class CellIndex:
         ]
         store.run(store.client.discard(pairs))
 
-    def _match_read_sets(
-        self, code: Digest, state: State, read_sets: list[tuple[Entry, list[Dependency]]]
-    ) -> SavedCell | Miss:
+    def _find_rival(
+        self, code: Digest, state: State | None, read_sets: list[ReadSet], own_variant: Digest
+    ) -> SavedCell | None:
+        other_sets = [item for item in read_sets if item[0].variant != own_variant]
+        outcome = self._match_read_sets(code, state, other_sets) if state and other_sets else None
+        return outcome if isinstance(outcome, SavedCell) else None
+
+    def _match_read_sets(self, code: Digest, state: State, read_sets: list[ReadSet]) -> SavedCell | Miss:
+        self._lookups[code] = state, read_sets
         miss = Miss([example for _, example in read_sets])
         resolved = [resolve_reads(state, (item.read for item in example)) for example in miss.examples]
         exact_fingerprints = [compute_cell_fingerprint(code, dependencies) for dependencies in resolved]
@@ -190,7 +212,7 @@ class CellIndex:
             self.used_assumptions |= validator.used_assumptions
         return [item for item in changes if item.subject not in self.pending_paths]
 
-    def _fetch_read_sets(self, codes: Sequence[Digest]) -> list[list[tuple[Entry, list[Dependency]]]]:
+    def _fetch_read_sets(self, codes: Sequence[Digest]) -> list[list[ReadSet]]:
         store = self._session.store
         entry_lists = self._lookup_entries(EntryKind.CELL_READS, codes)
         contents = [entry.result for entries in entry_lists for entry in entries]

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from recell.formats.digest import hash_parts
+from recell.notebook.process_settings import use_search_path
 from recell.notebook.records import Dependency, Read, ReadKind
 from recell.notebook.state import State
 
@@ -70,7 +71,9 @@ def _resolve_read(state: State, read: Read) -> Dependency:
         case ReadKind.LOCAL_MODULE:
             from recell.notebook.local_modules import hash_local_module
 
-            return Dependency(read, hash_local_module(read.name))
+            name, _, search_path = read.name.partition(" ")
+            with use_search_path(search_path):
+                return Dependency(read, hash_local_module(name))
 
 
 def _describe_change(previous: Dependency, present: Dependency) -> str:
@@ -97,4 +100,4 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
         case ReadKind.IMPORT:
             return f"import of {name} {'added' if present.state else 'removed'}"
         case ReadKind.LOCAL_MODULE:
-            return f"module {name} changed"
+            return f"module {name.partition(' ')[0]} changed"

@@ -7,15 +7,15 @@ object had after some epoch, so it stays valid when the library later replaces a
 import contextlib
 import importlib
 import types
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import Any
 
 from recell.fingerprint.library_objects import Address
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.native_settings import NATIVE_SETTINGS
-from recell.tracing.library_state.nodes import ATOM_TYPES, Node, compute_difference
+from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.packages import get_package, is_audited
-from recell.tracing.library_state.watch import Change, LibraryWatch
+from recell.tracing.library_state.watch import Change, LibraryWatch, revert_changes
 
 # The epoch of changes by imports, which another process may perform at another time.
 IMPORT_EPOCH = b"import"
@@ -41,21 +41,13 @@ class LibraryHistory:
     def undo_epochs(self, kept_epochs: Container[bytes]) -> None:
         """Undo the changes of all cells except those of `kept_epochs`."""
         if undone := [change for epoch, change in self._log if epoch not in kept_epochs]:
-            _revert_changes(undone)
+            revert_changes(undone)
             self._log = [item for item in self._log if item[0] in kept_epochs]
             self._watch.commit_changes(self._watch.find_changes(), IMPORT_EPOCH)
 
-    @contextlib.contextmanager
-    def use_epochs(self, kept_epochs: Container[bytes]) -> Iterator[None]:
+    def use_epochs(self, kept_epochs: Container[bytes]) -> contextlib.AbstractContextManager[None]:
         """Return to the state after `kept_epochs` temporarily. Nothing may be committed meanwhile."""
-        uncommitted = self._watch.find_changes()
-        _revert_changes([change for epoch, change in self._log if epoch not in kept_epochs] + uncommitted)
-        try:
-            yield
-        finally:
-            _revert_changes(self._watch.find_changes())
-            for change in uncommitted:
-                change.difference.apply_to(change.node)
+        return self._watch.undo_changes(change for epoch, change in self._log if epoch not in kept_epochs)
 
     def create_address(self, node: Node) -> Address | None:
         """Return None if the path to `node` has a key that another process cannot recognize."""
@@ -119,9 +111,3 @@ class LibraryHistory:
 
 def _is_literal(key: object) -> bool:
     return all(map(_is_literal, key)) if type(key) is tuple else type(key) in ATOM_TYPES
-
-
-def _revert_changes(changes: Iterable[Change]) -> None:
-    for node, old_items, new_items, _ in reversed(list(changes)):
-        if difference := compute_difference(node, new_items, old_items):
-            difference.apply_to(node)

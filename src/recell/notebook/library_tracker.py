@@ -12,9 +12,9 @@ from typing import Any, Protocol
 
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
+from recell.notebook.accessors import list_registered_accessors
 from recell.notebook.library_history import IMPORT_EPOCH, LibraryHistory
 from recell.notebook.local_modules import list_imported_modules
-from recell.notebook.module_state import is_accessor_registration
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.packages import (
     AUDITED_PACKAGES,
@@ -41,6 +41,9 @@ class ChangeListener(Protocol):
     def commit_import(self, module_name: str, changes: list[Change]) -> None:
         """Commit the `changes` that importing `module_name` made."""
 
+    def record_accessors(self, module_name: str, accessors: list[str]) -> None:
+        """Is called after importing `module_name` registered `accessors`."""
+
 
 class EpochListener:
     """Commits the changes of repeated setup under the `epoch` of its cell."""
@@ -53,6 +56,9 @@ class EpochListener:
 
     def commit_import(self, module_name: str, changes: list[Change]) -> None:
         self._tracker.history.commit_changes(changes, IMPORT_EPOCH)
+
+    def record_accessors(self, module_name: str, accessors: list[str]) -> None:
+        pass
 
 
 class LibraryTracker:
@@ -124,15 +130,18 @@ class LibraryTracker:
                     self._listener.commit_import(self._local_imports[0], changes)
 
     def _commit_library_import(self, name: str, listener: ChangeListener) -> None:
-        package, patches = get_package(name), []
+        package, patches, accessors = get_package(name), [], []
         for change in self.watch.find_changes():
             # A cell that uses an accessor depends on its import directly.
-            if package in SELF_CONTAINED_PACKAGES or is_accessor_registration(change):
+            accessors += (registered := list_registered_accessors(change))
+            if package in SELF_CONTAINED_PACKAGES or registered:
                 self.history.commit_changes([change], IMPORT_EPOCH)
             else:
                 patches.append(change)
                 self._patch_links.setdefault(change.node.package, set()).add(package)
                 self._patch_links.setdefault(package, set()).add(change.node.package)
+        if accessors:
+            listener.record_accessors(name, accessors)
         if patches:
             listener.commit_import(name, patches)
 

@@ -1,9 +1,10 @@
 """What a cell depends on through imported modules: their source, their data and their caches."""
 
-import functools
+import contextlib
 import os
 import sys
 from collections.abc import Iterable
+from importlib.machinery import EXTENSION_SUFFIXES
 from types import FunctionType
 from typing import Any
 
@@ -14,12 +15,10 @@ from recell.notebook.external_variables import MAX_DEPTH, collect_external_value
 from recell.notebook.local_modules import install_source_loader
 from recell.notebook.value_description import describe_value
 from recell.tracing.hooks.patching import wrap_function
-from recell.tracing.library_state.watch import Change
+from recell.tracing.library_state.packages import get_package
+from recell.tracing.library_state.watch import CACHED_FUNCTION_TYPE, LibraryWatch
 from recell.tracing.scope import is_recording
 from recell.tracing.scope import state as tracing_state
-
-_ACCESSOR_OWNERS = {"pandas": ("DataFrame", "Series", "Index"), "xarray": ("DataArray", "Dataset")}
-_CACHED_FUNCTION_TYPE = type(functools.cache(len))
 
 
 def get_import_setting(module_name: str) -> str:
@@ -42,6 +41,7 @@ class ModuleState:
         self._namespace = namespace
         self._directory = os.fsencode(directory)
         self._unrecorded_names: list[str] = []
+        self._watch = LibraryWatch()
         self._cache_usage: dict[Any, tuple[int, int]] = {}
         self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
         install_source_loader(self._handle_load)
@@ -56,6 +56,7 @@ class ModuleState:
         """Hash the data of the modules that were imported since the last call."""
         while self._unrecorded_names:
             module_name = self._unrecorded_names.pop()
+            self._watch.add_packages([get_package(module_name)])
             portable_digests = []
             for name, value in collect_external_values([module_name]).items():
                 description = describe_value(value, self._namespace)
@@ -63,6 +64,14 @@ class ModuleState:
                 if not description.variable.error and self._directory not in bytes(description.pickle):
                     portable_digests.append(description.variable.digest)
             self.import_digests[module_name] = hash_parts(*portable_digests)
+
+    def use_initial_data(self) -> contextlib.AbstractContextManager[None]:
+        """Temporarily give the local modules the data that they had after their import."""
+        return self._watch.undo_changes()
+
+    def is_opaque(self, package: str) -> bool:
+        """Return whether the local `package` has state that cannot be read, as in native code."""
+        return self._watch.is_opaque(package) or (is_local_module(package) and _has_extension(package))
 
     def inherit_cached_inputs(
         self,
@@ -109,28 +118,13 @@ class ModuleState:
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
 
 
-def find_accessor_modules(attributes: set[str]) -> set[str]:
-    """Return the modules that define the pandas and xarray accessors in `attributes`, such as `rio`."""
-    owners = [
-        getattr(sys.modules.get(package), name, object)
-        for package, names in _ACCESSOR_OWNERS.items()
-        for name in names
+def _has_extension(package: str) -> bool:
+    modules = [
+        module
+        for name, module in list(sys.modules.items())
+        if name.startswith(package) and get_package(name) == package
     ]
-    descriptors = [vars(owner)[name] for owner in owners for name in attributes.intersection(vars(owner))]
-    accessors = [getattr(descriptor, "_accessor", None) for descriptor in descriptors]
-    return {accessor.__module__ for accessor in accessors if accessor is not None} - {"__main__"}
-
-
-def is_accessor_registration(change: Change) -> bool:
-    """Return whether `change` only adds accessors to a class of pandas or xarray."""
-    return (
-        change.node.package in _ACCESSOR_OWNERS
-        and change.difference.removed_keys == []
-        and all(
-            name not in change.old_items and hasattr(value, "_accessor")
-            for name, value in change.difference.assigned_items.items()
-        )
-    )
+    return any(str(getattr(module, "__file__", "")).endswith(tuple(EXTENSION_SUFFIXES)) for module in modules)
 
 
 def _find_cached_functions(module_names: Iterable[str], values: Iterable[object]) -> set[Any]:
@@ -140,6 +134,6 @@ def _find_cached_functions(module_names: Iterable[str], values: Iterable[object]
     candidates += [item for cls in candidates if issubclass(type(cls), type) for item in vars(cls).values()]
     for _ in range(MAX_DEPTH):
         wrappers = [item for item in candidates if type(item) in (staticmethod, classmethod, FunctionType)]
-        candidates = [item for item in candidates if type(item) is _CACHED_FUNCTION_TYPE]
+        candidates = [item for item in candidates if type(item) is CACHED_FUNCTION_TYPE]
         candidates += [getattr(item, "__wrapped__", None) for item in wrappers]
-    return {item for item in candidates if type(item) is _CACHED_FUNCTION_TYPE}
+    return {item for item in candidates if type(item) is CACHED_FUNCTION_TYPE}

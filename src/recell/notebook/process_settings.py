@@ -77,6 +77,21 @@ class ProcessSettings:
     def take_snapshot(self) -> None:
         self._snapshot = (os.getcwd(), list(sys.path), dict(os.environ))
 
+    def describe_search_path(self) -> str:
+        """Return where imports search now but did not at the snapshot, for `use_search_path`, or ""."""
+        previous_directory, previous_path, _ = self._snapshot
+        is_moved = os.getcwd() != previous_directory
+        entries = [
+            (
+                "" not in sys.path[:position],
+                os.path.relpath(entry, previous_directory) if entry[:1] != "/" else entry,
+            )
+            for position, item in enumerate(sys.path)
+            if isinstance(entry := item or ".", str) and "site-packages" not in entry
+            if item not in previous_path or (is_moved and not os.path.isabs(entry))
+        ]
+        return json.dumps(entries) if entries else ""
+
     def capture_changes(self, source: str, assignments: dict[str, bool]) -> dict[str, bytes]:
         """Return what the cell `source` changed since the snapshot.
 
@@ -135,6 +150,22 @@ class ProcessSettings:
             os.environ.pop(name, None)
         else:
             os.environ[name] = text
+
+
+@contextlib.contextmanager
+def use_search_path(search_path: str) -> Iterator[None]:
+    """Search for modules as a cell did after it changed `sys.path` or the working directory."""
+    if not search_path:
+        yield
+        return
+    original_path, entries = list(sys.path), json.loads(search_path)
+    # The finder of a relative entry would stay bound to the present directory.
+    sys.path[:0] = [os.path.abspath(entry) for is_first, entry in entries if is_first]
+    sys.path += [os.path.abspath(entry) for is_first, entry in entries if not is_first]
+    try:
+        yield
+    finally:
+        sys.path[:] = original_path
 
 
 def _encode_variable(value: str | None) -> bytes:

@@ -70,7 +70,7 @@ class ReadKind(enum.IntEnum):
     SHARING = 4  # Which of the space-separated variables in `name` share objects.
     NAMES = 5  # The set of bound names, or of the external variables of the module `name`.
     SETTING = 6  # The process setting `name`.
-    LOCAL_MODULE = 7  # The source of the local module `name`.
+    LOCAL_MODULE = 7  # The source of the local module `name`. A space and a search path may follow.
     IMPORT = 8  # Whether an earlier cell imported the module `name`.
     HOLDERS = 9  # The set of variables that reference the class `name`.
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
@@ -93,7 +93,7 @@ class Dependency(msgspec.Struct, array_like=True, frozen=True):
 class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
     """A change to the process, as one of four ways to restore it.
 
-    - An import has a `module`.
+    - An import has a `module`. If it has `accessors`, a library performed it, and it waits for their use.
     - A configuration `statement` has the packed variables that it uses in `arguments`.
     - A patch has only `arguments`: the new values of library state (see library_patches.py).
     - A replay, which executes the whole cell again, has a random `replay_id`.
@@ -109,6 +109,7 @@ class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
     epoch: bytes = b""
     packages: tuple[str, ...] = ()
     replay_id: bytes = b""
+    accessors: tuple[str, ...] = ()
 
 
 class Message(msgspec.Struct, array_like=True):

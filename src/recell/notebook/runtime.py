@@ -11,15 +11,21 @@ from recell.fingerprint.variables import set_variable_resolver
 from recell.formats.content import ContentStore
 from recell.formats.errors import ClusterError, RecellError, SerializationError
 from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.accessors import find_accessor_modules
 from recell.notebook.background_work import BackgroundWork
 from recell.notebook.deferred_imports import DeferredImports
-from recell.notebook.external_variables import PYPLOT, get_open_figures, set_open_figures
+from recell.notebook.external_variables import (
+    PYPLOT,
+    collect_external_values,
+    get_open_figures,
+    set_open_figures,
+)
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.lazy_arrays import LazyArrayMonitor
 from recell.notebook.library_options import LibraryOptions
 from recell.notebook.library_tracker import LibraryTracker
 from recell.notebook.live_variables import LiveVariables
-from recell.notebook.module_state import ModuleState, find_accessor_modules
+from recell.notebook.module_state import ModuleState
 from recell.notebook.packed_values import unpack_values
 from recell.notebook.process_settings import ProcessSettings
 from recell.notebook.random_state import create_random_states
@@ -64,13 +70,13 @@ class Runtime:
         self.variables = self._create_variables()
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
-        self.library_caches = LibraryCaches()
         self.random_states = create_random_states()
         self.assigned_environment: dict[str, bool] = {}
         self._guard_rebuild = guard_rebuild
         self.lazy_arrays = LazyArrayMonitor()
         self.background_work = BackgroundWork()
         self.libraries = LibraryTracker()
+        self.library_caches = LibraryCaches(self.libraries.watch)
         self._player = SetupPlayer(
             self.libraries, self.imports, shell.namespace.globals, self._repeat_statement, self._replay_setup
         )
@@ -122,9 +128,13 @@ class Runtime:
             stack.enter_context(self._isolate_namespace())
             stack.enter_context(self._use_settings(origin.state.settings))
             stack.enter_context(self._guard_rebuild(origin, cause))
+            stack.enter_context(self.modules.use_initial_data())
             stack.callback(setattr, self, "variables", outer_variables)
             self.variables = self._create_variables()
             self.variables.activate_state(origin.state)
+            self.variables.load_variables(
+                name for name in origin.state.bindings if get_owner_module(name) not in ("", PYPLOT)
+            )
             stack.enter_context(shell.use_listener(AccessTracker(self.variables)))
             try:
                 result = shell.evaluate_source(origin.source)
@@ -134,6 +144,7 @@ class Runtime:
                 message = f"Executing cell {origin.index} again to rebuild {cause} failed: {error!r}"
                 raise RebuildError(message) from error
             values = self.variables.get_loaded_values() | self.variables.collect_namespace_values()
+            values |= collect_external_values(self.modules.import_digests)
         return values, result
 
     def _create_variables(self) -> LiveVariables:

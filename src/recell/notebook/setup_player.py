@@ -5,6 +5,7 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from recell.notebook.accessors import import_on_access
 from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.library_history import IMPORT_EPOCH
 from recell.notebook.library_patches import apply_patch
@@ -74,6 +75,9 @@ class SetupPlayer:
                 self._deferred.popleft()
 
     def _perform_action(self, action: SetupAction, origin: Origin) -> None:
+        if action.accessors:
+            import_on_access(action.module, action.accessors)
+            return
         if action.module:
             if action.module not in sys.modules and not is_audited(get_package(action.module)):
                 self.complete_replays()
@@ -82,7 +86,7 @@ class SetupPlayer:
         self._libraries.watch_modules(action.packages)
         if action.replay_id:
             self._deferred.append((action, origin))
-            if any(map(is_audited, action.packages)):
+            if any(is_audited(package) for package in action.packages if package != "ctypes"):
                 self.complete_replays()
             return
         self.complete_replays(action.packages)

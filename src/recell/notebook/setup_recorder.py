@@ -4,7 +4,7 @@ import ast
 import itertools
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from recell.fingerprint.environment import get_environment, get_providers
 from recell.fingerprint.library_objects import get_holder_key
@@ -76,6 +76,9 @@ class SetupRecorder:
         for name in module_names:
             if name in sys.modules and name != "__main__" and SetupAction(name) not in self.actions:
                 self.actions.append(SetupAction(name))
+
+    def record_accessors(self, module_name: str, accessors: list[str]) -> None:
+        self.actions.append(SetupAction(module_name, accessors=tuple(sorted(accessors))))
 
     def prepare_statement(self, statement: ast.stmt) -> None:
         self.statements.append(statement)
@@ -151,10 +154,10 @@ class SetupRecorder:
             identity = repr((module_name, get_environment([module_name]))).encode()
             self._commit_repeated_changes(changes, IMPORT_EPOCH, False, identity)
 
-    def complete_actions(self, called_modules: set[str]) -> None:
+    def complete_actions(self, called_modules: set[str], is_opaque: Callable[[str], bool]) -> None:
         """Replace the actions by a replay of the cell if they cannot restore its changes.
 
-        `called_modules` are the modules whose code the cell may have run.
+        The cell may have run code of `called_modules`. `is_opaque` classifies local packages.
         """
         unaudited_packages = itertools.filterfalse(is_audited, map(get_package, called_modules))
         called_packages = {
@@ -162,13 +165,19 @@ class SetupRecorder:
             for package in self._libraries.find_reachable_packages(unaudited_packages)
             if not is_audited(package)
         }
-        opaque_packages = set(filter(self._libraries.watch.is_opaque, called_packages))
+        opaque_packages = {
+            package
+            for package in called_packages
+            if self._libraries.watch.is_opaque(package) or is_opaque(package)
+        } | (called_modules & {"ctypes"})
         self._extend_library_digests(opaque_packages, os.urandom(DIGEST_SIZE))
         if not (opaque_packages or self._replayed_packages):
             return
         leading_actions = self.actions[: self._leading_import_count]
         count = len(list(itertools.takewhile(lambda action: action.module, leading_actions)))
-        packages = called_packages.union(self._replayed_packages, *(item.packages for item in self.actions))
+        packages = called_packages.union(
+            opaque_packages, self._replayed_packages, *(item.packages for item in self.actions)
+        )
         replay = SetupAction(epoch=self._epoch, packages=tuple(sorted(packages)), replay_id=os.urandom(8))
         self.actions[count:] = [replay, *(action for action in self.actions[count:] if action.module)]
 

@@ -6,9 +6,10 @@ from collections.abc import Iterable
 from types import FrameType
 from typing import Any
 
-from recell.fingerprint.environment import get_environment, get_providers
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.hooks.callers import is_library_code
+from recell.tracing.library_state.packages import is_audited
+from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.paths import PathMapper
 from recell.tracing.scope import is_recording, make_absolute
 
@@ -19,10 +20,23 @@ _NON_CACHING_PACKAGES = (sys.stdlib_module_names - {"gettext", "mimetypes", "zon
 }
 
 
-class LibraryCaches:
-    """Attributes each file that Python code opens to the other libraries on the stack. Create at most one."""
+# Files that the native code of audited packages keeps: fonts and datum grids.
+_CACHING_PACKAGES_BY_SUFFIX = {
+    **dict.fromkeys((".otf", ".ttc", ".ttf"), ("matplotlib",)),
+    **dict.fromkeys((".byn", ".ct2", ".gsb", ".gtx"), ("pyproj", "rasterio")),
+}
 
-    def __init__(self) -> None:
+
+class LibraryCaches:
+    """Attributes each file that a cell read to the libraries that may have kept it. Create at most one.
+
+    For a file opened through Python, those are the libraries on the stack. For one opened by native code,
+    they are the libraries whose `functools` caches grew. `watch` sees their other data.
+    """
+
+    def __init__(self, watch: LibraryWatch) -> None:
+        self._watch = watch
+        self._miss_counts: dict[str, int] = {}
         self._packages_by_path: dict[str, set[str]] = {}
         self._observations_by_package: dict[str, set[Observation]] = {}
         record_open = self._record_open
@@ -34,27 +48,39 @@ class LibraryCaches:
         sys.addaudithook(handle_event)
 
     def inherit_observations(
-        self, module_names: Iterable[str], observations: Iterable[Observation], view: View
+        self, packages: frozenset[str], observations: Iterable[Observation], view: View
     ) -> set[Observation]:
-        """Return a cell's `observations`, with the files that its libraries read during earlier cells."""
-        packages = {name.partition(".")[0] for name in module_names}
+        """Return a cell's `observations`, with the files that its `packages` read during earlier cells."""
+        filled_packages = list(filter(self._has_filled_cache, packages))
         result = set(observations)
         opened, self._packages_by_path = self._packages_by_path, {}
-        mapper = PathMapper(view)
+        mapper, has_keepers = PathMapper(view), bool(filled_packages) or any(opened.values())
         for item in result:
             if item.subject.endswith("/matplotlibrc"):  # Read, or found absent, once at import.
                 self._observations_by_package.setdefault("matplotlib", set()).add(item)
-            elif opened and item.kind is ObservationKind.FILE:
-                for package in opened.get(mapper.to_path(item.subject) or "", ()):
+            elif item.kind is ObservationKind.FILE:
+                suffix = os.path.splitext(item.subject)[1]
+                keepers = (
+                    opened.get(mapper.to_path(item.subject) or "", filled_packages) if has_keepers else []
+                )
+                if suffix == ".tif" and "pyproj" in packages and "rasterio" not in packages:
+                    suffix = ".gtx"
+                for package in (*keepers, *_CACHING_PACKAGES_BY_SUFFIX.get(suffix, ())):
                     self._observations_by_package.setdefault(package, set()).add(item)
         for package, cached in self._observations_by_package.items():
-            if package in packages or get_environment(packages).keys() & get_providers(package):
+            if package in packages:
                 result |= cached
         return result
 
+    def _has_filled_cache(self, package: str) -> bool:
+        miss_count = sum(item.cache_info().misses for item in self._watch.list_cached_functions(package))
+        previous_count, self._miss_counts[package] = self._miss_counts.get(package, 0), miss_count
+        return miss_count != previous_count and not is_audited(package)
+
     def _record_open(self, path: Any, frame: FrameType | None) -> None:
+        packages = self._packages_by_path.setdefault(os.path.normpath(make_absolute(path)), set())
         while frame and is_library_code(frame.f_code):
             package = str(frame.f_globals.get("__name__")).partition(".")[0]
             if package not in _NON_CACHING_PACKAGES:
-                self._packages_by_path.setdefault(os.path.normpath(make_absolute(path)), set()).add(package)
+                packages.add(package)
             frame = frame.f_back

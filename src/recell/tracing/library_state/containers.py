@@ -5,6 +5,8 @@ import contextlib
 import contextvars
 import functools
 import gc
+import pickle
+import sys
 import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -112,6 +114,18 @@ def _read_digest(value: object) -> Items:
         return {}
 
 
+def _read_array(array: Any) -> Items:
+    return {"data": array.tobytes()}
+
+
+def _write_array(array: Any, removed_keys: list[Any], items: Items) -> None:
+    array[...] = sys.modules["numpy"].frombuffer(items["data"], array.dtype).reshape(array.shape)
+
+
+def _get_bit_generator(generator: Any) -> Any:
+    return getattr(generator, "bit_generator", generator)
+
+
 def _read_context_variable(variable: contextvars.ContextVar[Any]) -> Items:
     try:
         return {"value": variable.get()}
@@ -135,6 +149,12 @@ FIELDS = Accessor(_read_fields, _write_fields)
 MAPPING = Accessor(lambda value: _add_attributes(value, dict(dict.items(value))), _write_mapping)
 SEQUENCE = Accessor(_read_sequence, _write_sequence, is_positional=True)
 DIGEST = Accessor(_read_digest, is_computed=True)
+ARRAY = Accessor(_read_array, _write_array, is_computed=True)
+GENERATOR = Accessor(
+    lambda generator: {"state": pickle.dumps(_get_bit_generator(generator).__getstate__())},
+    lambda generator, _, items: _get_bit_generator(generator).__setstate__(pickle.loads(items["state"])),
+    is_computed=True,
+)
 COUNTER = Accessor(lambda counter: {"text": repr(counter)}, is_computed=True)
 CONTEXT_VARIABLE = Accessor(
     _read_context_variable, lambda variable, _, items: variable.set(items["value"]), is_computed=True

@@ -18,6 +18,7 @@ from recell.tracing.library_state.packages import IGNORED_DATA, PRIVATE_SETTINGS
 ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 
 _IMMUTABLE_TYPE_FLAG = 1 << 8
+_MAX_COPIED_ARRAY_SIZE = 2**18
 _MISSING = object()
 # The interpreter and common libraries add these to modules and classes as they are used.
 _BOOKKEEPING_NAMES = frozenset(
@@ -37,11 +38,12 @@ _AUDITED_ACCESSORS = {
     **dict.fromkeys(
         """
         _io.BytesIO _io.StringIO array.array builtins.bytearray builtins.list_iterator builtins.range_iterator
-        numpy.Generator numpy.MaskedArray numpy.RandomState numpy.ndarray pandas.DataFrame pandas.Series
-        random.Random xarray.DataArray xarray.Dataset
+        numpy.ndarray pandas.DataFrame pandas.Series xarray.DataArray xarray.Dataset
         """.split(),
         containers.DIGEST,
     ),
+    **dict.fromkeys(("numpy.Generator", "numpy.RandomState", "random.Random"), containers.GENERATOR),
+    "random.SystemRandom": containers.FIELDS,
     "_contextvars.ContextVar": containers.CONTEXT_VARIABLE,
     "_thread._local": containers.THREAD_LOCAL,
     "itertools.count": containers.COUNTER,
@@ -129,6 +131,8 @@ def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
         issubclass(cls, dict) and dict.__contains__(value, "__builtins__")
     ):
         return None
+    if cls.__name__ == "ndarray" and value.nbytes <= _MAX_COPIED_ARRAY_SIZE and not value.dtype.hasobject:
+        return containers.ARRAY
     return _find_accessor(cls)
 
 
@@ -195,7 +199,7 @@ def _is_private(name: object) -> bool:
 
 def _is_state(namespace: Node, name: str, old: object, new: object) -> bool:
     """Return whether rebinding the attribute `name` from `old` to `new` can change what a library does."""
-    if name in _BOOKKEEPING_NAMES:
+    if name in _BOOKKEEPING_NAMES or (old is _MISSING and type(new).__name__ == "_PendingAccessor"):
         return False
     if old is _MISSING and namespace.parent is None:
         is_lazy_import = "__getattr__" in namespace.items or type(namespace.value) is not types.ModuleType

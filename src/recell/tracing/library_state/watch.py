@@ -1,11 +1,13 @@
 """Finding the changes to libraries' Python-level data, by the identity of what each object references."""
 
+import contextlib
 import ctypes
+import functools
 import gc
 import itertools
 import sys
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
@@ -30,6 +32,7 @@ from recell.tracing.library_state.packages import (
 
 # The epoch of the objects that a module has when it is first watched.
 INITIAL_EPOCH = b""
+CACHED_FUNCTION_TYPE = type(functools.cache(len))
 
 _SECTION_SIZE = 48
 _LIST_ITEMS_OFFSET = list.__basicsize__ - 2 * ctypes.sizeof(ctypes.c_void_p)
@@ -65,6 +68,7 @@ class LibraryWatch:
         self._sections: dict[str, list[_Section]] = {}
         self._references: dict[str, set[str]] = {}
         self._opaque_packages: set[str] = set()
+        self._cached_functions: dict[str, set[Any]] = {}
         self._ignored: dict[int, object] = {}
         self._seen_names: set[str] = set()
         self._unwatched_names: dict[str, list[str]] = {}
@@ -105,6 +109,22 @@ class LibraryWatch:
         for change in changes:
             change.node.items = change.new_items
             self._add_nodes(self._create_children(change.node, epoch), epoch)
+
+    @contextlib.contextmanager
+    def undo_changes(self, committed_changes: Iterable[Change] = ()) -> Iterator[None]:
+        """Undo the uncommitted changes and `committed_changes` temporarily. Commit nothing meanwhile."""
+        uncommitted = self.find_changes()
+        revert_changes([*committed_changes, *uncommitted])
+        try:
+            yield
+        finally:
+            revert_changes(self.find_changes())
+            for change in uncommitted:
+                change.difference.apply_to(change.node)
+
+    def list_cached_functions(self, package: str) -> list[Any]:
+        """Return the functions of the unaudited `package` that have a `functools` cache."""
+        return list(self._cached_functions.get(package, ()))
 
     def find_referenced_packages(self, package: str) -> set[str]:
         """Return the packages whose modules, definitions or data the unaudited `package` holds."""
@@ -176,7 +196,15 @@ class LibraryWatch:
                 children.append(nodes[id(value)])
             elif references is not None and has_unreadable_state(value):
                 self._opaque_packages.add(package)
+            elif references is not None and type(value) is CACHED_FUNCTION_TYPE:
+                self._cached_functions.setdefault(get_package(value.__module__), set()).add(value)
         return children
+
+
+def revert_changes(changes: list[Change]) -> None:
+    for node, old_items, new_items, _ in reversed(changes):
+        if difference := compute_difference(node, new_items, old_items):
+            difference.apply_to(node)
 
 
 class _Section:

@@ -252,3 +252,13 @@ def test_only_the_tasks_that_draw_random_numbers_are_reported(project, draw):
             print(len(sample.map([*indices, *indices]).result()), end=" ")
     """
     assert run_script(project, source) == "600 198 True 2"
+
+
+def test_process_is_reused_after_returning_an_instance_of_a_library_class(project):
+    source = """
+        import xarray
+
+        create_array = recell.task(lambda index: xarray.DataArray([os.getpid(), index]))
+        print(len({int(array[0]) for array in create_array.map(range(30)).result()}))
+    """
+    assert int(run_script(project, source)) < 15

@@ -6,8 +6,14 @@ import sys
 from collections.abc import Iterable, Mapping
 from typing import Any
 
+# Serializing an instance adds the first to its class, and a warning adds the second to its module.
+_CACHE_NAMES = ("__slotnames__", "__warningregistry__")
 # `ma_version_tag` of PEP 509 follows the object header and `ma_used`. Python 3.14 removed it.
 _VERSION_OFFSET = object.__basicsize__ + ctypes.sizeof(ctypes.c_ssize_t)
+
+
+def _drop_caches(mapping: dict[Any, Any]) -> dict[Any, Any]:
+    return {name: value for name, value in mapping.items() if name not in _CACHE_NAMES}
 
 
 def _locate_version(mapping: dict[Any, Any]) -> ctypes.c_uint64:
@@ -42,6 +48,8 @@ class DictSnapshot:
         if _HAS_VERSIONS and versions == self._versions:
             return False
         if self._dicts != self._copies:
-            return True
+            if list(map(_drop_caches, self._dicts)) != list(map(_drop_caches, self._copies)):
+                return True
+            self._copies = list(map(dict, self._dicts))
         self._versions = versions
         return False

@@ -32,7 +32,23 @@ _NON_CACHING_FSSPEC_PROTOCOLS = frozenset({"file", "local"})
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
-def list_open_files() -> set[int]:
+class OpenFiles:
+    """The files that this process has open at construction."""
+
+    def __init__(self) -> None:
+        # Since Linux 6.2, the size of this directory is the number of open descriptors.
+        self._directory = os.open("/dev/fd", os.O_RDONLY)
+        size = os.fstat(self._directory).st_size
+        self._count = size if size == len(os.listdir("/dev/fd")) - 1 else 0
+        self._descriptors = _list_open_files()
+
+    def has_new_files(self) -> bool:
+        if self._count and self._count == os.fstat(self._directory).st_size:
+            return False
+        return not _list_open_files() <= self._descriptors
+
+
+def _list_open_files() -> set[int]:
     """Return the descriptors of this process that refer to named regular files."""
     descriptors = set()
     for descriptor in map(int, os.listdir("/dev/fd")):
@@ -47,7 +63,7 @@ def _is_mapped_input(descriptor: int) -> bool:
     return sys.platform == "linux" and os.readlink(f"/dev/fd/{descriptor}").endswith(CONTENT_FILE_SUFFIX)
 
 
-def release_files(log: AccessLog, modules: Set[str], initial_files: Set[int]) -> bool:
+def release_files(log: AccessLog, modules: Set[str], initial_files: OpenFiles) -> bool:
     """Close the cached handles of a task that used `modules`. Return whether no file data can remain."""
     if not NON_CACHING_PACKAGES.issuperset(name.partition(".")[0] for name in modules if name in sys.modules):
         return False
@@ -67,4 +83,4 @@ def release_files(log: AccessLog, modules: Set[str], initial_files: Set[int]) ->
             return False
         while file_manager.FILE_CACHE:
             file_manager.FILE_CACHE.popitem()[1].close()
-    return list_open_files() <= initial_files
+    return not initial_files.has_new_files()

@@ -14,7 +14,7 @@ from recell.execution.child import channel
 from recell.execution.child.channel import TaskDetails, TaskRecord
 from recell.execution.child.failures import describe_failure
 from recell.execution.child.file_references import observe_file_references
-from recell.execution.child.file_retention import list_open_files, release_files
+from recell.execution.child.file_retention import OpenFiles, release_files
 from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.output import OutputCapture
 from recell.execution.child.patching_imports import list_foreign_patches
@@ -69,7 +69,7 @@ class TaskLoop:
         self._preloaded_module_count = len(sys.modules)
         self._function: LoadedFunction | None = None
         self._contents: dict[Content, channel.LocalContent] = {}
-        self._initial_files = list_open_files()
+        self._initial_files = OpenFiles()
         self._is_reusable = True
         self._outdated_variables: list[str] = []
         self._foreign_patches: list[str] = []

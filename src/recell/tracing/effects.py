@@ -6,8 +6,9 @@ import os
 import shutil
 import stat
 from collections.abc import Iterable, Mapping, Sequence
+from typing import Protocol
 
-from recell.formats.content import INLINE_TAG, ContentStore, get_digest, get_size, is_stored
+from recell.formats.content import INLINE_TAG, Content, ContentStore, get_digest, get_size, is_stored
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, FileEffect, View
 from recell.tracing.access_log import AccessLog, Write
@@ -17,7 +18,11 @@ from recell.tracing.paths import PathMapper, is_covered, iterate_ancestors
 from recell.tracing.scope import suspend_tracing
 
 
-def save_effects(writes: Sequence[Write], store: ContentStore) -> list[FileEffect]:
+class FileSink(Protocol):
+    def put_file(self, path: str) -> Content: ...
+
+
+def save_effects(writes: Sequence[Write], store: FileSink) -> list[FileEffect]:
     """Store the written files, and return one effect for each of `writes`."""
 
     def save_write(write: Write) -> FileEffect:
@@ -61,7 +66,14 @@ def discard_staged(log: AccessLog | None) -> None:
     """Remove whatever is still staged for `log`."""
     if log and log.staging_directory:
         with suspend_tracing():
-            shutil.rmtree(log.staging_directory, ignore_errors=True)
+            # Installing leaves only empty directories, for each of which `rmtree` makes many system calls.
+            parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
+            try:
+                for parent in sorted(parents - {"/"}, reverse=True):
+                    os.rmdir(log.staging_directory + parent)
+                os.rmdir(log.staging_directory)
+            except OSError:
+                shutil.rmtree(log.staging_directory, ignore_errors=True)
 
 
 def _collapse_effects(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -19,12 +20,12 @@ from recell.execution.protocol import (
 )
 from recell.execution.worker.queue_links import QueueLinks
 from recell.execution.worker.store_access import StoreAccess
-from recell.formats.blob import decode_blob, encode_blob
+from recell.formats.blob import Blob, decode_blob, encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload, is_stored
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
-from recell.formats.merkle import build_tree
+from recell.formats.merkle import StreamTree, build_tree
 from recell.formats.records import encode_record, load_records
 from recell.formats.trace import (
     Effects,
@@ -39,6 +40,7 @@ from recell.tracing.file_digests import FileDigests
 from recell.tracing.resolution import resolve_trace
 from recell.tracing.validation import Validator
 
+MAX_ATTACHED_FILES_SIZE = 8 * 1024 * 1024
 UNCACHED_REASON = "has cache=False"
 
 
@@ -46,6 +48,25 @@ class _StagedResult(msgspec.Struct):
     result: TaskResult
     writes: list[Write]
     effects: list[FileEffect]
+
+
+class _ReportFiles:
+    """Stores written files. Small ones go into `blobs`, to share the round trip and fsync of the results."""
+
+    def __init__(self, store: StoreAccess) -> None:
+        self.blobs: list[Blob] = []
+        self._store = store
+        self._size = 0
+
+    def put_file(self, path: str) -> Content:
+        size = os.path.getsize(path)
+        if self._size + size > MAX_ATTACHED_FILES_SIZE:
+            return self._store.put_file(path)
+        self._size += size
+        with open(path, "rb") as file:
+            tree = StreamTree(file)
+            self.blobs += list(map(encode_blob, tree))
+        return tree.content
 
 
 class ResultWriter:
@@ -69,16 +90,19 @@ class ResultWriter:
             else:
                 detailed[task_id] = record.details or TaskDetails()
         staged: list[_StagedResult] = []
+        files = _ReportFiles(self._store)
 
         def resolve_attempts() -> None:
             for task_id, details in detailed.items():
-                attempts.append(self._resolve_attempt(group, task_id, records[task_id], details, staged))
+                attempts.append(
+                    self._resolve_attempt(group, task_id, records[task_id], details, staged, files)
+                )
 
         loop = asyncio.get_running_loop()
         try:
             if detailed:
                 await loop.run_in_executor(self._executor, resolve_attempts)
-            if blobs := [blob for record in records.values() for blob in record.blobs]:
+            if blobs := [blob for record in records.values() for blob in record.blobs] + files.blobs:
                 await (await self._store.uploader.start_upload(blobs))
             if staged:
                 await loop.run_in_executor(self._executor, self._install_winners, group, staged)
@@ -94,6 +118,7 @@ class ResultWriter:
         record: TaskRecord,
         details: TaskDetails,
         staged: list[_StagedResult],
+        files: _ReportFiles,
     ) -> Attempt:
         has_modified_in_place = bool(details.log and details.log.modified_in_place)
         if details.missing_digests:
@@ -103,7 +128,7 @@ class ResultWriter:
             return TaskFailure(task_id, failure, can_retry=not has_modified_in_place)
         trace = resolve_trace(details.log, group.view, self._digests, _get_outputs(record))
         try:
-            written = save_effects(trace.writes, self._store)
+            written = save_effects(trace.writes, files)
         except OSError as error:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
         observations = sorted({*trace.observations, *details.observations})

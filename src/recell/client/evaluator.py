@@ -20,6 +20,8 @@ from recell.fingerprint.values import deserialize
 if TYPE_CHECKING:
     from recell.client.session import Session
 
+# A map's first lookup is short and runs alone, so that workers start while the rest is fingerprinted.
+FIRST_LOOKUP_LENGTH = 1024
 LOOKUP_LENGTH = 4096
 MAX_CONCURRENT_LOOKUPS = 4
 
@@ -83,23 +85,33 @@ class Evaluator:
 
     def _queue_lookup(self, batch: Batch, indices: Sequence[int]) -> None:
         ready = self._ready
-        for start in range(0, len(indices), LOOKUP_LENGTH):
-            if not ready or ready[-1][0] is not batch or len(ready[-1][1]) >= LOOKUP_LENGTH:
+        for start in range(0, len(indices), FIRST_LOOKUP_LENGTH):
+            if not ready or ready[-1][0] is not batch or len(ready[-1][1]) >= FIRST_LOOKUP_LENGTH:
                 ready.append((batch, []))
-            ready[-1][1].extend(indices[start : start + LOOKUP_LENGTH])
-            if self._lookup_count < MAX_CONCURRENT_LOOKUPS:
-                self._lookup_count += 1
-                self._background.start_producer(self._run_lookups(), ())
+            ready[-1][1].extend(indices[start : start + FIRST_LOOKUP_LENGTH])
+        self._start_lookups()
+
+    def _start_lookups(self) -> None:
+        if self._ready and self._lookup_count < MAX_CONCURRENT_LOOKUPS:
+            self._lookup_count += 1
+            self._background.start_producer(self._run_lookups(), ())
 
     async def _run_lookups(self) -> None:
+        length = FIRST_LOOKUP_LENGTH
         while self._ready:
-            parts: list[tuple[Batch, list[int]]] = []
-            task_count = 0
-            while self._ready and task_count < LOOKUP_LENGTH:
-                parts.append(self._ready.popleft())
-                task_count += len(parts[-1][1])
+            parts = self._take_ready(length)
             await asyncio.wait([self._background.start_producer(self.resolver.resolve_tasks(parts), parts)])
+            length = LOOKUP_LENGTH
+            self._start_lookups()
         self._lookup_count -= 1
+
+    def _take_ready(self, task_count: int) -> list[tuple[Batch, list[int]]]:
+        parts: dict[Batch, list[int]] = {}
+        while self._ready and task_count > 0:
+            batch, indices = self._ready.popleft()
+            parts.setdefault(batch, []).extend(indices)
+            task_count -= len(indices)
+        return list(parts.items())
 
     def _queue_split(self, column: ResultColumn, ref: Ref) -> None:
         if error := ref.column.errors.get(ref.index):

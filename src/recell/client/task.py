@@ -71,6 +71,7 @@ class Task(Generic[P, R]):
         """Start one call per element of the zipped `iterables`, each with `shared_kwargs`."""
         if not iterables:
             raise TypeError(f"{self.name}.map() needs at least one iterable")
+        get_session().store.start_connections()  # The handshakes overlap with capturing the arguments.
         return self._start_batch(iterables, shared_kwargs)
 
     def _start_batch(self, iterables: Sequence[Iterable[Any]], kwargs: dict[str, Any]) -> RefList:

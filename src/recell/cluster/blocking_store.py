@@ -88,6 +88,7 @@ class BlockingStore(EventLoopStore):
 
     def __init__(self, config: ClusterConfig) -> None:
         retain_freed_buffers()
+        self._has_started_connections = False
         with suspend_tracing():
             self.loop: uvloop.Loop = uvloop.new_event_loop()
         self.loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT, "recell-io", suspend_thread))
@@ -98,6 +99,14 @@ class BlockingStore(EventLoopStore):
         except BaseException:
             self._stop_loop()
             raise
+
+    def start_connections(self) -> None:
+        """Connect to every store node in the background, once. Failures are left to later requests."""
+        if self._has_started_connections:
+            return
+        self._has_started_connections = True
+        for address in list(self.client.routes.addresses.values()):
+            asyncio.run_coroutine_threadsafe(self.client.connections.get_connection(address), self.loop)
 
     def close(self) -> None:
         self.loop.call_soon_threadsafe(self.client.close)

@@ -1,6 +1,5 @@
 """What a kernel prepares between its start and its first cell."""
 
-import asyncio
 import threading
 from concurrent.futures import Future
 
@@ -32,7 +31,5 @@ class PendingSession:
             self._future.set_exception(error)
             return
         self._future.set_result(session)
-        client = session.store.client
-        for address in filter(None, set(client.routes.primaries)):
-            asyncio.run_coroutine_threadsafe(client.connections.get_connection(address), session.store.loop)
+        session.store.start_connections()
         get_providers("recell")  # Reads the index of installed packages, which every saved cell needs.

@@ -69,7 +69,7 @@ def discard_staged(log: AccessLog | None) -> None:
             # Installing leaves only empty directories, for each of which `rmtree` makes many system calls.
             parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
             try:
-                for parent in sorted(parents - {"/"}, reverse=True):
+                for parent in sorted(parents, reverse=True):
                     os.rmdir(log.staging_directory + parent)
                 os.rmdir(log.staging_directory)
             except OSError:

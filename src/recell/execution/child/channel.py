@@ -149,12 +149,14 @@ class BatchFinished(_Message):
 
     It ran no task if its libraries read `outdated_variables` with other values than the group has, or were
     changed by the import of `foreign_patches`, which the group does not use.
+    `setup_duration` is the time spent on work that later batches of the group will not repeat.
     """
 
     is_exiting: bool
     imported_modules: list[str]
     outdated_variables: list[str]
     foreign_patches: list[str]
+    setup_duration: float
 
 
 class SetBlocked(_Message):

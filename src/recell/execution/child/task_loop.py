@@ -81,18 +81,21 @@ class TaskLoop:
         while self._is_reusable:
             batch = _BATCH_DECODER.decode(channel.receive_message(self._connection))
             self._contents = batch.contents
+            start_time = self._setup_end_time = time.perf_counter()
             if batch.group_data:
                 self._adopt_group(_GROUP_DECODER.decode(batch.group_data))
             for arguments in batch.argument_lists:
                 if not self._is_reusable or not self._take_token():
                     break
                 self._write_record(self._run_task(arguments))
+            setup_duration = self._setup_end_time - start_time if self._is_reusable else 0.0
             self._store.send_message(
                 channel.BatchFinished(
                     not self._is_reusable,
                     self._list_new_libraries(),
                     self._outdated_variables,
                     self._foreign_patches,
+                    setup_duration,
                 )
             )
 
@@ -121,6 +124,7 @@ class TaskLoop:
         values: list[Any] = []
         keywords: dict[str, Any] = {}
         serialized: Content | Payload = NO_CONTENT
+        is_first_task = self._function is None
         try:
             with tracer.observe(group.view, stage_writes=True):
                 if self._function is None:
@@ -136,6 +140,8 @@ class TaskLoop:
                 start_time = time.perf_counter()
                 value = function(*values, **keywords)
                 record.duration = time.perf_counter() - start_time
+            if is_first_task:
+                self._setup_end_time = start_time
             details.observations += self._state.libraries.observe_task()
             serialized = serialize_many((value,))[0]
             self._save_result(serialized, record)

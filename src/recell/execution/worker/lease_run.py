@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 
 from recell.execution.child import channel
-from recell.execution.protocol import LEASE_DURATION, Attempt, Lease, MissingInput, TaskId
+from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, Attempt, Lease, MissingInput, TaskId
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import list_stored_contents
 from recell.execution.worker.process_pool import ProcessPool
@@ -20,8 +20,8 @@ from recell.rpc.connection import Connection
 
 # A lease that is this much late reports its finished tasks and returns the unstarted ones to their queue.
 OVERRUN_DURATION = 2 * LEASE_DURATION
-MAX_EXPECTED_DURATION = 4 * LEASE_DURATION
 LIMIT_CHECK_INTERVAL = 0.16
+MIN_TASK_COST = 1e-6
 MAX_LEASE_INPUT_SIZE = 64 * 1024 * 1024
 
 
@@ -112,7 +112,7 @@ class LeaseRun:
     ) -> None:
         """Use as many processes as necessary: one that is not reusable stops before the end of its batch."""
         group, processes = self._group, self._resources.processes
-        time_limit = min(max(expected_duration, LEASE_DURATION), MAX_EXPECTED_DURATION) + OVERRUN_DURATION
+        time_limit = min(max(expected_duration, LEASE_DURATION), MAX_LEASE_DURATION) + OVERRUN_DURATION
         start_time = None
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
             process = processes.acquire_process(group.id, group.definition)
@@ -124,7 +124,8 @@ class LeaseRun:
                 self._process = None
                 processes.release_process(process)
         if self._finished_count and start_time:
-            self._report.task_cost = (self._loop.time() - start_time) / self._finished_count
+            duration = self._loop.time() - start_time - process.setup_duration
+            self._report.task_cost = max(duration / self._finished_count, MIN_TASK_COST)
             self._resources.groups.record_cost(group, self._report.task_cost)
 
     async def _run_batch(
@@ -150,7 +151,7 @@ class LeaseRun:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""
         timeout, memory_limit = self._group.definition.timeout, self._resources.memory_limit
         task_start_time, finished_count = self._loop.time(), self._finished_count
-        while not (await asyncio.wait([process.idle], timeout=LIMIT_CHECK_INTERVAL))[0]:
+        while not (await asyncio.wait([process.idle], timeout=self._get_check_interval()))[0]:
             now = self._loop.time()
             self._collect_records(process)
             if self._finished_count > finished_count:
@@ -169,6 +170,12 @@ class LeaseRun:
                     await process.idle
                     return reason
         return ""
+
+    def _get_check_interval(self) -> float | None:
+        """Return None if the last task is running, with no limit to enforce and nothing to report."""
+        has_limit = self._group.definition.timeout or self._resources.memory_limit
+        has_report = self._report.records or self._report.attempts
+        return LIMIT_CHECK_INTERVAL if has_limit or has_report or len(self._lease.calls) > 1 else None
 
     def _collect_records(self, process: TaskProcess) -> bool:
         records = process.read_records()

@@ -47,11 +47,16 @@ def convert_error(task_ids: Iterable[TaskId], error: Exception) -> list[Attempt]
 
 class Reporter:
     def __init__(
-        self, store: StoreAccess, links: QueueLinks, counters: Counter[str], on_change: Callable[[], None]
+        self,
+        store: StoreAccess,
+        links: QueueLinks,
+        slot_count: int,
+        counters: Counter[str],
+        on_change: Callable[[], None],
     ) -> None:
         self.pending_count = 0
         self._client = store.client
-        self._writer = ResultWriter(store, links)
+        self._writer = ResultWriter(store, links, slot_count)
         self._links = links
         self._counters = counters
         self._on_change = on_change

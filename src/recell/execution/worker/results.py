@@ -70,12 +70,13 @@ class _ReportFiles:
 
 
 class ResultWriter:
-    def __init__(self, store: StoreAccess, links: QueueLinks) -> None:
+    def __init__(self, store: StoreAccess, links: QueueLinks, slot_count: int) -> None:
         self._links = links
         self._store = store
         self._digests = FileDigests(store)
         # These threads wait for store calls that use the default executor, so they cannot be part of it.
-        self._executor = ThreadPoolExecutor(thread_name_prefix="result-writer")
+        # More threads only contend for the GIL, which every file operation releases.
+        self._executor = ThreadPoolExecutor(slot_count + 1, "result-writer")
 
     async def store_results(self, group: TaskGroup, records: dict[TaskId, TaskRecord]) -> list[Attempt]:
         """Return the attempts to report, once the blobs of `records` and their written files are durable."""
@@ -108,7 +109,7 @@ class ResultWriter:
                 await loop.run_in_executor(self._executor, self._install_winners, group, staged)
         finally:
             if logs := [item.log for item in detailed.values() if item.log and item.log.staging_directory]:
-                await asyncio.to_thread(list, map(discard_staged, logs))
+                await loop.run_in_executor(self._executor, list, map(discard_staged, logs))
         return attempts
 
     def _resolve_attempt(

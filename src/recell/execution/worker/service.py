@@ -75,7 +75,7 @@ class Worker:
             GroupCache(),
             Slots(options.slot_count, self._request_leases),
             processes,
-            Reporter(store, links, self._counters, self._request_leases),
+            Reporter(store, links, options.slot_count, self._counters, self._request_leases),
             options.memory_limit and options.memory_limit // options.slot_count,
         )
 

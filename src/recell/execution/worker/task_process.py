@@ -43,6 +43,7 @@ class TaskProcess:
     def __init__(self, fork_client: ForkClient) -> None:
         self.preloaded_modules = fork_client.modules
         self.imported_modules: list[str] = []
+        self.setup_duration = 0.0
         self.outdated_variables: list[str] = []
         self.foreign_patches: list[str] = []
         self.group_id: GroupId = b""
@@ -165,6 +166,7 @@ class TaskProcess:
         elif isinstance(message, channel.BatchFinished):
             self.is_reusable &= not message.is_exiting
             self.imported_modules = message.imported_modules
+            self.setup_duration = message.setup_duration
             self.outdated_variables = message.outdated_variables
             self.foreign_patches = message.foreign_patches
             self._set_idle()

@@ -22,7 +22,10 @@ if TYPE_CHECKING:
 
 # A map's first lookup is short and runs alone, so that workers start while the rest is fingerprinted.
 FIRST_LOOKUP_LENGTH = 1024
-LOOKUP_LENGTH = 4096
+MIN_LOOKUP_LENGTH = 4096
+MAX_LOOKUP_LENGTH = 32_768
+# A store node's cost per request dominates below this many keys.
+LOOKUP_LENGTH_PER_NODE = 512
 MAX_CONCURRENT_LOOKUPS = 4
 
 
@@ -97,11 +100,13 @@ class Evaluator:
             self._background.start_producer(self._run_lookups(), ())
 
     async def _run_lookups(self) -> None:
-        length = FIRST_LOOKUP_LENGTH
+        node_count = len(self._store.client.routes.addresses)
+        full_length = min(max(MIN_LOOKUP_LENGTH, node_count * LOOKUP_LENGTH_PER_NODE), MAX_LOOKUP_LENGTH)
+        length = FIRST_LOOKUP_LENGTH if self._lookup_count == 1 else full_length
         while self._ready:
             parts = self._take_ready(length)
             await asyncio.wait([self._background.start_producer(self.resolver.resolve_tasks(parts), parts)])
-            length = LOOKUP_LENGTH
+            length = full_length
             self._start_lookups()
         self._lookup_count -= 1
 

@@ -34,6 +34,7 @@ from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder, get_library_setting
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupScope
 from recell.notebook.state import State
+from recell.notebook.temporary_directories import take_new_directories
 from recell.notebook.variable_capture import VariableChanges, capture_variables
 from recell.tracing.access_log import AccessLog
 from recell.tracing.environment_variables import get_variable_state
@@ -168,6 +169,8 @@ class CellExecution:
         ]
         record.groups, record.deleted_names = variables.groups, variables.deleted_names
         record.setup, record.inherited_names = self._setup.actions, variables.inherited_names
+        if paths := take_new_directories():
+            record.temporary_directories, record.inherited_names = paths, []
         record.dependencies = resolve_reads(self._state, sorted(self._reads))
 
         printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]

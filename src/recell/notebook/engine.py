@@ -76,6 +76,11 @@ class Engine:
             return Miss(reason="shows a live widget")
         if isinstance(outcome, Miss):
             return outcome
+        if paths := outcome.record.temporary_directories:
+            from recell.notebook.temporary_directories import claim_directory
+
+            if not all(map(claim_directory, paths)):
+                return Miss(reason="its temporary directory is not available")
         try:
             return self.adopt_cell(index, source.text, outcome)
         except ContentMissingError:
@@ -102,8 +107,9 @@ class Engine:
         record, own = cell.record, SavedCell(cell.record, cell.entry)
         self.session.store.put_trees(cell.unsaved_trees)
         cell.unsaved_trees.clear()
+        can_adopt &= not (record.has_widgets or record.temporary_directories)
         winner = own if record.volatile_reasons else self.index.publish_cell(record, cell.entry)
-        return winner if winner.record is record or (can_adopt and not record.has_widgets) else own
+        return winner if winner.record is record or can_adopt else own
 
     def list_saved_steps(self) -> list[Step]:
         """Return the steps before the first one that is still being saved."""

@@ -128,7 +128,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
 
     `inherited_names` are the members of `groups` that are there only because a new value shares objects
     with them. It is empty if the cell mutated any variable. `cached_arrays` has the array caches that the
-    cell left filled, each with the digest of its data (see lazy_arrays.py).
+    cell left filled, each with the digest of its data (see lazy_arrays.py). `temporary_directories` are the
+    paths of the TemporaryDirectory objects that it created.
     """
 
     code: Digest
@@ -143,6 +144,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     task_components: dict[str, dict[str, Digest]] = {}
     volatile_reasons: list[str] = []
     has_widgets: bool = False
+    temporary_directories: list[str] = []
     cached_arrays: list[tuple[IndexLink, Digest]] = []
 
     def encode(self) -> Payload:

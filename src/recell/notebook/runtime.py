@@ -33,6 +33,7 @@ from recell.notebook.records import SetupAction, get_owner_module
 from recell.notebook.setup_player import SetupPlayer
 from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Binding, Origin, State
+from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.value_description import hash_live_values
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.library_caches import LibraryCaches
@@ -82,6 +83,7 @@ class Runtime:
         )
         self._replayed_values: dict[Origin, dict[str, Any]] = {}
         set_variable_resolver(self._resolve_variable)
+        register_directory_reducer()
         self._install_hooks()
 
     def synchronize_process(self, state: State) -> None:

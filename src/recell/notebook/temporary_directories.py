@@ -1,0 +1,79 @@
+"""Keeping the path of a `TemporaryDirectory` across runs, so that the cells that use it can be restored.
+
+A run that restores the creating cell takes the directory for itself, empty, and removes it at exit.
+"""
+
+import atexit
+import contextlib
+import fcntl
+import os
+import shutil
+import tempfile
+import weakref
+from typing import Any
+
+from recell.tracing.scope import suspend_tracing
+
+# The directories that this process has locked, and those of them that no cell's record lists yet.
+_locked_paths: set[str] = set()
+_new_paths: list[str] = []
+
+
+def claim_directory(path: str) -> bool:
+    """Make `path` an empty directory of this process. Return False if another process or user has it."""
+    if os.path.dirname(os.path.normpath(path)) != tempfile.gettempdir():
+        return False
+    with contextlib.suppress(OSError):
+        os.mkdir(path, 0o700)
+    if not _lock_directory(path):
+        return False
+    atexit.register(shutil.rmtree, path, ignore_errors=True)
+    for entry in os.scandir(path):  # Left by a run that was killed.
+        (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
+    return True
+
+
+def take_new_directories() -> list[str]:
+    """Return the directories that were first serialized since the last call."""
+    paths, _new_paths[:] = sorted(_new_paths), []
+    return paths
+
+
+def register_directory_reducer() -> None:
+    from recell.fingerprint.registry import Reduction, register_reducer
+
+    @register_reducer(tempfile.TemporaryDirectory)
+    def reduce_directory(directory: Any, encoder: Any) -> Reduction:
+        path = directory.name
+        if os.path.dirname(path) != tempfile.gettempdir() or not getattr(directory, "_delete", True):
+            raise TypeError("it was created with the argument dir or delete")
+        if path not in _locked_paths and _lock_directory(path):
+            _new_paths.append(path)
+        return Reduction(restore_directory, (path, directory._ignore_cleanup_errors))
+
+
+def restore_directory(path: str, ignores_cleanup_errors: bool) -> object:
+    """Return a TemporaryDirectory that only `cleanup` removes, since recell discards copies of values."""
+    directory = object.__new__(tempfile.TemporaryDirectory)
+    finalizer = weakref.finalize(directory, int)
+    finalizer.detach()
+    vars(directory).update(
+        name=path, _ignore_cleanup_errors=ignores_cleanup_errors, _delete=True, _finalizer=finalizer
+    )
+    return directory
+
+
+def _lock_directory(path: str) -> bool:
+    """Lock `path` until this process exits, if it is a directory of this user."""
+    try:
+        with suspend_tracing():
+            descriptor = os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW)
+    except OSError:
+        return False
+    with contextlib.suppress(OSError):
+        if os.fstat(descriptor).st_uid == os.geteuid():
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            _locked_paths.add(path)
+            return True
+    os.close(descriptor)
+    return False

@@ -129,12 +129,12 @@ class LibraryTracker:
                 elif changes := self.watch.find_changes():
                     self._listener.commit_import(self._local_imports[0], changes)
 
-    def _commit_library_import(self, name: str, listener: ChangeListener) -> None:
+    def _commit_library_import(self, name: str, can_patch: bool, listener: ChangeListener) -> None:
         package, patches, accessors = get_package(name), [], []
         for change in self.watch.find_changes():
             # A cell that uses an accessor depends on its import directly.
             accessors += (registered := list_registered_accessors(change))
-            if package in SELF_CONTAINED_PACKAGES or registered:
+            if registered or not can_patch:
                 self.history.commit_changes([change], IMPORT_EPOCH)
             else:
                 patches.append(change)
@@ -201,7 +201,9 @@ class LibraryTracker:
         finally:
             with suspend_tracing():
                 if is_separate and self._listener is not None:
-                    self._commit_library_import(name, self._listener)
+                    self._commit_library_import(
+                        name, can_patch and (is_watched or not is_audited(package)), self._listener
+                    )
                 self._watch_packages({package} if can_patch and is_watched else set())
             self._library_imports.pop()
 

@@ -66,6 +66,9 @@ class Node:
         self.parent, self.key, self.epoch = parent, key, epoch
         self.items = accessor.read(value)
 
+    def get_module_name(self) -> str:
+        return self.parent.get_module_name() if self.parent else str(self.key)
+
     def format_location(self, key: object) -> str:
         """Return `module:name` or `module:Class.name` for an attribute of this namespace."""
         return f"{self.parent.format_location(self.key)}.{key}" if self.parent else f"{self.key}:{key}"
@@ -121,7 +124,8 @@ def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
             return None
         if is_package_audited and parent.format_location(key) in PRIVATE_SETTINGS:
             return _find_accessor(cls) or containers.FIELDS
-        if is_package_audited and _is_private(key):
+        # The containers of an audited package's inner modules are caches, whatever their names.
+        if is_package_audited and (_is_private(key) or parent.get_module_name().count(".") > 1):
             return None
     if is_package_audited:
         return _find_accessor(cls) if cls in (dict, list, set) else None
@@ -212,7 +216,12 @@ def _is_state(namespace: Node, name: str, old: object, new: object) -> bool:
     location = namespace.format_location(name)
     if location in IGNORED_DATA:
         return False
-    return not _is_private(name) or location in PRIVATE_SETTINGS or _is_foreign_code(new, namespace.package)
+    is_public = not (_is_private(name) or (namespace.parent and _is_private(namespace.key)))
+    return (
+        (is_public and not issubclass(type(new), types.ModuleType))
+        or location in PRIVATE_SETTINGS
+        or _is_foreign_code(new, namespace.package)
+    )
 
 
 def _is_foreign_code(value: Any, package: str) -> bool:

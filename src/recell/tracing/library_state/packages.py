@@ -40,7 +40,7 @@ AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     urllib3 wrapt xclim yarl
     """.split()
 )
-# Private data, and instances, that a public function of an audited package configures.
+# The private data, instances and inner containers of audited packages that users configure.
 PRIVATE_SETTINGS = frozenset(
     """
     calendar:c decimal:DefaultContext gettext:_current_domain gettext:_localedirs logging:_levelToName
@@ -50,6 +50,7 @@ PRIVATE_SETTINGS = frozenset(
     matplotlib.cm:_colormaps matplotlib.colors:_color_sequences matplotlib.projections:projection_registry
     matplotlib.scale:_scale_mapping numpy.ma.core:masked_print_option pandas.core.dtypes.base:_registry
     scipy.cluster.hierarchy:_link_line_colors zarr.core.config:config
+    pandas.tseries.holiday:holiday_calendars xarray.backends.common:BACKEND_ENTRYPOINTS
     """.split()
 )
 # Modules and public data of audited packages that are caches, or that are tracked by other means.
@@ -60,14 +61,13 @@ IGNORED_DATA = frozenset(
     sys:last_type sys:last_value sys:meta_path sys:modules sys:path sys:path_hooks sys:path_importer_cache
     sys:stderr sys:stdin sys:stdout tempfile:tempdir builtins:get_ipython builtins:exit builtins:quit
     builtins:input getpass:getpass
-    gc:callbacks pydoc:pager importlib_metadata PIL.Image:DECODERS PIL.Image:ENCODERS PIL.Image:EXTENSION
-    PIL.Image:ID PIL.Image:MIME PIL.Image:OPEN PIL.Image:SAVE PIL.Image:SAVE_ALL PIL.ImageColor:colormap
-    dask.config dask.config:config dask.threaded dask.widgets.widgets:TEMPLATE_PATHS fsspec.asyn
-    matplotlib._api.deprecation:DECORATORS matplotlib.backends:backend matplotlib:rcParams
-    numcodecs.registry numpy._core.overrides:ARRAY_FUNCTIONS pandas._config.config:_global_config
-    partd.file:cleanup_files scipy._lib._array_api:xp_capabilities_table scipy._lib._ccallback
-    xarray.core.options:OPTIONS zarr.core.sync
-    numpy.ma.core:ufunc_domain numpy.ma.core:ufunc_fills cffi.api geopandas.io.file networkx.utils.decorators
+    gc:callbacks pydoc:pager
+    PIL.Image:DECODERS PIL.Image:ENCODERS PIL.Image:EXTENSION PIL.Image:ID PIL.Image:MIME PIL.Image:OPEN
+    PIL.Image:SAVE PIL.Image:SAVE_ALL PIL.ImageColor:colormap cartopy:config cffi.api dask.config
+    dask.config:config dask.threaded fsspec.asyn geopandas.io.file importlib_metadata matplotlib:rcParams
+    matplotlib.backends:backend matplotlib.pyplot:draw_if_interactive networkx.utils.decorators
+    numcodecs.registry partd.file:cleanup_files scipy._lib._ccallback xarray.core.options:OPTIONS
+    zarr.core.sync
     """.split()
 )
 

@@ -11,6 +11,8 @@ import zarr
 from recell.client.dask import costs
 from recell.client.failures import InputMismatchError
 from recell.formats.content import get_size
+from tests.support.dask_workloads import run_script
+from tests.support.notebooks import Project
 
 SHAPE = (256, 128, 256)
 
@@ -93,3 +95,21 @@ def test_dataframe_reduction_saves_under_a_tenth_of_its_input(session):
     table.to_parquet("table.parquet")
     means = dd.read_parquet("table.parquet").query("rain > 0.1").fillna(0).groupby("station").rain.mean()
     assert measure_saved_size(session, means) < table.memory_usage().sum() / 10
+
+
+def test_chain_of_user_functions_runs_on_one_worker(create_cluster, tmp_path):
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=3).cluster_file)
+    source = """
+    import os
+
+    @dask.delayed
+    def record_worker(pair):
+        return pair[0] + 1, [*pair[1], os.getppid()]
+
+    pair = np.random.default_rng().random(2**18), []
+    for _ in range(8):
+        pair = record_worker(pair)
+    print(len(set(pair.compute()[1])))
+    """
+    assert run_script(project, source)[0] == "1"

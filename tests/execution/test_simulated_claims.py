@@ -71,7 +71,9 @@ class Workload:
             links.request_leases(1 - len(running))
 
         pool = type(client.pool)(self.cluster.network, process, Identity(name, "worker"))
-        listener = QueueListener(start_lease, lambda task_ids: links.release_claims(task_ids), request_leases)
+        listener = QueueListener(
+            start_lease, lambda task_ids: links.release_claims(task_ids), request_leases, lambda: True
+        )
         links = QueueLinks(client, pool, WorkerInfo(name, 1, {}), listener, self.cluster.random)
         process.spawn(links.run())
         return process

@@ -6,6 +6,7 @@ import msgspec
 
 from recell.execution.messages import Call, Failure, Outcomes
 from recell.formats.blob import Blob
+from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterError
@@ -21,6 +22,7 @@ CLAIM_TIMEOUT = 4.0
 LEASE_DURATION = 0.1
 # The limit for a long backlog that has its queue to itself.
 MAX_LEASE_DURATION = 0.4
+MIN_LOCAL_INPUT_SIZE = 1024 * 1024
 MAX_LEASE_SIZE = 2048
 
 
@@ -51,12 +53,16 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
 
 
 class CallBatch(msgspec.Struct, array_like=True):
-    """Calls for one queue. `id` is unique on its connection. A call's index is its id - `first_call_id`."""
+    """Calls for one queue. `id` is unique on its connection. A call's index is its id - `first_call_id`.
+
+    `producers` has, by the key of a call, the worker that probably still holds its input.
+    """
 
     id: int
     group_id: GroupId
     first_call_id: int
     calls: list[Call]
+    producers: dict[Key, str] = {}
 
 
 class SubmitRequest(msgspec.Struct, array_like=True):
@@ -80,6 +86,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
 
     `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
     package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
+    `producers` has the worker that computed each new result of at least MIN_LOCAL_INPUT_SIZE bytes.
     """
 
     batch_id: int
@@ -88,6 +95,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     blocked_reason: str = ""
     has_environment_mismatch: bool = False
     error: bytes = b""
+    producers: dict[Content, str] = {}
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
@@ -221,6 +229,7 @@ FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
 WAKE = Method("worker.wake", None, None)
 GRANT = Method("worker.grant", Grant, None)
+OFFER = Method("worker.offer", Lease, None)
 REVOKE = Method("worker.revoke", list[TaskId], None)
 
 

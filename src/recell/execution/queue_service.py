@@ -170,6 +170,8 @@ class QueueService:
             self._background.start_task(self._look_up_tasks(outbox.lookup))
         for worker in outbox.wakes:
             cast(Connection, worker).notify(protocol.WAKE, None)
+        for worker, lease in outbox.offers:
+            cast(Connection, worker).notify(protocol.OFFER, lease)
         updates: dict[Connection, list[protocol.BatchUpdate]] = {}
         for batch, update in outbox.updates.items():
             updates.setdefault(cast(Connection, batch.client), []).append(update)

@@ -5,7 +5,7 @@ from collections.abc import Hashable
 import msgspec
 
 from recell.execution.messages import Outcomes
-from recell.execution.protocol import BatchUpdate, TaskId
+from recell.execution.protocol import BatchUpdate, Lease, TaskId
 from recell.execution.queue.records import Batch, Lookup
 
 
@@ -15,6 +15,7 @@ class Outbox(msgspec.Struct):
     lookup: Lookup = msgspec.field(default_factory=Lookup)
     updates: dict[Batch, BatchUpdate] = {}
     wakes: list[Hashable] = []
+    offers: list[tuple[Hashable, Lease]] = []
     revocations: dict[Hashable, list[TaskId]] = {}
     expired_workers: list[Hashable] = []
 

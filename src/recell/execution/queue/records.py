@@ -54,10 +54,14 @@ class Waiter(msgspec.Struct, eq=False):
 
 
 class Lookup(msgspec.Struct, eq=False):
-    """A request to the index, which stamps the entries that it finds with `gc_epoch`."""
+    """A request to the index, which stamps the entries that it finds with `gc_epoch`.
+
+    A task in `producers` that misses is offered to that worker.
+    """
 
     task_ids: list[TaskId] = []
     gc_epoch: int = 0
+    producers: dict[TaskId, str] = {}
 
 
 class TaskSet(msgspec.Struct, eq=False):

@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable, Iterable, Sequence
 from recell.execution.messages import Call, Failed, Failure, InputMissing, Outcomes, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
+    MIN_LOCAL_INPUT_SIZE,
     CallBatch,
     Completion,
     EncodedGroup,
@@ -29,6 +30,7 @@ from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskSta
 from recell.execution.queue.task_costs import TaskCosts
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
+from recell.formats.content import get_size
 from recell.formats.entry import DIGEST_ONLY, Entry
 
 MAX_CALL_COUNT = 500_000
@@ -104,6 +106,7 @@ class TaskQueue:
                 if calls[duplicate.key] is not duplicate:
                     self._add_calls(batch, {duplicate.key: duplicate})
         self._add_calls(batch, calls)
+        self._outbox.lookup.producers |= request.producers
 
     def cancel_batches(self, client: Hashable, batch_ids: Iterable[int], *, interrupt: bool) -> None:
         """Withdraw calls. A claimed task that loses its last waiter is revoked only if `interrupt`."""
@@ -137,8 +140,11 @@ class TaskQueue:
                 self.table.set_state(tasks, _QUEUED)
                 for waiter in tasks.waiters:
                     queued_counts[waiter.batch.lane] += len(tasks.ids)
+        for task_id, node_id in lookup.producers.items():
+            self._offer_task(task_id, node_id)
         for lane, count in queued_counts.items():
-            self._wake_workers(lane, self._count_leases(lane, count), self._is_probing(lane))
+            lease_count = self._count_leases(lane, min(count, lane.queued_count))
+            self._wake_workers(lane, lease_count, self._is_probing(lane))
 
     def fail_lookup(self, lookup: Lookup, error: bytes) -> None:
         """Drop every batch that waits for the tasks of `lookup`, so that its client resubmits."""
@@ -186,7 +192,7 @@ class TaskQueue:
         self.workers.unpark_worker(worker)
         leases: list[Lease] = []
         while (lane := self.lanes.find_lane(worker)) and len(leases) < request.lease_count:
-            leases.append(self._create_lease(lane, worker))
+            leases.append(self._create_lease(lane, worker, self._get_lease_size(lane)))
         if lane is None:
             self.workers.park_worker(worker)
         elif not self._is_probing(lane):
@@ -308,8 +314,22 @@ class TaskQueue:
     def _wake_workers(self, lane: Lane, count: int, prefers_home: bool = False) -> None:
         self._outbox.wakes += self.workers.wake_workers(lane, count, prefers_home)
 
-    def _create_lease(self, lane: Lane, worker: WorkerRecord) -> Lease:
-        group, size = lane.group, self._get_lease_size(lane)
+    def _offer_task(self, task_id: TaskId, node_id: str) -> None:
+        """Lease a queued task to the worker that produced its input, unless it is another user's turn."""
+        worker = self.workers.find_node(node_id)
+        for tasks in self.table.select_tasks([task_id]):
+            if worker and tasks.state is _QUEUED:
+                waiter = next(iter(tasks.waiters))
+                lane, next_lane = waiter.batch.lane, self.lanes.find_lane(worker)
+                if worker.can_run(lane) and next_lane and next_lane.user == lane.user:
+                    if not worker.claims:  # It sends heartbeats only while it has claims.
+                        worker.silent_time = 0.0
+                    lane.queued.move_to_end(waiter, last=False)
+                    self._outbox.offers.append((worker.peer, self._create_lease(lane, worker, 1)))
+                    self.counters["offers_total"] += 1
+
+    def _create_lease(self, lane: Lane, worker: WorkerRecord, size: int) -> Lease:
+        group = lane.group
         lease = Lease(group.id, group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b"", 0, [], [])
         while lane.queued and len(lease.calls) < size:
             waiter = next(iter(lane.queued))
@@ -397,6 +417,12 @@ class TaskQueue:
     def _deliver_entries(
         self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
     ) -> None:
+        # The tasks of a lease have similar results, so one check spares a pass over many small ones.
+        first_result = entries_by_id[next(iter(tasks.ids))][-1].result
+        if tasks.claimant and tasks.owner and get_size(first_result) >= MIN_LOCAL_INPUT_SIZE:
+            self._outbox.get_update(tasks.owner.batch).producers |= {
+                entries_by_id[task_id][-1].result: tasks.claimant.info.node_id for task_id in tasks.ids
+            }
         self.table.set_state(tasks, _FINISHED)
         is_attributed = False
         for waiter in list(tasks.waiters):

@@ -25,6 +25,7 @@ class WorkerRegistry:
         self._generator = generator
         self._is_home = is_home
         self._workers: dict[Hashable, WorkerRecord] = {}
+        self._workers_by_node: dict[str, WorkerRecord] = {}
         self._parked_home: dict[WorkerRecord, None] = {}
         self._parked_others: dict[WorkerRecord, None] = {}
         self._environments: dict[frozenset[tuple[str, str]], frozenset[tuple[str, str]]] = {}
@@ -35,6 +36,9 @@ class WorkerRegistry:
     def get(self, peer: Hashable) -> WorkerRecord | None:
         return self._workers.get(peer)
 
+    def find_node(self, node_id: str) -> WorkerRecord | None:
+        return self._workers_by_node.get(node_id)
+
     def add(self, peer: Hashable, info: WorkerInfo) -> None:
         environment = frozenset(info.environment.items())
         environment = self._environments.setdefault(environment, environment)
@@ -42,10 +46,13 @@ class WorkerRegistry:
             self._workers[peer].environment = environment
             return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
+        self._workers_by_node[info.node_id] = self._workers[peer]
         self.slot_count += info.slot_count
 
     def remove(self, worker: WorkerRecord) -> None:
         del self._workers[worker.peer]
+        if self.find_node(worker.info.node_id) is worker:
+            del self._workers_by_node[worker.info.node_id]
         self.unpark_worker(worker)
         self.slot_count -= worker.info.slot_count
 

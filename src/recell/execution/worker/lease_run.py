@@ -57,7 +57,8 @@ class LeaseRun:
             self._report.group = group.definition
             contents = await self._fetch_inputs()
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
-            if await resources.slots.acquire_slot(self, expected_duration):
+            input_size = sum(map(get_size, contents.keys() - self._list_shared_contents()))
+            if await resources.slots.acquire_slot(self, expected_duration, input_size):
                 await self._run_batches(contents, expected_duration or 0.0)
         except ContentMissingError as error:
             self._report_missing_inputs(set(error.digests))

@@ -13,7 +13,8 @@ from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.pool import ConnectionPool
 
-CACHE_SIZE = 64 * 1024 * 1024
+CACHE_SIZE = 128 * 1024 * 1024
+MIN_KEPT_OUTPUT_SIZE = 128 * 1024
 PEER_TIMEOUT = 2.0
 
 
@@ -21,7 +22,6 @@ class PeerBlobs:
     """A BlobStore. A peer that is slow, down or wrong costs at most PEER_TIMEOUT."""
 
     def __init__(self, store: StoreClient, address: str, counters: Counter[str]) -> None:
-        self.put_blobs = store.put_blobs
         self.confirm_blobs = store.confirm_blobs
         self._store = store
         self._address = address
@@ -31,7 +31,28 @@ class PeerBlobs:
         self._cache_size = 0
         self._arrivals: dict[Digest, asyncio.Event] = {}
 
+    async def put_blobs(self, blobs: list[Blob]) -> None:
+        """Keep the chunks of a large result, whose consumer is offered to this worker."""
+        self._cache_blobs({blob.digest: blob for blob in blobs if len(blob.data) >= MIN_KEPT_OUTPUT_SIZE})
+        await self._store.put_blobs(blobs)
+
     async def get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
+        found = {digest: self._cache[digest] for digest in digests if digest in self._cache}
+        self._counters["local_blobs_total"] += len(found)
+        if absent := [digest for digest in digests if digest not in found]:
+            found |= await self._download_blobs(absent)
+        return list(map(found.get, digests))
+
+    async def serve_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob]:
+        """Return those of `digests` that are cached, after waiting for the ones being fetched."""
+        for arrival in {self._arrivals[digest] for digest in digests if digest in self._arrivals}:
+            await arrival.wait()
+        return [self._cache[digest] for digest in self._cache.keys() & digests]
+
+    def close(self) -> None:
+        self._pool.close()
+
+    async def _download_blobs(self, digests: list[Digest]) -> dict[Digest, Blob]:
         arrival = asyncio.Event()
         self._arrivals.update(dict.fromkeys(digests, arrival))
         found: dict[Digest, Blob] = {}
@@ -46,16 +67,7 @@ class PeerBlobs:
             arrival.set()
             for digest in digests:
                 self._arrivals.pop(digest, None)
-        return list(map(found.get, digests))
-
-    async def serve_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob]:
-        """Return those of `digests` that are cached, after waiting for the ones being fetched."""
-        for arrival in {self._arrivals[digest] for digest in digests if digest in self._arrivals}:
-            await arrival.wait()
-        return [self._cache[digest] for digest in self._cache.keys() & digests]
-
-    def close(self) -> None:
-        self._pool.close()
+        return found
 
     async def _find_sources(self, address: str, digests: list[Digest]) -> list[str]:
         return await self._store.connections.call(

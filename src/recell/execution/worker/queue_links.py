@@ -43,6 +43,7 @@ class QueueListener(msgspec.Struct):
     on_lease: Callable[[Lease, Connection], None]
     on_revocation: Callable[[set[TaskId]], None]
     on_change: Callable[[], None]
+    has_free_slot: Callable[[], bool]
 
 
 class _Claim(msgspec.Struct, frozen=True):
@@ -83,6 +84,7 @@ class QueueLinks:
         pool.list_relays = store.list_relays
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.GRANT, self._handle_grant)
+        pool.register(protocol.OFFER, self._handle_offer)
         pool.register(protocol.REVOKE, lambda task_ids, _: listener.on_revocation(set(task_ids)))
 
     @property
@@ -214,7 +216,21 @@ class QueueLinks:
         self._remove_pull(connection)
         if grant.has_more:
             self._with_work[connection] = None
-        for lease in grant.leases:
+        self._accept_leases(grant.leases, connection)
+
+    def _handle_offer(self, lease: Lease, connection: Connection) -> None:
+        """A busy worker declines unless there is a backlog, because other workers may be idle."""
+        if (
+            self._with_work
+            or self._listener.has_free_slot()
+            or not self._claims.keys().isdisjoint(lease.task_ids)
+        ):
+            self._accept_leases([lease], connection)
+        else:
+            connection.notify(protocol.RELEASE, lease.task_ids)
+
+    def _accept_leases(self, leases: list[Lease], connection: Connection) -> None:
+        for lease in leases:
             if held := self._claims.keys() & lease.task_ids:
                 self._claims |= {
                     task_id: replace(self._claims[task_id], connection=connection) for task_id in held

@@ -65,7 +65,12 @@ class Worker:
         info = WorkerInfo(
             options.node_id, options.slot_count, get_installed_versions(), options.owner, options.address
         )
-        listener = QueueListener(self._start_lease, self._revoke_tasks, self._request_leases)
+        listener = QueueListener(
+            self._start_lease,
+            self._revoke_tasks,
+            self._request_leases,
+            lambda: self._resources.slots.free_count > 0,
+        )
         links = QueueLinks(client, ConnectionPool(client.config.credential), info, listener, random.Random())
         self._peers = PeerBlobs(client, options.address, self._counters)
         store = StoreAccess(client, self._peers, scratch_directory)

@@ -10,6 +10,8 @@ MAX_PREFETCH_LEAD = 0.05
 PREFETCH_LEAD_FRACTION = 0.05
 # A prefetched lease that has no slot after this long goes back to its queue.
 SLOT_TIMEOUT = 0.1
+# It waits longer by the time in which another worker would fetch its inputs, at these bytes per second.
+TRANSFER_RATE = 50e6
 
 
 class Slots:
@@ -34,14 +36,14 @@ class Slots:
     def add_lease(self, lease: Hashable) -> None:
         self._counted.add(lease)
 
-    async def acquire_slot(self, lease: Hashable, expected_duration: float | None) -> bool:
+    async def acquire_slot(self, lease: Hashable, expected_duration: float | None, input_size: int) -> bool:
         """Return False if the running leases take longer than expected."""
         loop = asyncio.get_running_loop()
         if len(self._running) < self._slot_count:
             self._running.add(lease)
         else:
             self._waiting[lease] = loop.create_future()
-            await asyncio.wait([self._waiting[lease]], timeout=SLOT_TIMEOUT)
+            await asyncio.wait([self._waiting[lease]], timeout=SLOT_TIMEOUT + input_size / TRANSFER_RATE)
             if self._waiting.pop(lease, None) is not None:
                 self._counted |= self._running
                 return False

@@ -20,7 +20,7 @@ class StoreAccess(EventLoopStore):
     def __init__(self, client: StoreClient, peers: BlobStore, scratch_directory: str) -> None:
         super().__init__(client, asyncio.get_running_loop())
         self.inputs = InputCache(self.contents, self.create_content_client(peers), scratch_directory)
-        self.uploader = Uploader(client)
+        self.uploader = Uploader(peers)
 
     async def serve_request(
         self, request: channel.StoreRequest, uploads: list[asyncio.Task[None]]

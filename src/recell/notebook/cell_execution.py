@@ -136,6 +136,9 @@ class CellExecution:
             modules.add("matplotlib")
 
         uses_plots = "matplotlib" in get_environment(modules)
+        if log is not None:
+            # One batch can be hashed by the workers. Lazily opened datasets would ask file by file.
+            digests.get_versions([item.subject for item in log.inputs if item.kind == ObservationKind.FILE])
         variables = self._capture_variables(read_names | holder_names, local_modules, uses_plots)
         if (
             holders := (

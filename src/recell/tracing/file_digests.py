@@ -5,12 +5,14 @@ import stat
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from operator import attrgetter
 from typing import NamedTuple, Protocol, TypeVar
 
 from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.merkle import hash_stream
+from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.file_states import TICK_NS, get_signature, is_settled
 from recell.tracing.scope import suspend_tracing
 
@@ -54,6 +56,7 @@ class FileDigests:
         self._index = index
         self._hash_remotely = hash_remotely
         self._digests: dict[Key, Digest] = {}
+        self._recorded: dict[bytes, Observation] = {}
 
     def get_versions(self, paths: Sequence[str]) -> list[FileVersion | None]:
         """Return each file's version, or None if it is absent, unreadable, irregular or being written."""
@@ -70,6 +73,10 @@ class FileDigests:
         for path, key in keys.items():
             if digest := self._digests.get(key):
                 accept_digest(path, digest)
+            elif recorded := self._recorded.get(get_signature(statuses[path])):
+                has_same_name = os.path.basename(recorded.subject) == os.path.basename(path)
+                if has_same_name and recorded.kind is ObservationKind.FILE:
+                    accept_digest(path, recorded.state)
         if self._index is not None and count_pending_bytes() >= MIN_SHARED_BYTES:
             entry_lists = self._index.lookup([keys[path] for path in statuses])
             for path, entries in zip(list(statuses), entry_lists, strict=True):
@@ -84,6 +91,12 @@ class FileDigests:
         versions.update(zip(statuses, hash_files(list(statuses)), strict=True))
         self._save_versions({path: versions[path] for path in hashed_paths}, should_publish)
         return [versions.get(path) for path in paths]
+
+    def add_observations(self, observations: Sequence[Observation]) -> None:
+        """Keep recorded digests, so that restoring a lazily opened dataset needs no lookup per file."""
+        if len(self._recorded) > MAX_CACHED_DIGESTS:
+            self._recorded = {}
+        self._recorded.update(zip(map(attrgetter("signature"), observations), observations, strict=True))
 
     def add_installed_files(self, files: Sequence[tuple[str, os.stat_result, Digest]]) -> None:
         """Record the path, status and digest of files just installed, so that no hit reads them again."""

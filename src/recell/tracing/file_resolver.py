@@ -38,14 +38,15 @@ class ViewFileResolver:
         """Return the content digest of a file or directory tree, assumed or ABSENT if it is missing."""
         with suspend_tracing():
             location = locate_output(path)
-            if os.path.isdir(location):
+            files = [location]
+            versions = self._digests.get_versions(files)
+            if not versions[0] and os.path.isdir(location):
                 files = [
                     os.path.join(parent, name) for parent, _, names in os.walk(location) for name in names
                 ]
-            else:
-                files = [location]
-            versions = zip(files, self._digests.get_versions(files), strict=True)
-        digests = {file.removeprefix(location): version.digest for file, version in versions if version}
+                versions = self._digests.get_versions(files)
+        pairs = zip(files, versions, strict=True)
+        digests = {file.removeprefix(location): version.digest for file, version in pairs if version}
         digests = digests or self._get_assumed_digests(self.get_logical_path(path))
         if not digests or "" in digests:
             return digests.get("", ABSENT)

@@ -57,6 +57,8 @@ class Validator:
 
     def find_changes(self, observations: Iterable[Observation]) -> list[Observation]:
         """Return the distinct `observations` that no longer hold or cannot be checked."""
+        observations = list(observations)
+        self._digests.add_observations(observations)
         with suspend_tracing():
             unproven = list(dict.fromkeys(skip_untouched_files(observations, self._mapper.root_directories)))
             if not unproven:

@@ -43,13 +43,6 @@ import recell, zlib
 state = recell.load_checkpoint({NAME!r})
 assert zlib.crc32(state["fields"][-1].result()) == state["checksums"][-1]
 """
-WAIT_SCRIPT = """
-import time
-from recell.client.session import get_session
-session = get_session()
-while any(record.is_attached for record in session.store.run(session.catalog.list_imports())):
-    time.sleep(0.2)
-"""
 CHECK_SCRIPT = f"""
 import recell, zlib
 state = recell.load_checkpoint({NAME!r})
@@ -129,7 +122,7 @@ def measure_import(bundle, directory, options, environment):
     figures["first_variable_s"] = run_timed([sys.executable, "-c", FIRST_VARIABLE_SCRIPT], environment)[0]
     figures["first_rerun_s"] = measure_rerun(directory, environment)
     if options.attach:
-        run_timed([sys.executable, "-c", WAIT_SCRIPT], environment)
+        run_timed([*RECELL_COMMAND, "import", "--wait"], environment)
         figures["durable_s"] = time.perf_counter() - start
     if options.input_count:
         write_inputs(directory, options)

@@ -5,8 +5,7 @@ import asyncio
 import pytest
 
 from recell.bundle.reader import BundleReader
-from tests.support.bundles import FILE_COUNT, build_cells, create_partner, list_names
-from tests.support.cluster import wait_until
+from tests.support.bundles import FILE_COUNT, build_cells, create_partner
 
 COMMAND = """
 from recell.bundle import importer, writer
@@ -45,5 +44,5 @@ def test_tasks_wait_for_the_entries_of_an_attached_bundle(reader, author, create
         path.write_bytes(data)
     result = partner.run([*build_cells(), "print(len(clean.map(load.map(paths)).result()))"])
     assert (result.texts[-1], result.counts) == (f"{FILE_COUNT}\n", {})
-    wait_until(lambda: "attached" not in list_names(partner))
+    partner.run_command("import", "--wait")
     partner.run_command("fsck")

@@ -10,7 +10,6 @@ from recell.bundle.packs import list_records, read_records
 from recell.bundle.reader import BundleReader
 from recell.formats.blob import decode_blob
 from tests.support.bundles import FILE_COUNT, build_cells, create_author, create_partner, list_names, run_json
-from tests.support.cluster import wait_until
 from tests.support.http_server import run_http_server
 from tests.support.s3_server import BUCKET, run_s3_server
 from tests.support.serialization import install_library
@@ -43,6 +42,7 @@ def test_partner_reruns_nothing_and_edits_incrementally(author, partner, bundle_
     imported = run_json(partner, "import", bundle_path, *arguments)
 
     assert len(imported["absent_inputs"]) == (0 if "--with-inputs" in options else FILE_COUNT)
+    assert (imported["environment_differences"], imported["other_differences"]) == ({}, [])
     expected, shown = run_json(author, "show", author.name), run_json(partner, "show", partner.name)
     assert (shown["checkpoint"], shown["variables"]) == (expected["checkpoint"], expected["variables"])
     result = partner.run()
@@ -232,10 +232,12 @@ def test_attached_bundle_is_usable_before_it_is_ingested(author, create_cluster,
         assert partner.run().executed == []
         check_threshold_edit(author, partner)
         assert "attached" in list_names(partner)
+        assert ".pack is corrupt" in partner.run_command("import", "--wait", exit_code=1).stderr
         private_cluster.kill_nodes()
         bodies.update(intact)
         private_cluster.start()
-        wait_until(lambda: "attached" not in list_names(partner))
+        partner.run_command("import", "--wait")
+        assert "attached" not in list_names(partner)
     partner.run_command("gc", "--keep-unused", "0s")
     partner.run_command("fsck")
     assert partner.run(build_cells(threshold=5)).counts == {"count": FILE_COUNT}
@@ -266,5 +268,6 @@ def test_bundle_travels_through_s3(tmp_path, create_cluster):
         assert run_json(author, "export", author.name, url)["reused_bytes"] > 0
         partner.run_command("import", url, "--attach", "-o", partner.directory)
         assert partner.run().executed == []
-        wait_until(lambda: "attached" not in list_names(partner))
+        partner.run_command("import", "--wait")
+        assert "attached" not in list_names(partner)
     check_threshold_edit(author, partner)

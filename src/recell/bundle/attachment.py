@@ -1,5 +1,6 @@
 """Completing an attached import on a store node: its task entries first, then its results."""
 
+import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator
@@ -9,12 +10,34 @@ import msgspec
 from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
 from recell.bundle.manifest import PackKind
 from recell.bundle.reader import BundleReader
+from recell.bundle.transfer import GET_PROGRESS, START_INGEST
+from recell.bundle.writer import ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import AuditEvent, ImportRecord
 from recell.cluster.catalog_tables import IMPORTS, SESSIONS, make_audit_write
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator
+from recell.cluster.imports import call_driver
 from recell.cluster.store_client import StoreClient
+
+PROGRESS_INTERVAL = 0.2
+
+
+async def start_ingestion(store: StoreClient) -> None:
+    """Spare the store nodes the wait for their next poll of the attached imports."""
+    calls = [
+        store.connections.call(address, START_INGEST, None) for address in store.routes.addresses.values()
+    ]
+    await asyncio.gather(*calls, return_exceptions=True)
+
+
+async def wait_until_durable(store: StoreClient, on_progress: ProgressCallback) -> None:
+    """Return once no import is attached. Raises the cause if a bundle is damaged or unreadable."""
+    await start_ingestion(store)
+    while attached := [record for record in await CatalogClient(store).list_imports() if record.is_attached]:
+        sizes = [await call_driver(store, GET_PROGRESS, record.namespace) for record in attached]
+        on_progress(*map(sum, zip(*sizes, strict=True)))
+        await asyncio.sleep(PROGRESS_INTERVAL)
 
 
 class Attachment:
@@ -32,11 +55,11 @@ class Attachment:
         async with self._run_step(msgspec.structs.replace(self._record, is_indexed=True)) as store:
             await ingest_entries(store, self._reader)
 
-    async def ingest_results(self) -> None:
+    async def ingest_results(self, on_progress: ProgressCallback) -> None:
         reader = self._reader
         async with self._run_step(msgspec.structs.replace(self._record, is_attached=False)) as store:
             packs = [pack for pack in await reader.list_packs() if pack.kind is not PackKind.INPUT]
-            await ingest_packs(store, reader, packs, {pack.footer.name for pack in packs}, lambda *_: None)
+            await ingest_packs(store, reader, packs, {pack.footer.name for pack in packs}, on_progress)
             await confirm_contents(store, reader)
 
     @contextlib.asynccontextmanager

@@ -25,7 +25,8 @@ def compare_environment(environment: Mapping[str, str]) -> dict[str, VersionDiff
 
 def describe_other_differences(details: ImportDetails, view: View) -> list[str]:
     """Return what reruns work here besides the versions of the author's packages. This blocks."""
-    validator = Validator(view, FileDigests(), details.assumed_inputs)
+    run_view = msgspec.structs.replace(view, working_directory=view.directory)
+    validator = Validator(run_view, FileDigests(), details.assumed_inputs)
     observations = [
         item
         for item in details.site_inputs

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 import msgspec
 
@@ -122,7 +122,8 @@ class Exporter:
             await asyncio.to_thread(writer.write_entries, entries)
         inputs: list[FileEffect] = []
         await asyncio.to_thread(
-            writer.write_inputs, self._read_inputs(await self._list_new_inputs(selection), inputs)
+            writer.write_inputs,
+            self._read_inputs(await self._list_new_inputs(selection), inputs, on_progress),
         )
         manifest = await _build_manifest(selection, run, inputs)
         manifest.bases = [base.digest for base in self._bases]
@@ -169,15 +170,24 @@ class Exporter:
             inputs = [item for item in inputs if (item.subject, item.state) not in included]
         return inputs
 
-    def _read_inputs(self, observations: Iterable[Observation], files: list[FileEffect]) -> Iterator[Node]:
+    def _read_inputs(
+        self, observations: list[Observation], files: list[FileEffect], on_progress: ProgressCallback
+    ) -> Iterator[Node]:
         """Yield the nodes of the observed files, and append each finished file to `files`."""
-        for item in observations:
-            path = self._mapper.require_path(item.subject)
+        paths = [self._mapper.require_path(item.subject) for item in observations]
+        finished_size, total_size = 0, sum(map(os.path.getsize, filter(os.path.isfile, paths)))
+        for item, path in zip(observations, paths, strict=True):
             try:
                 with open(path, "rb") as file:
-                    yield from (tree := StreamTree(file))
+                    for node in (tree := StreamTree(file)):
+                        yield node
+                        finished_size += len(node.body)
+                        on_progress(finished_size, total_size)
             except OSError as error:
-                raise RecellError(f"Cannot include the input {path}: {error.strerror}") from error
+                raise RecellError(
+                    f"Cannot include the input {path}: {error.strerror}; "
+                    "check --notebook-directory and RECELL_DATA_ROOTS"
+                ) from error
             if get_digest(tree.content) != item.state:
                 raise RecellError(
                     f"The input {path} changed after the notebook ran, so it cannot be included"

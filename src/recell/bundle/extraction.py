@@ -1,6 +1,7 @@
 """Writing a bundle's notebook, local modules, lock file and included inputs."""
 
 import contextlib
+import itertools
 import json
 import os
 from collections.abc import Iterable
@@ -9,10 +10,11 @@ from pathlib import Path
 from recell.bundle.environment import LOCK_FILE_NAME, format_lock_file
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.reader import BundleReader
+from recell.bundle.writer import ProgressCallback
 from recell.cluster.imports import ImportDetails
 from recell.cluster.pipeline import map_concurrently
 from recell.fingerprint.environment import find_differences
-from recell.formats.content import INLINE_TAG, is_stored
+from recell.formats.content import INLINE_TAG, get_size, is_stored
 from recell.formats.errors import InvalidInputError
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKind, View
@@ -41,9 +43,14 @@ class Extractor:
         ]
         self._files = [item for item in [*files, *details.input_files] if not self._is_present(item)]
 
-    async def extract_files(self) -> list[str]:
+    async def extract_files(self, on_progress: ProgressCallback) -> list[str]:
         """Write the absent files and return their paths."""
-        return [path async for path in map_concurrently(self._write_file, self._files)]
+        sizes = [get_size(item.content) for item in self._files]
+        finished_sizes, total_size, paths = itertools.accumulate(sizes), sum(sizes), []
+        async for path in map_concurrently(self._write_file, self._files):
+            paths.append(path)
+            on_progress(next(finished_sizes), total_size)
+        return paths
 
     def list_absent_inputs(self, effects: Iterable[Effects]) -> list[str]:
         written = {item.path for record in effects for item in record.files}

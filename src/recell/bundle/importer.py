@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from recell.bundle.attachment import start_ingestion
 from recell.bundle.environment import VersionDifference, compare_environment, describe_other_differences
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.extraction import Extractor
@@ -15,7 +16,7 @@ from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_pac
 from recell.bundle.manifest import Pack, PackKind
 from recell.bundle.reader import BundleReader
 from recell.bundle.records import CheckpointRecords
-from recell.bundle.transfer import CHECK_ACCESS, START_INGEST, publish_entries
+from recell.bundle.transfer import CHECK_ACCESS, publish_entries
 from recell.bundle.verification import load_checked_records
 from recell.bundle.writer import ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
@@ -103,13 +104,9 @@ class Importer:
             self._added_size,
         )
         if is_attached:
-            calls = [
-                self._store.connections.call(address, START_INGEST, None)
-                for address in self._list_addresses()
-            ]
-            await asyncio.gather(*calls, return_exceptions=True)
+            await start_ingestion(self._store)
         if extractor:
-            report.written_files = await extractor.extract_files()
+            report.written_files = await extractor.extract_files(self._on_progress)
             report.absent_inputs = await asyncio.to_thread(extractor.list_absent_inputs, records.effects)
         return report
 
@@ -172,19 +169,17 @@ class Importer:
             packs = [pack for pack in self._reader.manifest.packs if pack.kind is PackKind.METADATA]
         else:
             packs = [pack for pack in await self._reader.list_packs() if pack.kind is not PackKind.INPUT]
-        total_size, finished_size = sum(pack.footer.end for pack in packs), 0
         self._journal_path.parent.mkdir(parents=True, exist_ok=True)
         with open(self._journal_path, "a", buffering=1) as journal:
 
             def finish_pack(pack: Pack, added_size: int) -> None:
-                nonlocal finished_size
                 journal.write(f"{pack.footer.name}\n")
                 self._added_size += added_size
-                finished_size += pack.footer.end
-                self._on_progress(finished_size, total_size)
 
             verified_names = set(self._journal_path.read_text().split())
-            await ingest_packs(self._store, self._reader, packs, verified_names, finish_pack)
+            await ingest_packs(
+                self._store, self._reader, packs, verified_names, self._on_progress, finish_pack
+            )
 
     async def _needs_attaching(self) -> bool:
         """Return False if the bundle is already durable here. Raises if one of its bases is absent."""

@@ -16,6 +16,7 @@ from recell.bundle.transfer import (
     ingest_entry_file,
     ingest_pack,
 )
+from recell.bundle.writer import ProgressCallback
 from recell.cluster.store_client import StoreClient
 
 # Publishing is limited by the processor, not by latency.
@@ -27,10 +28,19 @@ async def ingest_packs(
     reader: BundleReader,
     packs: Sequence[Pack],
     verified_names: Container[str],
-    on_finish: Callable[[Pack, int], None],
+    on_progress: ProgressCallback,
+    on_finish: Callable[[Pack, int], None] = lambda pack, added_size: None,
 ) -> None:
     """Ingest `packs` under the GC session of `store`, calling `on_finish(pack, bytes added)` for each."""
     url = reader.location.url
+    finished_size, total_size = 0, sum(pack.footer.end for pack in packs)
+
+    def finish_pack(index: int, added_size: int) -> None:
+        nonlocal finished_size
+        finished_size += packs[index].footer.end
+        on_finish(packs[index], added_size)
+        on_progress(finished_size, total_size)
+
     replicas = await find_replicas(store, [pack.median_digest for pack in packs])
     requests = [
         (
@@ -40,11 +50,7 @@ async def ingest_packs(
         for pack, addresses in zip(packs, replicas, strict=True)
     ]
     await distribute_requests(
-        store,
-        INGEST_PACK,
-        requests,
-        functools.partial(ingest_pack, store),
-        lambda index, size: on_finish(packs[index], size),
+        store, INGEST_PACK, requests, functools.partial(ingest_pack, store), finish_pack
     )
 
 

@@ -91,7 +91,7 @@ class BundleLocation:
 
     def create_directory(self, name: str) -> None:
         if self._is_local:
-            with self._translate_errors(name):
+            with self._translate_errors(name, is_write=True):
                 os.makedirs(self._get_path(name), exist_ok=True)
                 sync_directory(os.path.dirname(self._root))
 

@@ -20,7 +20,7 @@ from recell.cluster.imports import FIND_ATTACHED_BLOBS, GET_ATTACHED_BLOBS, INDE
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
-from recell.formats.errors import ClusterError, RecellError
+from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError, SessionExpiredError
 from recell.formats.merkle import CHUNK_SIZE
 from recell.rpc.connection import Connection
 from recell.rpc.server import Server
@@ -45,6 +45,8 @@ class BundleService:
         self._clients = StoreClients(config)
         self._has_new_import = asyncio.Event()
         self._indexing_lock = asyncio.Lock()
+        self._progress: dict[str, tuple[int, int]] = {}
+        self._failures: dict[str, str] = {}
         self._open_reader = functools.lru_cache(_MAX_CACHED_READERS)(BundleReader)
 
     def register(self, server: Server) -> None:
@@ -53,7 +55,8 @@ class BundleService:
         server.register(transfer.INGEST_ENTRIES, self._ingest_entries)
         server.register(INDEX_IMPORT, lambda namespace, peer: self._index_import(namespace))
         server.register(transfer.CHECK_ACCESS, self._check_access)
-        server.register(transfer.START_INGEST, lambda request, peer: self._has_new_import.set())
+        server.register(transfer.START_INGEST, self._start_ingestion)
+        server.register(transfer.GET_PROGRESS, self._get_progress)
         server.register(GET_ATTACHED_BLOBS, self._get_attached_blobs)
         server.register(FIND_ATTACHED_BLOBS, self._find_attached_blobs)
 
@@ -71,9 +74,20 @@ class BundleService:
                         # A foreign bundle must not be able to stop a store node.
                         is_unexpected = not isinstance(error, RecellError)
                         _logger.warning("%s stays attached: %s", record.name, error, exc_info=is_unexpected)
+                        if not isinstance(error, ClusterUnavailableError | SessionExpiredError):
+                            self._failures[record.namespace] = f"{record.name} stays attached: {error}"
 
     def close(self) -> None:
         self._clients.close()
+
+    def _start_ingestion(self, request: None, peer: Connection) -> None:
+        self._failures.clear()
+        self._has_new_import.set()
+
+    def _get_progress(self, namespace: str, peer: Connection) -> tuple[int, int]:
+        if namespace in self._failures:
+            raise RecellError(self._failures[namespace])
+        return self._progress.get(namespace, (0, 0))
 
     async def _export_pack(self, request: transfer.ExportRequest, peer: Connection) -> WrittenPack:
         async with self._clients.borrow_client() as store:
@@ -141,7 +155,11 @@ class BundleService:
                 return
         await self._index_import(namespace)
         if (record := await self._find_import(namespace)) and record.is_attached and record.is_indexed:
-            await (await self._open_attachment(record)).ingest_results()
+            attachment = await self._open_attachment(record)
+            await attachment.ingest_results(
+                lambda done, total: self._progress.update({namespace: (done, total)})
+            )
+            self._progress.pop(namespace, None)
 
 
 async def _search_sources(sources: list[BlobSource], digests: list[Digest]) -> list[Blob | None]:

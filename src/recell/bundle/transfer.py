@@ -52,8 +52,10 @@ INGEST_PACK = Method("bundle.ingest_pack", IngestRequest, int)
 INGEST_ENTRIES = Method("bundle.ingest_entries", EntriesRequest, None)
 # Takes a bundle's URL and digest, and raises unless the node can read it.
 CHECK_ACCESS = Method("bundle.check_access", tuple[str, str], None)
-# Makes the node look for attached imports now.
+# Makes the node look for attached imports now, and forget why earlier attempts failed.
 START_INGEST = Method("bundle.start_ingest", None, None)
+# Takes a namespace. Returns the ingested and total bytes, or raises the error of the last attempt.
+GET_PROGRESS = Method("bundle.get_progress", str, tuple[int, int])
 
 
 async def export_pack(

@@ -1,5 +1,6 @@
 """Terminal output that `export`, `import` and `inspect` share."""
 
+import collections
 import contextlib
 import sys
 import time
@@ -16,6 +17,8 @@ from recell.notebook.report import format_duration
 _MAX_LISTED_FILES = 20
 _TERMINAL_INTERVAL = 0.1
 _LOG_INTERVAL = 5.0
+# The rate is measured over this many seconds, so that resumed work or a pause distorts it only briefly.
+_RATE_WINDOW = 10.0
 
 
 def print_line(text: str, is_notice: bool = False) -> None:
@@ -27,13 +30,21 @@ def print_line(text: str, is_notice: bool = False) -> None:
 def show_progress(label: str) -> Iterator[ProgressCallback]:
     """Show bytes, rate and time left on standard error: one updated line, or a line at intervals in a log."""
     is_terminal = sys.stderr.isatty()
-    start_time = last_time = time.monotonic()
+    samples = collections.deque([(time.monotonic(), 0)])
 
     def update(done_size: int, total_size: int) -> None:
-        nonlocal last_time
         now = time.monotonic()
-        if done_size and now - last_time >= (_TERMINAL_INTERVAL if is_terminal else _LOG_INTERVAL):
-            last_time, rate = now, done_size / (now - start_time)
+        if done_size < samples[-1][1]:  # Another stage has begun.
+            samples.clear()
+            samples.append((now, done_size))
+        last_time, last_size = samples[-1]
+        if done_size > last_size and now - last_time >= (
+            _TERMINAL_INTERVAL if is_terminal else _LOG_INTERVAL
+        ):
+            while len(samples) > 1 and samples[0][0] < now - _RATE_WINDOW:
+                samples.popleft()
+            rate = (done_size - samples[0][1]) / (now - samples[0][0])
+            samples.append((now, done_size))
             time_left = format_duration(max(total_size - done_size, 0) / rate)
             text = (
                 f"{label} {format_size(done_size)} of {format_size(total_size)}, {format_size(int(rate))}/s"

@@ -10,7 +10,7 @@ from recell.cluster.store_client import StoreClient
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.trace import FileEffect, Observation
-from recell.rpc.method import Method
+from recell.rpc.method import Method, Response
 
 # Both search the attached bundles. The first answers for a prefix of the digests, to bound its size.
 GET_ATTACHED_BLOBS = Method("bundle.get_attached_blobs", list[Digest], list[Blob | None])
@@ -48,18 +48,20 @@ def get_driver_name(namespace: str) -> Digest:
     return hash_parts(namespace.encode())
 
 
+async def call_driver(client: StoreClient, method: Method[str, Response], namespace: str) -> Response:
+    async def send_request(address: str, namespaces: list[str]) -> list[Response]:
+        return [await client.connections.call(address, method, namespace, timeout=None)]
+
+    return (await client.route_items([get_driver_name(namespace)], [namespace], send_request))[0]
+
+
 async def wait_for_task_entries(client: StoreClient, namespace: str) -> None:
     """Await this before looking up tasks in `namespace`: an attached import publishes them after its commit.
 
     Raises the cause if the bundle's entries are unreadable or unsafe.
     """
-
-    async def call_driver(address: str, namespaces: list[str]) -> list[None]:
-        await client.connections.call(address, INDEX_IMPORT, namespace, timeout=None)
-        return [None]
-
     if namespace and namespace not in _indexed_namespaces.setdefault(client, set()):
-        await client.route_items([get_driver_name(namespace)], [namespace], call_driver)
+        await call_driver(client, INDEX_IMPORT, namespace)
         _indexed_namespaces[client].add(namespace)
 
 

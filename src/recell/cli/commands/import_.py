@@ -6,6 +6,7 @@ import os
 import click
 from rich.filesize import decimal as format_size
 
+from recell.bundle.attachment import wait_until_durable
 from recell.bundle.importer import Importer
 from recell.bundle.reader import BundleReader
 from recell.cli.bundle_output import print_differences, print_line, print_section, show_progress
@@ -17,7 +18,7 @@ from recell.tracing.view import capture_view
 
 
 @click.command("import")
-@click.argument("bundle")
+@click.argument("bundle", required=False)
 @click.option("--name", help="Name to commit under. Default: the name in the bundle.")
 @click.option(
     "-o",
@@ -33,15 +34,22 @@ from recell.tracing.view import capture_view
     help="Return once the notebook is usable; store nodes copy the results afterwards.",
 )
 @click.option(
+    "--wait",
+    "should_wait",
+    is_flag=True,
+    help="Show the progress of attached imports until they are durable.",
+)
+@click.option(
     "--expect-digest", "expected_digest", metavar="HEX", help="Refuse a bundle with another digest."
 )
 @json_option
 @cluster_option
 def command(
-    bundle: str,
+    bundle: str | None,
     name: str | None,
     output_directory: str | None,
     should_attach: bool,
+    should_wait: bool,
     expected_digest: str | None,
     as_json: bool,
 ) -> None:
@@ -49,6 +57,16 @@ def command(
 
     Repeating the command resumes an interrupted import. Importing runs none of the bundle's code.
     """
+    if bool(bundle) == should_wait:
+        raise click.UsageError("Give either BUNDLE or --wait")
+    if not bundle:
+        with (
+            contextlib.closing(BlockingStore(resolve_cluster())) as store,
+            show_progress("Imported") as on_progress,
+        ):
+            store.run(wait_until_durable(store.client, on_progress))
+        print_json({}) if as_json else print_line("Every import is durable.")
+        return
     reader = BundleReader(bundle, expected_digest)
     view = capture_view(os.path.realpath(output_directory)) if output_directory else None
     with (
@@ -63,9 +81,7 @@ def command(
         print_json(report)
         return
     if report.is_attached:
-        print_line(
-            f"Attached {report.name}. Keep {bundle} until `recell list` no longer shows it as attached."
-        )
+        print_line(f"Attached {report.name}. Keep {bundle} until `recell import --wait` returns.")
     else:
         print_line(f"Imported {report.name}: {format_size(report.added_bytes)} were new to the store")
     print_line(f"Digest: {report.digest}")

@@ -2,7 +2,8 @@
 
 import asyncio
 import collections
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import cast
 
 import msgspec
 from blake3 import blake3
@@ -103,14 +104,22 @@ class Batch(ResultColumn):
         return fingerprints
 
 
+def are_contents(arguments: Iterable[CapturedArgument]) -> bool:
+    """Return whether none of `arguments` has a Ref or is Unhashed."""
+    return {bytes}.issuperset(map(type, arguments))
+
+
 def _resolve_column(
     column: Sequence[CapturedArgument], indices: Sequence[int], is_for_identity: bool
 ) -> list[Argument]:
     if isinstance(column, RefList) and len(column.segments) == 1:
         source, source_indices = column.segments[0]
         return [source.results[source_indices[index]] or b"" for index in indices]
+    items = list(map(column.__getitem__, indices))
+    if are_contents(items):
+        return cast(list[Argument], items)
     skipped_type = Unhashed if is_for_identity else None
     return [
         item if type(item) is bytes else b"" if type(item) is skipped_type else resolve_argument(item)
-        for item in map(column.__getitem__, indices)
+        for item in items
     ]

@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Callable, Sequence
 
-from recell.client.batch import Batch
+from recell.client.batch import Batch, are_contents
 from recell.client.capture import get_segments
 from recell.client.refs import RefList
 from recell.client.results import ResultColumn
@@ -39,9 +39,8 @@ class DependencyTracker:
                 for source, source_indices in column.segments:
                     self._add_elementwise_dependency(source, source_indices, offset)
                     offset += len(source_indices)
-                continue
-            for index, argument in enumerate(column):
-                if type(argument) is not bytes:
+            elif not are_contents(column):
+                for index, argument in enumerate(column):
                     for source, source_indices in get_segments(argument):
                         self._add_dependency(source, source_indices, (index,))
         self._release_tasks(all_indices)

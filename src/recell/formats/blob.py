@@ -55,7 +55,7 @@ def decode_blob(blob: Blob) -> Node:
             f"Blob {blob.digest.hex()} has an invalid header: size={blob.size}, "
             f"child list of {len(blob.children)} bytes, limit {MAX_BLOB_SIZE} bytes"
         )
-    body = decompress_data(blob.codec, blob.data, blob.size)
+    body = decompress_data(blob.codec, blob.data, blob.size) if blob.codec else blob.data
     if len(body) != blob.size or hash_node(blob.children, body) != blob.digest:
         raise CorruptDataError(f"Blob {blob.digest.hex()} does not match its digest")
     return Node(blob.digest, blob.children, body)

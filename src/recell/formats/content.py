@@ -74,7 +74,7 @@ def get_digest(content: Content) -> Digest:
 
 def get_size(content: Content) -> int:
     """Return the total size of the frames, excluding linked contents."""
-    return int.from_bytes(content[-8:], "little") if is_stored(content) else max(len(content) - 1, 0)
+    return int.from_bytes(content[-8:], "little") if content[:1] == STORED_TAG else max(len(content) - 1, 0)
 
 
 def get_roots(contents: Iterable[Content]) -> list[Digest]:

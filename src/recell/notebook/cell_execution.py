@@ -24,6 +24,7 @@ from recell.notebook.dependencies import resolve_reads
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
 from recell.notebook.holders import HolderSearch
 from recell.notebook.lazy_arrays import get_cached_digest, is_array_cache
+from recell.notebook.library_options import NUMPY_ERROR_STATE
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import get_import_setting
@@ -162,10 +163,7 @@ class CellExecution:
             modules.update(*(variable.modules for variable in group.variables.values()))
         environment = get_environment(modules)
         self._capture_library_state(modules, read_names, variables)
-        # Ignoring warnings cannot affect a cell that showed none while none were ignored.
-        has_stderr = any(message.content.get("name") == "stderr" for message in messages)
-        if has_stderr or "warnings" in modules or SetupScope.WARNINGS.value in self._state.settings:
-            self._reads.add(Read(ReadKind.SETTING, SetupScope.WARNINGS.value))
+        self._read_warning_settings(messages, modules)
         record.settings = self._capture_settings({*environment, *modules}, imported_modules)
         record.volatile_reasons += [
             f"set the secret {name}" for name, value in record.settings.items() if is_secret(name, value)
@@ -202,6 +200,18 @@ class CellExecution:
             self.tracker.read_variables(names)
             self.tracker.writes |= names
         return reasons
+
+    def _read_warning_settings(self, messages: list[Message], modules: set[str]) -> None:
+        """Ignoring warnings cannot affect a cell that showed none while none were ignored or raised."""
+        settings = (SetupScope.WARNINGS.value, NUMPY_ERROR_STATE)
+        if (
+            "warnings" in modules
+            or any(message.content.get("name") == "stderr" for message in messages)
+            or any(setting in self._state.settings for setting in settings)
+            or any("warnings" in action.packages for action in self._state.setup)
+            or self._source.text.lstrip().startswith("%%capture")
+        ):
+            self._reads.update(Read(ReadKind.SETTING, setting) for setting in settings)
 
     def _capture_array_caches(
         self, indexes: dict[IndexLink, Any], changes: VariableChanges

@@ -14,9 +14,14 @@ from typing import Any
 
 from recell.notebook.packed_values import pack_values, unpack_values
 from recell.notebook.watched_storage import watch_reads
+from recell.tracing.hooks.patching import wrap_function
 from recell.tracing.import_hooks import call_after_import
 
 Options = dict[str, Any]
+
+# Ignoring an error only hides a warning, so most cells depend on the other modes alone.
+NUMPY_ERROR_STATE = "numpy error state"
+_NUMPY_ERROR_HANDLING = "numpy error handling"
 
 # Activating a backend sets these, whenever the first figure is created.
 _BACKEND_PARAMETERS = ("backend", "backend_fallback", "interactive")
@@ -78,7 +83,7 @@ def _get_decimal_options(decimal: Any) -> Options:
     return {"traps": dict(context.traps), **{name: getattr(context, name) for name in _DECIMAL_ATTRIBUTES}}
 
 
-_NUMPY = _OptionSet("numpy", _get_numpy_options, _set_numpy_option, "error|legacy")
+_NUMPY = _OptionSet("numpy", _get_numpy_options, _set_numpy_option, "legacy")
 _PANDAS = _OptionSet(
     "pandas", _get_pandas_options, lambda module, key, value: module.set_option(key, value), "(?!display)"
 )
@@ -96,6 +101,7 @@ _OPTION_SETS = {
         "matplotlib", _get_matplotlib_options, lambda module, key, value: module.rcParams.update({key: value})
     ),
     "numpy options": _NUMPY,
+    NUMPY_ERROR_STATE: replace(_NUMPY, key_pattern="error"),
     "numpy print options": replace(
         _NUMPY, key_pattern="(?!error|legacy)", storage_path=("numpy._core.arrayprint", "format_options")
     ),
@@ -119,7 +125,9 @@ class LibraryOptions:
         self._snapshots: dict[str, Options] = {}
         self._applied: dict[str, bytes] = {}
         # Has only the settings whose use is observed.
-        self._is_used: dict[str, bool] = {}
+        self._is_used = {NUMPY_ERROR_STATE: False}
+        for function_name in ("geterr", "seterr"):
+            wrap_function("numpy", function_name, self._use_error_state)
         for name, option_set in _OPTION_SETS.items():
             call_after_import(option_set.module_name, functools.partial(self._handle_import, name))
 
@@ -151,7 +159,7 @@ class LibraryOptions:
         is_used = self._is_used
         if not _UNOBSERVED_ATTRIBUTES.isdisjoint(attributes):
             is_used = {name: True for name in is_used if is_used[name]}
-        return [
+        return [_NUMPY_ERROR_HANDLING] * ("numpy" in libraries) + [
             name for name, item in _OPTION_SETS.items() if is_used.get(name, item.module_name in libraries)
         ]
 
@@ -162,15 +170,21 @@ class LibraryOptions:
             options = _OPTION_SETS[name].get_options()
             if _subtract_options(options, self._snapshots[name]):
                 self._snapshots[name] = options
-                changes[name] = self._applied[name] = pack_values(
-                    _subtract_options(options, defaults), self._namespace
-                )
+                difference = _subtract_options(options, defaults)
+                changes[name] = self._applied[name] = pack_values(difference, self._namespace)
+                if name == NUMPY_ERROR_STATE:
+                    modes = (f"{key}={mode}" for key, mode in difference.items() if mode != "ignore")
+                    changes[_NUMPY_ERROR_HANDLING] = " ".join(modes).encode()
         return changes
 
     def _handle_import(self, name: str, module: Any) -> None:
         self._defaults[name] = self._snapshots[name] = _OPTION_SETS[name].get_options()
         if watch_reads(_OPTION_SETS[name].storage_path, lambda: self._is_used.update({name: True})):
             self._is_used[name] = False
+
+    def _use_error_state(self, original: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
+        self._is_used[NUMPY_ERROR_STATE] = True
+        return original(*arguments, **keywords)
 
 
 def _subtract_options(options: Options, base: Options) -> Options:

@@ -67,7 +67,7 @@ IGNORED_DATA = frozenset(
     dask.config:config dask.threaded fsspec.asyn geopandas.io.file importlib_metadata matplotlib:rcParams
     matplotlib.backends:backend matplotlib.pyplot:draw_if_interactive networkx.utils.decorators
     numcodecs.registry partd.file:cleanup_files scipy._lib._ccallback xarray.core.options:OPTIONS
-    zarr.core.sync
+    pandas._config.config:_global_config zarr.core.sync
     """.split()
 )
 

@@ -6,6 +6,7 @@ import collections
 import enum
 import functools
 import io
+import itertools
 import operator
 import sys
 import types
@@ -49,6 +50,20 @@ _AUDITED_ACCESSORS = {
     "itertools.count": containers.COUNTER,
     "logging.Logger": containers.LOGGER,
 }
+_PLAIN_ACCESSORS: dict[type, Accessor] = {
+    dict: containers.MAPPING,
+    list: containers.SEQUENCE,
+    set: containers.SEQUENCE,
+}
+_SETTING_NAMES = {
+    module_name: [location.partition(":")[2] for location in locations]
+    for module_name, locations in itertools.groupby(
+        sorted(PRIVATE_SETTINGS), lambda item: item.partition(":")[0]
+    )
+}
+
+_get_class_module = vars(type)["__module__"].__get__
+_is_metaclass = vars(type)["__subclasscheck__"].__get__(type)
 
 
 class Node:
@@ -65,9 +80,6 @@ class Node:
         self.value, self.accessor, self.package = value, accessor, package
         self.parent, self.key, self.epoch = parent, key, epoch
         self.items = accessor.read(value)
-
-    def get_module_name(self) -> str:
-        return self.parent.get_module_name() if self.parent else str(self.key)
 
     def format_location(self, key: object) -> str:
         """Return `module:name` or `module:Class.name` for an attribute of this namespace."""
@@ -112,23 +124,46 @@ def has_identical_items(old: Items, new: Items) -> bool:
     )
 
 
+def list_audited_children(parent: Node) -> list[tuple[Any, Accessor]]:
+    """Return the keys of the classes, settings and public containers in `parent`, with their accessors.
+
+    The containers of inner modules, such as `a.b.c`, are caches whatever their names.
+    """
+    items = parent.items
+    if parent.accessor is not NAMESPACE:
+        return [
+            (key, _PLAIN_ACCESSORS[cls]) for key in items if (cls := type(items[key])) in _PLAIN_ACCESSORS
+        ]
+    children = []
+    if (parent.parent or parent).key.count(".") < 2:
+        children += [
+            (key, _PLAIN_ACCESSORS[type(items[key])])
+            for key in itertools.compress(
+                items, map(_PLAIN_ACCESSORS.__contains__, map(type, items.values()))
+            )
+            if not _is_private(key)
+        ]
+    if parent.parent is None:
+        children += [
+            (key, NAMESPACE)
+            for key in itertools.compress(items, map(_is_metaclass, map(type, items.values())))
+            if _is_own_class(items[key], parent.package)
+        ]
+        children += [
+            (key, _PLAIN_ACCESSORS.get(cls, containers.FIELDS))
+            for key in _SETTING_NAMES.get(parent.key, ())
+            if not ((cls := type(items.get(key))) in ATOM_TYPES or issubclass(cls, _DEFINITION_TYPES))
+        ]
+    return children
+
+
 def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
-    """Return how to watch `value`, which `parent` holds under `key`, or None if it holds no state."""
+    """Return how to watch the item `key` of an unaudited `parent`, or None if `value` holds no state."""
     cls: Any = type(value)
-    is_package_audited = is_audited(parent.package)
     if issubclass(cls, type):
-        is_constant = value.__flags__ & _IMMUTABLE_TYPE_FLAG or issubclass(cls, enum.EnumType)
-        return NAMESPACE if not is_constant and find_defining_package(value) == parent.package else None
-    if parent.accessor is NAMESPACE:
-        if key in _BOOKKEEPING_NAMES:
-            return None
-        if is_package_audited and parent.format_location(key) in PRIVATE_SETTINGS:
-            return _find_accessor(cls) or containers.FIELDS
-        # The containers of an audited package's inner modules are caches, whatever their names.
-        if is_package_audited and (_is_private(key) or parent.get_module_name().count(".") > 1):
-            return None
-    if is_package_audited:
-        return _find_accessor(cls) if cls in (dict, list, set) else None
+        return NAMESPACE if _is_own_class(value, parent.package) else None
+    if parent.accessor is NAMESPACE and key in _BOOKKEEPING_NAMES:
+        return None
     if cls is types.FunctionType:
         return containers.FIELDS if find_defining_package(value) == parent.package else None
     if (cls is tuple and ATOM_TYPES.issuperset(map(type, value))) or (
@@ -163,12 +198,20 @@ def find_defining_package(value: Any) -> str:
     return _get_class_package(value if issubclass(cls, type) else cls)
 
 
+def _is_own_class(cls: type, package: str) -> bool:
+    return (
+        not cls.__flags__ & _IMMUTABLE_TYPE_FLAG
+        and _get_class_package(cls) == package
+        and not issubclass(type(cls), enum.EnumType)
+    )
+
+
 def _get_class_package(cls: type) -> str:
     try:
-        module_name = vars(type)["__module__"].__get__(cls)
+        module_name = _get_class_module(cls)
     except AttributeError:
         return "builtins"
-    return get_package(module_name) if type(module_name) is str else "builtins"
+    return module_name.partition(".")[0] if type(module_name) is str else "builtins"
 
 
 @functools.cache

@@ -21,6 +21,7 @@ from recell.tracing.library_state.nodes import (
     find_defining_package,
     has_identical_items,
     has_unreadable_state,
+    list_audited_children,
     select_accessor,
 )
 from recell.tracing.library_state.packages import (
@@ -42,10 +43,6 @@ _STATELESS_TYPES = ATOM_TYPES | {
     types.MemberDescriptorType,
     types.MethodDescriptorType,
     types.WrapperDescriptorType,
-}
-_AUDITED_STATELESS_TYPES = _STATELESS_TYPES | {
-    *(types.BuiltinFunctionType, types.FunctionType, types.ModuleType),
-    *(classmethod, frozenset, property, staticmethod, tuple),
 }
 _FOREIGN_FUNCTION_PACKAGES = frozenset({"ctypes", "_ctypes", "cffi", "_cffi_backend"})
 
@@ -143,11 +140,9 @@ class LibraryWatch:
 
     def _collect_new_modules(self) -> None:
         names = list(sys.modules)
-        self._seen_names.intersection_update(names)
         for name in itertools.filterfalse(self._seen_names.__contains__, names):
-            if not _is_initializing(sys.modules.get(name)):
-                self._seen_names.add(name)
-                self._unwatched_names.setdefault(get_package(name), []).append(name)
+            self._unwatched_names.setdefault(name.partition(".")[0], []).append(name)
+        self._seen_names = set(names)
 
     def _collect_ignored_objects(self) -> None:
         for module_name, _, name in (location.partition(":") for location in IGNORED_DATA):
@@ -160,6 +155,9 @@ class LibraryWatch:
         if not issubclass(type(module), types.ModuleType) or id(module) in self.nodes or name in IGNORED_DATA:
             return []
         node = Node(module, NAMESPACE, package, None, name, INITIAL_EPOCH)
+        if getattr(node.items.get("__spec__"), "_initializing", False):
+            self._seen_names.discard(name)
+            return []
         own_name = node.items.get("__name__")
         if own_name != name and sys.modules.get(str(own_name)) is module:
             return []
@@ -180,24 +178,33 @@ class LibraryWatch:
             self._sections[nodes[0].package].append(_Section(mutable_nodes[start : start + _SECTION_SIZE]))
 
     def _create_children(self, parent: Node, epoch: bytes) -> list[Node]:
+        if is_audited(parent.package):
+            return self._create_audited_children(parent, epoch)
         nodes, package, children = self.nodes, parent.package, list[Node]()
-        references = None if is_audited(package) else self._references.setdefault(package, set())
-        stateless_types = _AUDITED_STATELESS_TYPES if references is None else _STATELESS_TYPES
+        references = self._references.setdefault(package, set())
         for key, value in parent.items.items():
-            if type(value) in stateless_types:
+            if type(value) in _STATELESS_TYPES:
                 continue
-            node = nodes.get(id(value))
-            if references is not None:
-                references.add(node.package if node else find_defining_package(value))
-            if node or id(value) in self._ignored:
+            node = nodes.get(object_id := id(value))
+            references.add(node.package if node else find_defining_package(value))
+            if node or object_id in self._ignored:
                 continue
             if accessor := select_accessor(parent, key, value):
-                nodes[id(value)] = Node(value, accessor, package, parent, key, epoch)
-                children.append(nodes[id(value)])
-            elif references is not None and has_unreadable_state(value):
+                nodes[object_id] = Node(value, accessor, package, parent, key, epoch)
+                children.append(nodes[object_id])
+            elif has_unreadable_state(value):
                 self._opaque_packages.add(package)
-            elif references is not None and type(value) is CACHED_FUNCTION_TYPE:
+            elif type(value) is CACHED_FUNCTION_TYPE:
                 self._cached_functions.setdefault(get_package(value.__module__), set()).add(value)
+        return children
+
+    def _create_audited_children(self, parent: Node, epoch: bytes) -> list[Node]:
+        children = []
+        for key, accessor in list_audited_children(parent):
+            value = parent.items[key]
+            if (object_id := id(value)) not in self.nodes and object_id not in self._ignored:
+                self.nodes[object_id] = Node(value, accessor, parent.package, parent, key, epoch)
+                children.append(self.nodes[object_id])
         return children
 
 
@@ -238,11 +245,6 @@ class _Section:
             referents += itertools.chain.from_iterable(map(get_view, self._mappings))
         start = ctypes.c_void_p.from_address(id(referents) + _LIST_ITEMS_OFFSET)
         return ctypes.string_at(start, len(referents) * ctypes.sizeof(start))
-
-
-def _is_initializing(module: object) -> bool:
-    is_module = issubclass(type(module), types.ModuleType)
-    return is_module and getattr(get_attribute_dict(module).get("__spec__"), "_initializing", False)
 
 
 def _compare_nodes(nodes: list[Node]) -> list[Change]:

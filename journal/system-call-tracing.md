@@ -61,6 +61,19 @@ Dropping every probe of a path that is later written would be simpler, but it ma
 - Making a subprocess depend on the whole environment is sound, but two logins never have equal environments, so
   no such task would be shared. It depends on the variables that its arguments and scripts name.
 
+## Cost in cells
+
+Five alternating runs at a load average of 34, median (range) in seconds, so only large differences mean anything:
+
+| Work | Untraced | Before | After |
+| --- | --- | --- | --- |
+| Import numpy, pandas, xarray and pyplot | 1.27 (1.14-1.74) | 1.54 (1.39-1.57) | 1.25 (1.04-1.48) |
+| Open and reduce a small netCDF file 100 times | 0.22 (0.20-0.29) | 0.41 (0.36-0.57) | 0.40 (0.36-0.47) |
+
+The imports made 2,933 `stat` calls, 0.12 s in a profile, whose results the tracer discards. They now use a `statx` that
+the filter passes. The adapter for xarray's handles went from nine `stat` calls per open to one, which I expected to show
+and which was lost in the noise. Nine intercepted calls per open remain, eight of them made by xarray, netCDF and HDF5.
+
 ## Cached handles
 
 Any library can cache a file's content, so no rule that reuses a task process after a read is sound. Passing

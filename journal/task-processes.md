@@ -32,8 +32,8 @@ So no warm-up brings a fresh process under about 38 ms of CPU. Only the `list_en
 User code cannot keep data, because a function with mutable globals is loaded again for each task, and the
 attributes of the modules that it names are compared afterwards. xarray's handle cache is emptied, and any
 file that is still open ends the process. fsspec caches archive file systems, and an xarray backend plugin
-can cache anything, so both are checked. The price is trust in a list: a new cache in a listed library, or data
-that a task attaches to a library's class, would go unseen. An unlisted library gets the fork.
+can cache anything, so both are checked. The price is trust in a list: a new cache in a listed library
+would go unseen. An unlisted library gets the fork.
 
 Slot time per task in ms, median (range) of three, one worker:
 
@@ -49,6 +49,27 @@ the `list_engines()` warm-up took 52.1 (50.4-52.5), so reuse by itself gains 6 t
 **What failed first.** Reuse did nothing for numpy and xarray. The serializer imports `importlib`, which was
 not listed, and `open_dataset` adds a warning filter, which counted as changed process state. Filters are now
 restored instead.
+
+## State left in libraries
+
+**Problem.** `xr.Dataset.seen = ...`, `library.calibrate()` or `csv.register_dialect` in one task changed the
+results of later tasks in its process. Only the dictionaries of named modules were compared.
+
+| Option | Cost per task | Verdict |
+| --- | --- | --- |
+| Fork after every task that uses a library | 10 to 65 ms | Only for unaudited native code, and for tasks that name a setter such as `register_*` |
+| Compare all Python-level data with `LibraryWatch` | Microseconds for a small library; 3 ms for xarray, pandas and numpy | For unaudited libraries and what they use, and for code that names a library's container or uses reflection |
+| Compare once per batch | Negligible | The tasks after the change would have to run twice. Not built. |
+| Compare the modules and classes that the code's names can reach | See below | Chosen for audited libraries |
+
+The whole check, best of five loops of 5,000 at a load average of 35: 0.5 µs with no library, 6 µs with `math`, 11 µs
+with numpy and 15 µs with xarray. It used to include `getcwd`, which the tracer intercepts: 15 µs by itself with an idle
+supervisor. A `statx` that the filter passes replaced it.
+
+Preloading was a second channel. A library that one group preloaded could patch numpy for every group, and libraries
+read the worker's environment variables at import instead of the client's. A process now refuses a group in either case,
+and the worker keeps up to four fork servers, keyed by those variables and libraries. Keying by the whole environment
+would give every login its own server.
 
 ## Batches without losing results
 

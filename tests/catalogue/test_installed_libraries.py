@@ -101,6 +101,15 @@ def test_s11_module_without_metadata_counts_by_content(tmp_path, site_directory,
         project.check(["import copied", "print(copied.k)"], executed=[1, 2])
 
 
+def test_s11_library_of_a_python_subprocess_counts(tmp_path, site_directory, cluster):
+    project = Project(tmp_path)
+    command = "[sys.executable, '-Pc', 'import solver; print(solver.k)']"
+    for version in (1, 2):
+        install_library(site_directory, "solver", version, f"k = {version}")
+        project.check([f"import subprocess, sys\nprint(subprocess.check_output({command}))"], executed=[1])
+    project.check(executed=[])
+
+
 def test_s11_local_plugin_counts_for_later_cells(tmp_path, site_directory, cluster):
     install_library(site_directory, "regrid", "1.0", OPTIONAL_IMPORT)
     project = Project(tmp_path)

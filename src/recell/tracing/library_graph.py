@@ -6,7 +6,7 @@ that answer, although only the first asks. The hooks that report here stay activ
 
 import functools
 import sys
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
 from recell.fingerprint.environment import get_environment, get_packages, get_providers
@@ -133,6 +133,13 @@ def list_libraries() -> frozenset[str]:
     return frozenset({*_imports_by_unit, *_subjects_by_unit} - VERSIONLESS_PACKAGES)
 
 
+def resolve_providers(subjects: Iterable[Subject]) -> Iterator[Subject]:
+    """Replace each MODULE in `subjects` by the distributions that provide it, if there are any."""
+    for kind, name in subjects:
+        providers = get_providers(name) if kind is ObservationKind.MODULE else ()
+        yield from [(ObservationKind.DISTRIBUTION, provider) for provider in providers] or [(kind, name)]
+
+
 def _compute_usage(module_names: frozenset[str]) -> Usage:
     subjects: set[Subject] = set()
     names, visited = set(module_names), set[str]()
@@ -150,13 +157,11 @@ def _compute_usage(module_names: frozenset[str]) -> Usage:
     libraries = {name for name in packages if not _is_loaded_locally(name)}
     subjects.update((ObservationKind.DISTRIBUTION, name) for name in environment)
     subjects.update((ObservationKind.MODULE, name) for name in libraries)
-    for kind, name in list(subjects):
-        if kind is ObservationKind.MODULE and (providers := get_providers(name)):
-            subjects.remove((kind, name))
-            subjects.update((ObservationKind.DISTRIBUTION, provider) for provider in providers)
     loaded = {name for name in libraries | required if name in sys.modules and not is_local_module(name)}
     return Usage(
-        frozenset(subjects), frozenset(loaded), frozenset(filter(_is_loaded_locally, names - module_names))
+        frozenset(resolve_providers(subjects)),
+        frozenset(loaded),
+        frozenset(filter(_is_loaded_locally, names - module_names)),
     )
 
 

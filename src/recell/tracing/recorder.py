@@ -34,6 +34,7 @@ from recell.tracing.update_gate import UpdateGate
 
 _PATH_NOTE_KINDS = (NoteKind.READ, NoteKind.PROBE, NoteKind.LINK, NoteKind.GLOB, NoteKind.ANCHOR)
 _DNS_PORT = 53
+_INSTALLED_MODULE = re.compile(r"/(?:site|dist)-packages/(?!recell/)([A-Za-z]\w*)(?:/__init__)?\.py$")
 _SYSTEM_SOCKET = re.compile(
     r"/(nscd|nslcd|sss|uuidd|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$"
 )
@@ -77,6 +78,9 @@ class Recorder:
             path = f"{os.path.realpath(prefix + separator)}/{suffix}" if separator else path
         path = os.path.normpath(path).replace("//", "/")
         if not self.policy.is_tracked(path):
+            if self.log.commands and (match := _INSTALLED_MODULE.search(path)):
+                # A Python subprocess has no import hooks.
+                self.record_note(Note(NoteKind.LIBRARY_INPUT, match[1], ObservationKind.MODULE.name))
             return None
         if not is_utf8(path):
             self.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")

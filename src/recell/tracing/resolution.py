@@ -12,6 +12,7 @@ from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.identity import hash_location, observe_identity
+from recell.tracing.library_graph import resolve_providers
 from recell.tracing.library_inputs import PROGRAM_PREFIX, LibraryInputs
 from recell.tracing.paths import (
     HOME_ROOT,
@@ -173,7 +174,7 @@ class _Resolver:
     def _resolve_libraries(self, observations: list[Observation]) -> list[Observation]:
         """Observe what the work searched the installation for, and the inputs of its binaries."""
         notes = (note for note in self._log.notes if note.kind == NoteKind.LIBRARY_INPUT)
-        subjects = {(ObservationKind[note.detail], note.subject) for note in notes}
+        subjects = set(resolve_providers((ObservationKind[note.detail], note.subject) for note in notes))
         programs = {command[0] for command in self._log.commands}
         names = {*map(os.path.basename, programs), *map(self._to_subject, programs)}
         binaries = {subject for kind, subject in subjects if kind is ObservationKind.BINARY_VARIABLES}

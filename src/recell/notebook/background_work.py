@@ -115,7 +115,8 @@ def _list_tasks() -> set[Any]:
     loop = asyncio._get_running_loop() or getattr(
         sys.modules["IPython.core.async_helpers"], "_asyncio_event_loop", None
     )
-    return asyncio.all_tasks(loop) if loop else set()
+    # In a Jupyter kernel, the current task is the one that handles the cell.
+    return asyncio.all_tasks(loop) - {asyncio.current_task(loop)} if loop else set()
 
 
 def _iterate_frames(frame: FrameType | None) -> Iterator[FrameType]:

@@ -7,9 +7,10 @@ state, so saving it would make cells depend on each other for no gain.
 import contextlib
 import functools
 import importlib
-import json
 from collections.abc import Callable, Iterator
 from typing import Any
+
+import msgspec
 
 from recell.tracing.import_hooks import call_after_import
 
@@ -63,7 +64,9 @@ class RandomState:
 
     def _set_state(self, encoded: bytes) -> None:
         if encoded:
-            state = tuple(tuple(part) if type(part) is list else part for part in json.loads(encoded))
+            state = tuple(
+                tuple(part) if type(part) is list else part for part in msgspec.json.decode(encoded)
+            )
             self._originals[self._setter_name](state)
         else:
             self._originals["seed"]()
@@ -71,7 +74,9 @@ class RandomState:
     def _encode_state(self) -> bytes:
         if not self._originals:
             return b""
-        return json.dumps(self._originals[self._getter_name](), default=lambda array: array.tolist()).encode()
+        return msgspec.json.encode(
+            self._originals[self._getter_name](), enc_hook=lambda array: array.tolist()
+        )
 
     def _instrument_module(self, module: Any) -> None:
         for name in ("seed", self._setter_name, self._getter_name):

@@ -148,8 +148,9 @@ def test_s14_variables_that_libraries_read_at_import_rerun(tmp_path, site_direct
         install_library(site_directory, name, "1.0", source)
         cells += [f"print({name}.k)", f"print(recell.task(lambda: COUNT('') and {name}.k).submit().result())"]
     project = Project(tmp_path)
+    project.environment["N"] = "0"
     project.check(cells)
-    project.environment["UNRELATED"] = "1"
+    project.environment |= {"UNRELATED": "1", "N": "1"}
     project.check(cells, executed=[])
     project.environment["METHOD"] = "bilinear"
     assert "environment variable METHOD" in project.check(cells, executed=[1, 2, 3]).get_reason(2)

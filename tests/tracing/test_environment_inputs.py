@@ -41,6 +41,10 @@ def test_variable_set_before_it_is_read_is_not_an_input(process):
     assert process.execute("os.environ['REGION'] = 'arctic'; os.environ['REGION']").log is None
 
 
+def test_loop_variable_is_not_an_input_of_installed_programs(process):
+    assert describe_changes(process.execute("os.system('bash -c true')"), **dict.fromkeys("CINX", "1")) == []
+
+
 def test_values_are_not_recorded(directory):
     with TracedProcess(directory, TOKEN="dummy-secret") as process:
         execution = process.execute("os.environ['TOKEN']")

@@ -16,6 +16,8 @@ from recell.tracing.programs import find_program
 
 # A binary is named by a path subject, or by one of these and a name.
 PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX = "package ", "program ", "library "
+# Shell loops export names such as N, and most large binaries have such a constant.
+MIN_INSTALLED_VARIABLE_LENGTH = 3
 
 VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.BINARY_VARIABLES})
 LIBRARY_KINDS = VARIABLE_KINDS | {
@@ -71,6 +73,8 @@ class LibraryInputs:
             patterns = subject.split()
             prefixes = tuple(pattern[:-1] for pattern in patterns if pattern.endswith("*"))
             return {name for name in names if name in patterns or name.startswith(prefixes)}
+        if subject.startswith((PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX)):
+            names = [name for name in names if len(name) >= MIN_INSTALLED_VARIABLE_LENGTH]
         paths = find_binaries(subject, self._view)
         paths += list_shared_libraries(paths, self._view.environ)
         return {name for path in paths for name in select_variables(path, names)}

@@ -43,7 +43,8 @@ def _read_locale(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 def _get_variable(original: Function, environ: Any, key: Any) -> Any:
     if isinstance(key, str | bytes) and (len(key) < 2 or _iterated_keys.get(key) is not key):
         name = os.fsdecode(key)
-        is_setting = not is_session_variable(name)
+        # All one-letter keys are interned, so a library's lookup of one counts as part of its iteration.
+        is_setting = not is_session_variable(name) and _iterated_keys.get(key) is not key
         if is_setting:
             caller, is_library = find_caller()
             if is_library:

@@ -13,6 +13,7 @@ from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.objects import encode_value, reduce_object
 from recell.fingerprint.registry import make_call
 from recell.formats.digest import hash_parts
+from recell.formats.errors import SerializationError
 
 # The name of a module, and a path from there that only the directory interprets.
 Address = tuple[str, Any]
@@ -23,7 +24,8 @@ class ObjectDirectory(Protocol):
     def find_addresses(self, objects: Mapping[int, object], root_ids: frozenset[int]) -> dict[int, Address]:
         """Return, by id, the addresses of those of `objects` that a library holds.
 
-        `root_ids` identify the objects that are the values of variables.
+        `root_ids` identify the objects that are the values of variables. The owner of array memory has the
+        address of the library's array in it. Raises SerializationError.
         """
 
     def resolve_address(self, address: Address) -> Any:
@@ -63,6 +65,25 @@ def load_library_object(address: Address, *copies: object) -> Any:
     return _directory.resolve_address(address)
 
 
+def load_library_view(address: Address, copy: Any, offset: int, strides: tuple[int, ...]) -> Any:
+    if (array := load_library_object(address, copy)) is copy:
+        return copy
+    return type(copy)(copy.shape, copy.dtype, array.data, offset, strides)
+
+
+def _locate_view(view: Any, address: Address) -> tuple[int, tuple[int, ...]]:
+    """Return the offset and strides of `view` in the array at `address`."""
+    from recell.fingerprint.adapters.array_memory import get_address, get_bounds
+
+    array = load_library_object(address)
+    (start, stop), (array_start, array_stop) = get_bounds(view), get_bounds(array)
+    if start < array_start or stop > array_stop or not array.flags.forc or array.dtype.hasobject:
+        raise SerializationError(
+            f"Cannot serialize an array that shares part of its memory with {address[0]}"
+        )
+    return get_address(view) - array_start, view.strides
+
+
 class _AddressEncoder(Encoder):
     """Encodes each outermost object for which `find_address(id)` has an address by that address.
 
@@ -80,13 +101,26 @@ class _AddressEncoder(Encoder):
 
     def encode(self, value: Any) -> None:
         address = None if self._is_in_copy else self._find_address(id(value))
+        layout: tuple[object, ...] = ()
+        if not (address or self._is_in_copy) and self._includes_copies and type(value).__name__ == "ndarray":
+            from recell.fingerprint.adapters.array_memory import find_memory_owner
+
+            if value.size and (address := self._find_address(id(find_memory_owner(value)))):
+                layout = _locate_view(value, address)
         if address is None:
             super().encode(value)
             return
         self.findings.modules.add(address[0])
         self.findings.global_names.add(get_holder_key(address))
         self._is_in_copy = True
-        super().encode(make_call(load_library_object, address, *[value] * self._includes_copies))
+        super().encode(
+            make_call(
+                load_library_view if layout else load_library_object,
+                address,
+                *[value] * self._includes_copies,
+                *layout,
+            )
+        )
         self._is_in_copy = False
 
 

@@ -139,9 +139,8 @@ def _find_entry_package(frames: list[FrameType]) -> str:
 
 def _describe_job(description: str, root: object, frames: list[FrameType]) -> BackgroundJob:
     local_values = [value for frame in frames for value in list(frame.f_locals.values())]
-    job = BackgroundJob(
-        description, *search_references([root, *local_values]), set(map(_get_module_name, frames))
-    )
+    objects, global_names, _ = search_references([root, *local_values])
+    job = BackgroundJob(description, objects, global_names, set(map(_get_module_name, frames)))
     job.modules.update(
         str(getattr(getattr(root, name, None), "__module__", "builtins")) for name in ("_target", "function")
     )

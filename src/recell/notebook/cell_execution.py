@@ -245,7 +245,11 @@ class CellExecution:
         called_modules = self._observed_imports - self.tracker.imports
         if "ctypes" in modules or not all(map(is_audited, packages.union(map(get_package, modules)))):
             called_modules |= find_called_modules(self._setup.statements, read_names, variables)
-        self._setup.complete_actions(called_modules, self._runtime.modules.is_opaque)
+        self._setup.complete_actions(
+            called_modules,
+            self._runtime.modules.is_opaque,
+            any(group.has_errors() for group in changes.groups),
+        )
 
     def _find_used_modules(self, read_names: set[str]) -> tuple[set[str], set[str]]:
         """Return the modules that the cell could use, and the local modules that it could have imported."""

@@ -11,14 +11,12 @@ from collections.abc import Container, Iterable, Mapping
 from typing import Any
 
 from recell.fingerprint.library_objects import Address
+from recell.formats.errors import SerializationError
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.native_settings import NATIVE_SETTINGS
-from recell.tracing.library_state.nodes import ATOM_TYPES, Node
+from recell.tracing.library_state.nodes import ATOM_TYPES, Node, find_singleton_name
 from recell.tracing.library_state.packages import get_package, is_audited
-from recell.tracing.library_state.watch import Change, LibraryWatch, revert_changes
-
-# The epoch of changes by imports, which another process may perform at another time.
-IMPORT_EPOCH = b"import"
+from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch, revert_changes
 
 _SAVED_BY_NAME = (type, types.ModuleType, types.FunctionType, tuple)
 
@@ -80,13 +78,21 @@ class LibraryHistory:
 
     def find_addresses(self, objects: Mapping[int, object], root_ids: frozenset[int]) -> dict[int, Address]:
         """Objects of audited packages count only as the whole value of a variable. Many are constants."""
-        nodes = [self._watch.nodes[key] for key in objects.keys() & self._watch.nodes.keys()]
-        return {
-            id(node.value): address
-            for node in nodes
-            if (id(node.value) in root_ids or not is_audited(node.package))
-            and (address := self.find_data_address(id(node.value)))
+        watch = self._watch
+        for node in watch.registry_nodes:
+            if watch.is_opaque(node.package) and not objects.keys().isdisjoint(map(id, node.value.values())):
+                raise SerializationError(f"Cannot serialize an object that {node.package} has registered")
+        addresses: dict[int, Address] = {
+            key: (type(objects[key]).__module__, name)
+            for key in root_ids & objects.keys()
+            if (name := find_singleton_name(objects[key]))
         }
+        for nodes in (watch.array_nodes, watch.nodes):
+            for key in objects.keys() & nodes.keys():
+                is_counted = key in root_ids or not is_audited(nodes[key].package)
+                if is_counted and (address := self.find_data_address(id(nodes[key].value))):
+                    addresses[key] = address
+        return addresses
 
     def find_data_address(self, object_id: int) -> Address | None:
         """Return the address of the library's data object with this id, if it has one."""
@@ -106,7 +112,12 @@ class LibraryHistory:
         return list(filter(None, map(self.find_data_address, object_ids)))
 
     def resolve_address(self, address: Address) -> Any:
-        return self.find_node(address).value
+        module_name, path = address
+        return (
+            getattr(importlib.import_module(module_name), path)
+            if isinstance(path, str)
+            else self.find_node(address).value
+        )
 
 
 def _is_literal(key: object) -> bool:

@@ -13,7 +13,7 @@ from typing import Any, Protocol
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.notebook.accessors import list_registered_accessors
-from recell.notebook.library_history import IMPORT_EPOCH, LibraryHistory
+from recell.notebook.library_history import LibraryHistory
 from recell.notebook.local_modules import list_imported_modules
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.packages import (
@@ -23,7 +23,7 @@ from recell.tracing.library_state.packages import (
     get_package,
     is_audited,
 )
-from recell.tracing.library_state.watch import Change, LibraryWatch
+from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch
 from recell.tracing.scope import suspend_tracing
 
 _IMPORT_MACHINERY = (
@@ -69,6 +69,7 @@ class LibraryTracker:
         self.history = LibraryHistory(self.watch)
         self._listener: ChangeListener | None = None
         self._module_count = 0
+        self._is_library_used = False
         self._named_packages: set[str] = set()
         self._patch_links: dict[str, set[str]] = {}
         self._library_imports: list[str] = []
@@ -79,6 +80,7 @@ class LibraryTracker:
 
     def watch_modules(self, module_names: Iterable[str]) -> None:
         """Watch the packages of `module_names`, which notebook code is about to use, and those they use."""
+        self._is_library_used = True
         if packages := set(map(get_package, module_names)) - self._named_packages:
             self._named_packages |= packages
             with suspend_tracing():
@@ -105,9 +107,9 @@ class LibraryTracker:
         self._listener = listener
 
     def stop_listening(self, commits_changes: bool) -> None:
-        if commits_changes:
+        if commits_changes and self._is_library_used:
             self._commit_changes()
-        self._listener, self._module_count = None, len(sys.modules)
+        self._listener, self._module_count, self._is_library_used = None, len(sys.modules), False
 
     @contextlib.contextmanager
     def use_listener(self, listener: ChangeListener | None) -> Iterator[None]:

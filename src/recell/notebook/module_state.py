@@ -15,8 +15,9 @@ from recell.notebook.external_variables import MAX_DEPTH, collect_external_value
 from recell.notebook.local_modules import install_source_loader
 from recell.notebook.value_description import describe_value
 from recell.tracing.hooks.patching import wrap_function
+from recell.tracing.library_state.containers import CACHED_FUNCTION_TYPE
 from recell.tracing.library_state.packages import get_package
-from recell.tracing.library_state.watch import CACHED_FUNCTION_TYPE, LibraryWatch
+from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.scope import is_recording
 from recell.tracing.scope import state as tracing_state
 

@@ -7,12 +7,12 @@ from typing import Any
 
 from recell.notebook.accessors import import_on_access
 from recell.notebook.deferred_imports import DeferredImports
-from recell.notebook.library_history import IMPORT_EPOCH
 from recell.notebook.library_patches import apply_patch
 from recell.notebook.library_tracker import EpochListener, LibraryTracker
 from recell.notebook.records import SetupAction
 from recell.notebook.state import Origin, State
 from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.watch import IMPORT_EPOCH
 from recell.tracing.scope import suspend_tracing
 
 

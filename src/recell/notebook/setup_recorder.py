@@ -14,7 +14,6 @@ from recell.formats.digest import DIGEST_SIZE, hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.trace import Observation, ObservationKind, compute_variant
 from recell.notebook.access_tracker import AccessTracker
-from recell.notebook.library_history import IMPORT_EPOCH
 from recell.notebook.library_patches import create_patch
 from recell.notebook.library_tracker import LibraryTracker
 from recell.notebook.live_variables import LiveVariables
@@ -24,7 +23,7 @@ from recell.notebook.process_settings import may_contain_secret
 from recell.notebook.records import SetupAction
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupClassifier, SetupScope
 from recell.tracing.library_state.packages import get_package, is_audited
-from recell.tracing.library_state.watch import Change
+from recell.tracing.library_state.watch import IMPORT_EPOCH, Change
 
 # A patch is part of its cell's record, which every run loads. A larger change is restored by a replay.
 MAX_PATCH_SIZE = 2**20
@@ -154,7 +153,9 @@ class SetupRecorder:
             identity = repr((module_name, get_environment([module_name]))).encode()
             self._commit_repeated_changes(changes, IMPORT_EPOCH, False, identity)
 
-    def complete_actions(self, called_modules: set[str], is_opaque: Callable[[str], bool]) -> None:
+    def complete_actions(
+        self, called_modules: set[str], is_opaque: Callable[[str], bool], has_unsaved_values: bool
+    ) -> None:
         """Replace the actions by a replay of the cell if they cannot restore its changes.
 
         The cell may have run code of `called_modules`. `is_opaque` classifies local packages.
@@ -171,6 +172,9 @@ class SetupRecorder:
             if self._libraries.watch.is_opaque(package) or is_opaque(package)
         } | (called_modules & {"ctypes"})
         self._extend_library_digests(opaque_packages, os.urandom(DIGEST_SIZE))
+        if has_unsaved_values:  # A patch would hold copies of what they share with a library.
+            patched_packages = (item.packages for item in self.actions if not item.statement)
+            self._replayed_packages |= called_packages & set().union(*patched_packages)
         if not (opaque_packages or self._replayed_packages):
             return
         leading_actions = self.actions[: self._leading_import_count]

@@ -16,6 +16,7 @@ from typing import Any
 
 from recell.fingerprint.modules import is_local_module
 from recell.notebook.bytecode import iterate_attribute_paths
+from recell.tracing.library_state.nodes import find_singleton_name
 
 
 class SetupScope(enum.Enum):
@@ -163,6 +164,8 @@ def _find_package(objects: list[Any]) -> str | None:
         module_name = root.__name__
     elif isinstance(root, type | types.FunctionType | types.BuiltinFunctionType | logging.Logger):
         module_name = root.__module__ or "__main__"
+    elif find_singleton_name(root):
+        module_name = type(root).__module__
     else:
         return None
     return None if module_name == "__main__" else module_name.partition(".")[0]

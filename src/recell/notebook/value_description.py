@@ -19,6 +19,7 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.notebook.group_values import serialize_group
 from recell.notebook.records import Variable
 from recell.notebook.shared_indexes import can_hold_indexes
+from recell.tracing.library_state.packages import get_package, is_audited
 
 MAX_PREVIEW_LENGTH = 60
 # Bounds of the search through the references of an unserializable value.
@@ -143,19 +144,20 @@ def _holds_data(definition: object) -> bool:
 
 
 def _describe_unserializable(value: object, error: str) -> ValueDescription:
-    objects, global_names = search_references(value)
+    objects, global_names, modules = search_references(value)
     variable = Variable(
         os.urandom(DIGEST_SIZE),
         _get_type_name(value),
         error=error,
         global_names=sorted(global_names),
-        modules=sorted({type(value).__module__} - {"__main__"}),
+        modules=sorted({type(value).__module__, *modules} - {"__main__"}),
     )
     return ValueDescription(variable, objects | {id(value): value})
 
 
-def search_references(value: object) -> tuple[dict[int, object], set[str]]:
-    """Return the mutable objects, by id, and the globals that `value` reaches, as the collector sees it."""
+def search_references(value: object) -> tuple[dict[int, object], set[str], set[str]]:
+    """Return the mutable objects, by id, the globals and the unaudited modules that `value` references."""
+    modules: set[object] = set()
     visited: dict[int, object] = {}
     global_names: set[str] = set()
     level: list[Any] = [value]
@@ -165,6 +167,7 @@ def search_references(value: object) -> tuple[dict[int, object], set[str]]:
         level = []
         for item in unvisited.values():
             cls = type(item)
+            modules.add(item.__module__ if cls is types.FunctionType else cls.__module__)
             if cls.__module__ == "__main__":
                 global_names.add(cls.__qualname__.partition(".")[0])
             if cls is types.FunctionType and item.__module__ == "__main__":
@@ -178,7 +181,11 @@ def search_references(value: object) -> tuple[dict[int, object], set[str]]:
         for key, item in visited.items()
         if type(item) not in _IMMUTABLE_TYPES and not _is_stateless_definition(item)
     }
-    return objects, global_names
+    return (
+        objects,
+        global_names,
+        {name for name in modules if type(name) is str and not is_audited(get_package(name))},
+    )
 
 
 def _is_searched(item: Any) -> bool:

@@ -40,6 +40,10 @@ _SETTINGS = {
         lambda locale: {"locale": locale.setlocale(locale.LC_ALL)},
         lambda locale, items: locale.setlocale(locale.LC_ALL, items["locale"]),
     ),
+    "matplotlib.dates": _Settings(
+        lambda dates: {"_epoch": dates._epoch or dates.mpl.rcParams["date.epoch"]},
+        lambda dates, items: vars(dates).update(items),
+    ),
     "numpy": _pair_functions(getbufsize="setbufsize", geterrcall="seterrcall"),
     "scipy.special": _Settings(
         lambda special: special.geterr(), lambda special, items: special.seterr(**items)

@@ -33,13 +33,14 @@ _AUDITED_ACCESSORS = {
         """
         argparse.Namespace builtins.cell builtins.classmethod builtins.method builtins.property
         builtins.staticmethod collections configparser donfig functools.partial queue types.SimpleNamespace
+        xarray.DataArray xarray.Dataset xarray.Variable
         """.split(),
         containers.FIELDS,
     ),
     **dict.fromkeys(
         """
         _io.BytesIO _io.StringIO array.array builtins.bytearray builtins.list_iterator builtins.range_iterator
-        numpy.ndarray pandas.DataFrame pandas.Series xarray.DataArray xarray.Dataset
+        numpy.ndarray pandas.DataFrame pandas.Series
         """.split(),
         containers.DIGEST,
     ),
@@ -47,6 +48,8 @@ _AUDITED_ACCESSORS = {
     "random.SystemRandom": containers.FIELDS,
     "_contextvars.ContextVar": containers.CONTEXT_VARIABLE,
     "_thread._local": containers.THREAD_LOCAL,
+    "functools._lru_cache_wrapper": containers.CACHED_SINGLETON,
+    "weakref.WeakValueDictionary": containers.WEAK_REGISTRY,
     "itertools.count": containers.COUNTER,
     "logging.Logger": containers.LOGGER,
 }
@@ -100,7 +103,7 @@ class Difference(NamedTuple):
 
 def compute_difference(node: Node, old: Items, new: Items) -> Difference | None:
     """Return what turns the items `old` of `node` into `new`, or None if that changes no state."""
-    removed_keys = [key for key in old if key not in new]
+    removed_keys = [key for key in old if key not in new and node.accessor is not containers.WEAK_REGISTRY]
     assigned = {key: item for key, item in new.items() if not _is_same(old.get(key, _MISSING), item)}
     if node.accessor is NAMESPACE:
         removed_keys = [key for key in removed_keys if _is_state(node, key, old[key], _MISSING)]
@@ -198,6 +201,22 @@ def find_defining_package(value: Any) -> str:
     return _get_class_package(value if issubclass(cls, type) else cls)
 
 
+def find_singleton_name(value: object) -> str | None:
+    """Return the name of `value` in the module of its class, if it is an instance of an audited class."""
+    module_name = type(value).__module__
+    if (
+        module_name in sys.modules
+        and is_audited(package := get_package(module_name))
+        and package not in ("builtins", "__main__")
+    ):
+        attributes = vars(sys.modules[module_name]).copy()
+        return next(
+            itertools.compress(attributes, map(operator.is_, attributes.values(), itertools.repeat(value))),
+            None,
+        )
+    return None
+
+
 def _is_own_class(cls: type, package: str) -> bool:
     return (
         not cls.__flags__ & _IMMUTABLE_TYPE_FLAG
@@ -257,7 +276,7 @@ def _is_state(namespace: Node, name: str, old: object, new: object) -> bool:
     if not is_audited(namespace.package):
         return True
     location = namespace.format_location(name)
-    if location in IGNORED_DATA:
+    if location in IGNORED_DATA or f"{namespace.package}:*.{name}" in IGNORED_DATA:
         return False
     is_public = not (_is_private(name) or (namespace.parent and _is_private(namespace.key)))
     return (

@@ -51,6 +51,7 @@ PRIVATE_SETTINGS = frozenset(
     matplotlib.scale:_scale_mapping numpy.ma.core:masked_print_option pandas.core.dtypes.base:_registry
     scipy.cluster.hierarchy:_link_line_colors zarr.core.config:config
     pandas.tseries.holiday:holiday_calendars xarray.backends.common:BACKEND_ENTRYPOINTS
+    geopandas._config:options xclim.core.options:OPTIONS
     """.split()
 )
 # Modules and public data of audited packages that are caches, or that are tracked by other means.
@@ -67,7 +68,7 @@ IGNORED_DATA = frozenset(
     dask.config:config dask.threaded fsspec.asyn geopandas.io.file importlib_metadata matplotlib:rcParams
     matplotlib.backends:backend matplotlib.pyplot:draw_if_interactive networkx.utils.decorators
     numcodecs.registry partd.file:cleanup_files scipy._lib._ccallback xarray.core.options:OPTIONS
-    pandas._config.config:_global_config zarr.core.sync
+    pandas._config.config:_global_config tqdm:*.monitor tqdm:*.mp_lock zarr.core.sync
     """.split()
 )
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import functools
 import gc
 import itertools
 import sys
@@ -11,7 +10,14 @@ from collections.abc import Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
-from recell.tracing.library_state.containers import MAPPING, NAMESPACE, Items, get_attribute_dict
+from recell.tracing.library_state.containers import (
+    CACHED_SINGLETON,
+    MAPPING,
+    NAMESPACE,
+    WEAK_REGISTRY,
+    Items,
+    get_attribute_dict,
+)
 from recell.tracing.library_state.native_settings import NATIVE_SETTINGS, has_native_settings
 from recell.tracing.library_state.nodes import (
     ATOM_TYPES,
@@ -33,7 +39,8 @@ from recell.tracing.library_state.packages import (
 
 # The epoch of the objects that a module has when it is first watched.
 INITIAL_EPOCH = b""
-CACHED_FUNCTION_TYPE = type(functools.cache(len))
+# The epoch of changes by imports, which another process may perform at another time.
+IMPORT_EPOCH = b"import"
 
 _SECTION_SIZE = 48
 _LIST_ITEMS_OFFSET = list.__basicsize__ - 2 * ctypes.sizeof(ctypes.c_void_p)
@@ -57,10 +64,16 @@ class Change(NamedTuple):
 
 
 class LibraryWatch:
-    """Watches the imported modules of the top-level `packages`. `nodes` has the objects by id."""
+    """Watches the imported modules of the top-level `packages`.
+
+    `nodes` has the objects by id, `array_nodes` the arrays by the id of their memory's owner, and
+    `native_nodes` the native settings by module. `registry_nodes` are dictionaries with weak values.
+    """
 
     def __init__(self, packages: Iterable[str] = ()) -> None:
         self.nodes: dict[int, Node] = {}
+        self.array_nodes: dict[int, Node] = {}
+        self.registry_nodes: list[Node] = []
         self.native_nodes: dict[str, Node] = {}
         self._sections: dict[str, list[_Section]] = {}
         self._references: dict[str, set[str]] = {}
@@ -105,6 +118,9 @@ class LibraryWatch:
         """Compare with the state after `changes` from now on, and watch the objects that they added."""
         for change in changes:
             change.node.items = change.new_items
+            if change.node.accessor is WEAK_REGISTRY and epoch != IMPORT_EPOCH:
+                # Watching the registered objects would keep them alive.
+                self._opaque_packages.add(change.node.package)
             self._add_nodes(self._create_children(change.node, epoch), epoch)
 
     @contextlib.contextmanager
@@ -192,10 +208,16 @@ class LibraryWatch:
             if accessor := select_accessor(parent, key, value):
                 nodes[object_id] = Node(value, accessor, package, parent, key, epoch)
                 children.append(nodes[object_id])
+                if accessor is CACHED_SINGLETON:
+                    self._cached_functions.setdefault(get_package(value.__module__), set()).add(value)
+                elif accessor is WEAK_REGISTRY:
+                    self.registry_nodes.append(children[-1])
+                elif type(value).__name__ == "ndarray" and value.flags.writeable:
+                    from recell.fingerprint.adapters.array_memory import find_memory_owner
+
+                    self.array_nodes.setdefault(id(find_memory_owner(value)), children[-1])
             elif has_unreadable_state(value):
                 self._opaque_packages.add(package)
-            elif type(value) is CACHED_FUNCTION_TYPE:
-                self._cached_functions.setdefault(get_package(value.__module__), set()).add(value)
         return children
 
     def _create_audited_children(self, parent: Node, epoch: bytes) -> list[Node]:

@@ -1,0 +1,48 @@
+"""Library state in checkpoints and kernels. Edit cases are in tests/review/cases/library_state.toml."""
+
+import pytest
+
+from tests.notebook.test_jupyter_kernel import open_kernel
+from tests.support.notebooks import Project
+
+LIBRARY = """
+_held = []
+def hold(value): _held.append(value)
+def record(value): _held[0].append(value)
+"""
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.environment["PYTHONPATH"] = str(project.write_file("site-packages/sensors.py", LIBRARY).parent)
+    return project
+
+
+def test_checkpoint_has_the_value_that_a_library_mutated(project):
+    project.run(["import sensors\nlog = []", "sensors.hold(log)", "sensors.record(1)"])
+    script = f"import recell; print(recell.load_checkpoint({project.name!r})['log'])"
+    assert project.run_python("-c", script).stdout == "[1]\n"
+
+
+def test_secret_that_a_library_holds_is_replayed_instead_of_saved(project):
+    project.environment["ARCHIVE_TOKEN"] = "a7c91f02d4"
+    cells = ["import os, sensors\nsensors.hold(os.environ['ARCHIVE_TOKEN'])"]
+    project.run(cells)
+    assert (
+        project.check([*cells, "print(len(sensors._held[0]))"]).get_reason(1)
+        == "rebuilds the state of sensors"
+    )
+
+
+def test_undo_reverts_library_state(project):
+    with open_kernel(project) as kernel:
+        for source in (
+            "import sensors",
+            "sensors.hold(1)",
+            "sensors.hold(1)",
+            "sensors.hold(2)",
+            "%recell undo",
+        ):
+            kernel.execute_cell(source)
+        assert kernel.execute_cell(project.instrument_cell("sensors._held")).text == "[1, 1]"

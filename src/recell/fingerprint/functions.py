@@ -5,10 +5,12 @@ import types
 from collections.abc import Callable
 from typing import Any
 
+from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, resolve_token
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.function_caches import list_cache_entries, set_cache_entries
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, register_reducer
 from recell.fingerprint.scopes import (
@@ -118,10 +120,31 @@ def create_cell() -> types.CellType:
 
 @register_reducer("functools._lru_cache_wrapper")
 def _reduce_cached_function(wrapper: Any, encoder: Encoder) -> Reduction | Reference:
-    """The cache's content is not saved."""
-    parameters = wrapper.cache_parameters()
-    arguments = (wrapper.__wrapped__, parameters["maxsize"], parameters["typed"])
-    return reduce_importable(wrapper, encoder) or Reduction(create_cached_function, arguments)
+    """A variable's cache is saved, except immutable results of a function that reads no other variable."""
+    if reference := reduce_importable(wrapper, encoder):
+        return reference
+    function, parameters, entries = wrapper.__wrapped__, wrapper.cache_parameters(), []
+    if (
+        (namespace := encoder.context.namespace) is not None
+        and not encoder.is_building_class
+        and (entries := list_cache_entries(wrapper))
+    ):
+        values = (dict.get(namespace, name, wrapper) for name in analyze_code(function.__code__).global_names)
+        if not function.__closure__ and all(
+            item is wrapper or type(item) is types.ModuleType for item in values
+        ):
+            entries = [entry for entry in entries if not is_flat(entry[2:])]
+        if wrapper.cache_info().currsize != parameters["maxsize"]:  # A hit reorders a bounded cache.
+            by_call = {entry[:2]: entry for entry in entries}
+            entries = (
+                [by_call[call] for call in encoder.sort_items(by_call)]
+                if len(by_call) == len(entries)
+                else entries
+            )
+    arguments = (function, parameters["maxsize"], parameters["typed"])
+    return Reduction(
+        create_cached_function, arguments, tuple(entries) or None, state_setter=set_cache_entries
+    )
 
 
 def create_cached_function(function: Callable[..., Any], max_size: int | None, is_typed: bool) -> Any:

@@ -13,14 +13,15 @@ from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
-from recell.tracing.library_state.containers import CACHED_FUNCTION_TYPE, get_cached_singleton
+from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, set_cache_entries
+from recell.tracing.library_state.containers import list_cached_objects
 
 PYPLOT = "matplotlib.pyplot"
 OPEN_FIGURES = f"{PYPLOT}:figures"
 # Nested definitions that are searched for data: a class, its method, and what decorators wrap around that.
 MAX_DEPTH = 4
 
-_CALL_KEY = "()"
+_CACHE_KEY = "<cache>"
 
 
 def collect_external_values(module_names: Iterable[str]) -> dict[str, Any]:
@@ -64,13 +65,14 @@ def install_external_values(values: dict[str, Any]) -> dict[str, Any]:
             *path, key = attribute.split(".")
             owner = functools.reduce(_get_child, path, importlib.import_module(module_name))
             present = _get_child(owner, key)
-            is_assignable = not key.isdecimal() and key != _CALL_KEY
-            is_in_place = is_single_object or not is_assignable
+            is_in_place = is_single_object or key.isdecimal()
             if is_in_place and present is not values[name] and _copy_in_place(values[name], present):
                 values = {
                     other: present if value is values[name] else value for other, value in values.items()
                 }
-            if is_assignable:
+            if key == _CACHE_KEY:
+                set_cache_entries(owner, values[name])
+            elif not key.isdecimal():
                 setattr(owner, key, values[name])
     return values
 
@@ -86,8 +88,8 @@ def _iterate_data(attributes: Mapping[str, Any], module_name: str, depth: int) -
                 for path, item in _iterate_data(_get_parts(value), module_name, depth - 1):
                     yield f"{name}.{path}", item
         elif cls is CACHED_FUNCTION_TYPE:
-            if value.__module__ == module_name and (result := get_cached_singleton(value)) is not None:
-                yield f"{name}.{_CALL_KEY}", result
+            if value.__module__ == module_name and depth == MAX_DEPTH:
+                yield f"{name}.{_CACHE_KEY}", tuple(list_cached_objects(value))
         elif not (
             name.endswith("__")
             or issubclass(cls, ModuleType)
@@ -110,8 +112,6 @@ def _get_parts(definition: Any) -> dict[str, Any]:
 
 
 def _get_child(owner: Any, key: str) -> Any:
-    if key == _CALL_KEY:
-        return owner()
     return owner[int(key)] if key.isdecimal() else getattr(owner, key, None)
 
 

@@ -5,13 +5,13 @@ import contextlib
 import contextvars
 import functools
 import gc
-import itertools
 import pickle
 import sys
 import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from recell.fingerprint.function_caches import CacheEntry, list_cache_entries
 from recell.formats.errors import SerializationError
 from recell.tracing.library_state.packages import get_package, is_audited
 
@@ -19,9 +19,7 @@ Items = dict[Any, Any]
 
 # The key under which a container of a subclass lists its attribute dictionary.
 ATTRIBUTES_KEY = "\0__dict__"
-CACHED_FUNCTION_TYPE = type(functools.cache(len))
 
-_VARIADIC_FLAGS = 0x0C
 _SEQUENCE_TYPES = (list, tuple, set, collections.deque)
 _FIELD_NAMES: dict[type, tuple[str, ...]] = {
     types.FunctionType: ("__defaults__", "__kwdefaults__", "__closure__", "__dict__", "__code__"),
@@ -130,19 +128,19 @@ def _get_bit_generator(generator: Any) -> Any:
     return getattr(generator, "bit_generator", generator)
 
 
-def get_cached_singleton(function: Any) -> Any:
-    """Return the mutable object that a function without parameters has in its `functools` cache, or None."""
-    code = getattr(function.__wrapped__, "__code__", None)
-    if code is None or code.co_argcount or code.co_kwonlyargcount or code.co_flags & _VARIADIC_FLAGS:
-        return None
-    if not function.cache_info().currsize:
-        return None
-    # Calling the function would count as a hit. A bounded cache references its key, then its result.
-    referents = gc.get_referents(function)
-    results = [second for first, second in itertools.pairwise(referents) if type(first) is tuple]
-    result = next(iter(results + [item[()] for item in referents if type(item) is dict and () in item]), None)
-    is_instance = hasattr(result, "__dict__") and not is_audited(get_package(type(result).__module__))
-    return result if is_instance or isinstance(result, dict | list | set) else None
+def list_cached_objects(function: Any) -> list[CacheEntry]:
+    """Return the entries of a `functools` cache whose results are containers or unaudited instances."""
+    return [
+        entry
+        for entry in list_cache_entries(function)
+        if issubclass(cls := type(entry[2]), dict | list | set)
+        or (cls.__dictoffset__ and not is_audited(get_package(cls.__module__)))
+    ]
+
+
+def _read_cached_singleton(function: Any) -> Items:
+    entries = list_cached_objects(function) if function.cache_info().currsize == 1 else []
+    return {arguments: result for arguments, keywords, result in entries if not (arguments or keywords)}
 
 
 def _read_context_variable(variable: contextvars.ContextVar[Any]) -> Items:
@@ -174,7 +172,7 @@ GENERATOR = Accessor(
     lambda generator, _, items: _get_bit_generator(generator).__setstate__(pickle.loads(items["state"])),
     is_computed=True,
 )
-CACHED_SINGLETON = Accessor(lambda function: {"result": get_cached_singleton(function)})
+CACHED_SINGLETON = Accessor(_read_cached_singleton)
 WEAK_REGISTRY = Accessor(lambda registry: dict(registry.data), is_computed=True)
 COUNTER = Accessor(lambda counter: {"text": repr(counter)}, is_computed=True)
 CONTEXT_VARIABLE = Accessor(

@@ -1,0 +1,68 @@
+"""Reading and filling the cache of a `functools.lru_cache` function, which offers no access to it."""
+
+import functools
+import gc
+import types
+from collections.abc import Iterable
+from typing import Any
+
+# Positional arguments, keyword arguments and result.
+CacheEntry = tuple[tuple[Any, ...], tuple[tuple[str, Any], ...], Any]
+
+CACHED_FUNCTION_TYPE = type(functools.cache(len))
+
+
+def list_cache_entries(wrapper: Any) -> list[CacheEntry]:
+    """Return the entries of `wrapper` from the oldest on, or none if `set_cache_entries` cannot fill it."""
+    entry_count, parameters = wrapper.cache_info().currsize, wrapper.cache_parameters()
+    if not entry_count or type(wrapper.__wrapped__) is not types.FunctionType:
+        return []
+    referents = gc.get_referents(wrapper)
+    start, stride, keyword_marker = _find_cache_layout()
+    if parameters["maxsize"] is None:
+        items: list[Any] = list(
+            next(item for item in referents if type(item) is dict and item is not vars(wrapper)).items()
+        )
+    else:
+        items = [
+            referents[start + index * stride : start + index * stride + 2] for index in range(entry_count)
+        ]
+    return [(*_parse_key(key, parameters["typed"], keyword_marker), result) for key, result in items]
+
+
+def set_cache_entries(wrapper: Any, entries: Iterable[CacheEntry]) -> None:
+    """Replace the entries of `wrapper`, by calling it with code that returns each result."""
+    function, results = wrapper.__wrapped__, list[Any]()
+    original_code, code = function.__code__, (lambda *arguments, **keywords: "results".pop()).__code__  # type: ignore[attr-defined]
+    constants = tuple(results if constant == "results" else constant for constant in code.co_consts)
+    function.__code__ = code.replace(co_consts=constants, co_freevars=original_code.co_freevars)
+    try:
+        wrapper.cache_clear()
+        for arguments, keywords, result in entries:
+            results[:] = [result]
+            wrapper(*arguments, **dict(keywords))
+    finally:
+        function.__code__ = original_code
+
+
+@functools.cache
+def _find_cache_layout() -> tuple[int, int, object]:
+    """Return the start and stride of a bounded cache's keys among its referents, and the keyword marker."""
+    first, second = object(), object()
+    probe = functools.lru_cache(2)(lambda value: value)
+    probe(value=first), probe(value=second)
+    referents = gc.get_referents(probe)
+    start = referents.index(first) - 1
+    return start, referents.index(second) - referents.index(first), referents[start][0]
+
+
+def _parse_key(key: Any, is_typed: bool, keyword_marker: object) -> tuple[tuple[Any, ...], tuple[Any, ...]]:
+    """A key is the arguments, the marker, alternating keywords and values, and if `is_typed` their types."""
+    if type(key) is not tuple:
+        return (key,), ()
+    count = next((index for index, item in enumerate(key) if item is keyword_marker), None)
+    if count is None:
+        return key[: len(key) // (1 + is_typed)], ()
+    keyword_count = (len(key) - 1 - count * (1 + is_typed)) // (2 + is_typed)
+    pairs = key[count + 1 :][: 2 * keyword_count]
+    return key[:count], tuple(zip(pairs[::2], pairs[1::2], strict=True))

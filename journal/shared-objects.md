@@ -18,7 +18,7 @@ nested dictionaries and datasets showed this needless rerun.
 
 A cell that mutated nothing is also indexed under a key that ignores aliases. On such a hit, both groups are loaded, the objects of the
 equal base variables are paired, and the derived values are copied across. The result is published under the exact key, so it costs
-once. Four of the five probes then stopped rerunning. The fifth reads an unchunked dataset, which caches data and so is a real mutation.
+once. Four of the five probes then stopped rerunning. The fifth reads an unchunked dataset, which caches data (see below).
 
 Two checks failed on the way. Comparing the joint encoding of base and copy rejected every xarray case, because index coordinates are
 copied; the check now compares the copy's content and which base objects it reaches. Pairing against the live base failed because use
@@ -35,3 +35,29 @@ campaign found the stale case: mutate the class, then rebind its name.
 For indexes, the first design ignored sharing, and a review found `index.name = ...` not reaching the frame. A stored id per index
 would not work, because a restored cell would carry the id of an older, equal execution of its source. Records store links
 (variable, position) instead, which the state resolves as it applies them.
+
+Lists and arrays inside `attrs` are shared by every derived array too. The fuzzer's xarray statements lost a mutation of one in 5 of
+15 notebooks. Making them aliases would group everything derived from a netCDF file with a `valid_range`, so they are linked
+like indexes. Only when a variable holds one directly do all holders join its group.
+
+## xarray's read cache
+
+`ds.t.values` on an unchunked dataset stores the data in `ds`. That counted as a mutation, so adding one inspection reran every later
+cell that used `ds`, and copied the data into the store.
+
+| Option | Outcome |
+| --- | --- |
+| Open with `cache=False` | Not built: `ds.t.values[0] = 1` would stop working. |
+| Save the lazy form while the data is unmodified | Wrong. After the read, `ds.t[:1]` is a view that writes through, and `repr` shows values. |
+| A flag in the variable's record | Not built: with a scalar coordinate every derivation rewrites `ds`, and would restore the flags of its own run. |
+| Lazy form, with the filled caches as a separate, growing set in the state | Chosen. |
+
+A cell depends on that set only if it calls `_in_memory`, keeps a selection or cached memory in a variable, or writes to an array that
+it read. The last needs two hashes of each array read, because `ds.t[:1].values[0] = 9` frees the selection before the write. After 64
+reads a cell stops hashing and depends on the set.
+
+## Function caches
+
+`functools` caches were assumed to be transparent. They are not if a result is mutated, or a global changes between calls. Wrapping the
+function to hash each result would add a frame to memoized recursion, and so could break a working notebook. The entries are saved
+instead, like a dictionary that the notebook fills. The cost is the same too: cells that fill one cache depend on each other.

@@ -52,8 +52,4 @@ its output, so that cell runs once more. One case printed a timestamp. Plain xar
 
 ## Open
 
-- A pandas index or xarray index coordinate changed in place through another restored variable. Treating them as aliases
-  would put every array derived from one dataset into one group; I did not measure that.
-- Reading a whole variable of an unchunked lazy dataset counts as a mutation. Saving the lazy form would be wrong once another
-  variable holds the loaded array.
 - An append is repeated if its worker is lost. The client is told.

@@ -16,7 +16,7 @@ The first version had one node per package. It was sound, but too wide:
 | Work | One node per package | Final |
 | --- | --- | --- |
 | numpy only, in a process that also loaded scipy | scipy, charset-normalizer and 4 absent modules | numpy |
-| An xarray read of netCDF | 37 distributions and 29 absent modules | At most 13 and 6 |
+| An xarray read of netCDF | 37 distributions and 29 absent modules | 12 and 5 |
 
 - Lazily imported subpackages (`numpy.f2py`, `dask.distributed`) passed their imports on to the whole package. For eight
   common packages they are now separate nodes.

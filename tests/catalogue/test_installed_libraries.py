@@ -158,6 +158,18 @@ def test_s14_variables_that_libraries_read_at_import_rerun(tmp_path, site_direct
     project.check(cells, executed=[1, 4, 5])
 
 
+def test_s14_library_call_that_searches_the_variables_reruns(tmp_path, site_directory, cluster):
+    source = (
+        "import os\ndef copy(): return bool(dict(os.environ))\n"
+        "def find(field): return [value for name, value in os.environ.items() if name.lower() == field]"
+    )
+    install_library(site_directory, "settings", "1.0", source)
+    project = Project(tmp_path)
+    project.check(["import settings", "print(settings.copy())", "print(settings.find('region'))"])
+    project.environment["REGION"] = "arctic"
+    project.check(executed=[3])
+
+
 @pytest.mark.skipif(not shutil.which("cc"), reason="cc is not installed")
 def test_s14_compiled_library_reads_variables_and_keeps_state(tmp_path, site_directory, private_cluster):
     source = (

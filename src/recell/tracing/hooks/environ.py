@@ -1,7 +1,9 @@
 """Observes reads of `os.environ`."""
 
 import os
+import sys
 from collections.abc import Iterator
+from types import FrameType
 from typing import Any
 
 from recell.formats.trace import ObservationKind
@@ -10,6 +12,7 @@ from recell.tracing.environment_variables import is_session_variable
 from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.library_graph import add_library_input
+from recell.tracing.library_state.packages import get_package, is_audited
 from recell.tracing.programs import LOCALE_VARIABLES
 from recell.tracing.scope import add_note, is_recording, state
 
@@ -78,6 +81,17 @@ def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:
     caller, is_library = find_caller()
     if is_library:
         add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, caller.partition(".")[0].upper() + "_*")
-    elif is_recording() and is_user_call(_MAPPING_MODULES):
+    if is_recording() and (is_user_call(_MAPPING_MODULES) or _is_library_search()):
         add_note(NoteKind.VARIABLE, "*")
     return iter(keys)
+
+
+def _is_library_search() -> bool:
+    """Return whether a call to an unaudited library loops over the variables, as pydantic-settings does."""
+    frame: FrameType | None = sys._getframe(3)
+    while frame and frame.f_code.co_qualname == "ItemsView.__iter__":
+        frame = frame.f_back
+    # A copy for a subprocess iterates in a frame of the standard library.
+    return bool(
+        frame and not is_audited(get_package(frame.f_globals.get("__name__"))) and not is_library_import()
+    )

@@ -50,6 +50,7 @@ STATE_CHANGES = {
     "private setting": "day = calendar.firstweekday(); calendar.setfirstweekday(day + 1); return day",
     "option": "return np.seterr(all='raise')",
     "working directory": "os.chdir('..'); return len(os.getcwd())",
+    "memory file": "fs = fsspec.filesystem('memory'); found = fs.exists('a'); fs.touch('a'); return found",
     "umask": "return os.umask(0o077)",
 }
 
@@ -193,7 +194,9 @@ def test_s14_compiled_library_reads_variables_and_keeps_state(tmp_path, site_dir
 
 def test_library_state_does_not_reach_later_tasks(tmp_path, site_directory, private_cluster):
     install_library(site_directory, "stateful", "1.0", STATEFUL_LIBRARY)
-    script = "import calendar, csv, os, recell, stateful, numpy as np, xarray as xr\nTable = xr.Dataset\n"
+    script = (
+        "import calendar, csv, fsspec, os, recell, stateful, numpy as np, xarray as xr\nTable = xr.Dataset\n"
+    )
     for name, body in STATE_CHANGES.items():
         script += f"def change(_): {body}\n"
         script += "results = recell.task(change).map(range(4)).result()\n"

@@ -27,6 +27,7 @@ _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     "pandas._config.config": lambda config: config._global_config,
     "xarray.core.options": lambda options: options.OPTIONS,
     "dask.config": lambda config: config.config,
+    "fsspec.implementations.memory": lambda memory: len(memory.MemoryFileSystem.store),
     "sklearn._config": lambda config: config.get_config(),
     "matplotlib": lambda matplotlib: list(dict.values(matplotlib.rcParams)),
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
@@ -88,7 +89,7 @@ class ProcessState:
         if packages - sys.stdlib_module_names or "sys" in packages:
             packages |= {"os", "decimal", "locale"}
         if packages - sys.stdlib_module_names - {"numpy", "scipy"}:
-            packages.add("matplotlib")  # pandas and xarray draw without depending on it.
+            packages |= {"fsspec", "matplotlib"}  # pandas and xarray use these without requiring them.
         return list(
             _find_readers(name for name in _SETTINGS_READERS if get_package(name) in packages).values()
         )

@@ -32,7 +32,9 @@ def submit_calls(queue, user, keys, producers, environment=None):
 
 def pull_tasks(queue, worker):
     return [
-        key for lease in queue.grant_leases(worker, protocol.PullRequest(1)).leases for key in lease.task_ids
+        key
+        for lease in queue.dispatcher.grant_leases(worker, protocol.PullRequest(1)).leases
+        for key in lease.task_ids
     ]
 
 

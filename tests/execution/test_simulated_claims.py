@@ -61,7 +61,7 @@ class Workload:
             attempts = [await self.run_task(task_id, links) for task_id in lease.task_ids]
             running.remove(lease)
             request_leases()
-            await links.complete_attempts(lease.group_id, 0, list(filter(None, attempts)))
+            await links.claims.complete_attempts(lease.group_id, 0, list(filter(None, attempts)))
 
         def start_lease(lease, queue):
             running.append(lease)
@@ -72,7 +72,7 @@ class Workload:
 
         pool = type(client.pool)(self.cluster.network, process, Identity(name, "worker"))
         listener = QueueListener(
-            start_lease, lambda task_ids: links.release_claims(task_ids), request_leases, lambda: True
+            start_lease, lambda task_ids: links.claims.release_claims(task_ids), request_leases, lambda: True
         )
         links = QueueLinks(client, pool, WorkerInfo(name, 1, {}), listener, self.cluster.random)
         process.spawn(links.run())
@@ -128,7 +128,7 @@ class AppendingWorkload(Workload):
 
     async def run_task(self, task_id, links):
         await asyncio.sleep(TASK_DURATION / 2)
-        if not await links.authorize_update(task_id):
+        if not await links.claims.authorize_update(task_id):
             return None
         self.execution_counts[task_id] += 1
         await asyncio.sleep(TASK_DURATION / 2)

@@ -50,9 +50,9 @@ class QueueDriver:
         self.answer_lookups()
         self.queue.add_worker(worker, protocol.WorkerInfo(worker, 1, environment or {}))
         if size:
-            self.queue.costs.discard_cost(b"group")
-            self.queue.costs.record_cost(b"group", protocol.LEASE_DURATION / size, 1)
-        grant = self.queue.grant_leases(worker, protocol.PullRequest(1))
+            self.queue.dispatcher.costs.discard_cost(b"group")
+            self.queue.dispatcher.costs.record_cost(b"group", protocol.LEASE_DURATION / size, 1)
+        grant = self.queue.dispatcher.grant_leases(worker, protocol.PullRequest(1))
         return [task_id for lease in grant.leases for task_id in lease.task_ids]
 
     def complete_attempts(self, worker, *attempts):
@@ -271,7 +271,7 @@ def test_large_map_of_unknown_cost_reaches_other_workers_at_the_next_tick():
 
 
 def test_cost_from_one_worker_sizes_the_leases_and_wakes_of_all(driver):
-    driver.queue.costs.record_cost(b"group", 20e-6, 1)
+    driver.queue.dispatcher.costs.record_cost(b"group", 20e-6, 1)
     for index in range(10):
         driver.pull_tasks(f"worker-{index}")
     driver.submit_calls("alice", range(1, 101))

@@ -130,6 +130,7 @@ class Lease(msgspec.Struct, array_like=True):
     """Claimed tasks of one group. `group_data` is empty if it is large: GET_GROUP returns it."""
 
     group_id: GroupId
+    group_name: str
     group_data: bytes
     gc_epoch: int
     task_ids: list[TaskId]

@@ -118,9 +118,9 @@ class QueueService:
 
     def _grant_leases(self, request: protocol.PullRequest, peer: Connection) -> None:
         if request.lease_count:
-            peer.notify(protocol.GRANT, self._edit_queue().grant_leases(peer, request))
+            peer.notify(protocol.GRANT, self._edit_queue().dispatcher.grant_leases(peer, request))
         else:
-            self._edit_queue().decline_wake(peer)
+            self._edit_queue().dispatcher.decline_wake(peer)
 
     def _get_group(self, group_id: protocol.GroupId, peer: Connection) -> bytes:
         for lane in self._queue.lanes:
@@ -136,7 +136,7 @@ class QueueService:
     async def _complete_tasks(self, completion: protocol.Completion, peer: Connection) -> None:
         # The cost sizes the leases that are granted during the commit.
         task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
-        self._queue.costs.record_cost(completion.group_id, completion.task_cost, task_count)
+        self._queue.dispatcher.costs.record_cost(completion.group_id, completion.task_cost, task_count)
         task_ids = [result.task_id for result in completion.results]
         items = [(result.task_id[:KEY_SIZE], result.entry) for result in completion.results]
         gc_epoch = completion.gc_epoch

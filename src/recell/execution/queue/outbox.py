@@ -1,5 +1,6 @@
 """The instructions that a task queue accumulates for its service to carry out."""
 
+import copy
 from collections.abc import Hashable
 
 import msgspec
@@ -18,6 +19,13 @@ class Outbox(msgspec.Struct):
     offers: list[tuple[Hashable, Lease]] = []
     revocations: dict[Hashable, list[TaskId]] = {}
     expired_workers: list[Hashable] = []
+
+    def take_instructions(self) -> "Outbox":
+        """Move everything to a new outbox."""
+        taken, empty = copy.copy(self), Outbox()
+        for name in self.__struct_fields__:
+            setattr(self, name, getattr(empty, name))
+        return taken
 
     def get_update(self, batch: Batch) -> BatchUpdate:
         """Return the pending update of `batch`, creating it if necessary."""

@@ -1,22 +1,16 @@
 """The state machine that merges calls into tasks and tracks the workers' claims on them."""
 
 import itertools
-import math
 import random
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
 
-from recell.execution.messages import Call, Failed, Failure, InputMissing, Outcomes, Saved, Volatile
+from recell.execution.messages import Call, Failure, InputMissing, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
-    MIN_LOCAL_INPUT_SIZE,
     CallBatch,
     Completion,
     EncodedGroup,
-    Grant,
-    GroupId,
-    Lease,
-    PullRequest,
     QueueFullError,
     TaskFailure,
     TaskId,
@@ -24,22 +18,17 @@ from recell.execution.protocol import (
     WorkerInfo,
     get_unique_task_id,
 )
-from recell.execution.queue.fair_share import FairShare
+from recell.execution.queue.delivery import Delivery
+from recell.execution.queue.dispatcher import Dispatcher
 from recell.execution.queue.outbox import Outbox
-from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, Waiter, WorkerRecord
-from recell.execution.queue.task_costs import TaskCosts
+from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
-from recell.formats.content import get_size
 from recell.formats.entry import DIGEST_ONLY, Entry
 
 MAX_CALL_COUNT = 500_000
-MAX_INLINE_GROUP_SIZE = 32 * 1024
-PROBING_BACKLOG = 4  # Tasks per worker slot.
 MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
-# A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
-ISOLATION_LOST_WORKER_COUNT = 2
 
 _CHECKING, _QUEUED, _CLAIMED, _FINISHED = TaskState
 
@@ -55,31 +44,28 @@ class TaskQueue:
         self, generator: random.Random, is_home: Callable[[str], bool], max_call_count: int = MAX_CALL_COUNT
     ) -> None:
         self.table = TaskTable()
-        self.lanes = FairShare()
+        self.lanes = self.table.lanes
         self.workers = WorkerRegistry(generator, is_home)
-        self.costs = TaskCosts()
         self.counters: Counter[str] = Counter()
-        self._max_call_count = max_call_count
-        self._batches: dict[Hashable, dict[int, Batch]] = {}
-        # A claim alone causes no message: these batches get their `running_count` at the next tick.
-        self._started_batches: dict[Batch, None] = {}
-        self._queue_count = 1
         self._outbox = Outbox()
+        self.dispatcher = Dispatcher(self.table, self.workers, self._outbox, self.counters)
+        self._delivery = Delivery(self.table, self._outbox)
+        self._max_call_count = max_call_count
 
     def take_outbox(self) -> Outbox:
-        outbox, self._outbox = self._outbox, Outbox()
+        outbox = self._outbox.take_instructions()
         self.counters["wakes_total"] += len(outbox.wakes)
         for batch, update in outbox.updates.items():
             update.running_count = batch.running_count
-            self._started_batches.pop(batch, None)
+            self.table.started_batches.pop(batch, None)
         return outbox
 
     # Clients
 
     def add_client(self, client: Hashable) -> bool:
         """Return whether `client` is new."""
-        is_new = client not in self._batches
-        self._batches.setdefault(client, {})
+        is_new = client not in self.table.batches
+        self.table.batches.setdefault(client, {})
         return is_new
 
     def submit_batch(
@@ -92,13 +78,13 @@ class TaskQueue:
         is_nested: bool = False,
     ) -> None:
         """Raises QueueFullError if the queue is full and `user` holds more than 1% of it."""
-        if not request.calls or request.id in self._batches[client]:
+        if not request.calls or request.id in self.table.batches[client]:
             return
         self._check_capacity(user)
-        lane = self.lanes.open_lane(user, group, is_nested)
-        batch = Batch(client, request.id, lane, gc_epoch, request.first_call_id)
-        lane.batches.add(batch)
-        self._batches[client][batch.id] = batch
+        batch = Batch(
+            client, request.id, self.lanes.open_lane(user, group, is_nested), gc_epoch, request.first_call_id
+        )
+        self.table.add_batch(batch)
         self.counters["calls_total"] += len(request.calls)
         calls = {call.key if group.cache else get_unique_task_id(call): call for call in request.calls}
         if len(calls) < len(request.calls):
@@ -111,18 +97,18 @@ class TaskQueue:
     def cancel_batches(self, client: Hashable, batch_ids: Iterable[int], *, interrupt: bool) -> None:
         """Withdraw calls. A claimed task that loses its last waiter is revoked only if `interrupt`."""
         for batch_id in batch_ids:
-            batch = self._batches.get(client, {}).get(batch_id)
+            batch = self.table.batches.get(client, {}).get(batch_id)
             for waiter in list(batch.waiters) if batch else ():
                 tasks = waiter.tasks
-                self._remove_waiter(waiter)
+                self.table.remove_waiter(waiter)
                 if not tasks.waiters and (interrupt or tasks.state is not _CLAIMED):
                     self._revoke_claims(tasks)
                     self.table.set_state(tasks, _FINISHED)
 
     def remove_client(self, client: Hashable) -> None:
         """Handle a disconnect. The client's running tasks finish, and the next run reuses them."""
-        self.cancel_batches(client, list(self._batches.get(client, ())), interrupt=False)
-        self._batches.pop(client, None)
+        self.cancel_batches(client, list(self.table.batches.get(client, ())), interrupt=False)
+        self.table.batches.pop(client, None)
 
     # The index
 
@@ -141,10 +127,9 @@ class TaskQueue:
                 for waiter in tasks.waiters:
                     queued_counts[waiter.batch.lane] += len(tasks.ids)
         for task_id, node_id in lookup.producers.items():
-            self._offer_task(task_id, node_id)
+            self.dispatcher.offer_task(task_id, node_id)
         for lane, count in queued_counts.items():
-            lease_count = self._count_leases(lane, min(count, lane.queued_count))
-            self._wake_workers(lane, lease_count, self._is_probing(lane))
+            self.dispatcher.announce_tasks(lane, count)
 
     def fail_lookup(self, lookup: Lookup, error: bytes) -> None:
         """Drop every batch that waits for the tasks of `lookup`, so that its client resubmits."""
@@ -176,37 +161,12 @@ class TaskQueue:
                     f"Task {tasks.owner.batch.lane.group.name} was running on {tasks.lost_worker_count} "
                     f"workers when they were lost, most recently {worker.info.node_id}"
                 )
-                self._deliver_failure(tasks.owner, Failure(message))
+                self._delivery.deliver_failure(tasks.owner, Failure(message))
             self._restart_tasks(tasks)
 
     def record_heartbeat(self, peer: Hashable) -> None:
         if worker := self.workers.get(peer):
             worker.silent_time = 0.0
-
-    def grant_leases(self, peer: Hashable, request: PullRequest) -> Grant:
-        worker = self.workers.get(peer)
-        if worker is None:
-            return Grant([], has_more=False)
-        worker.silent_time = 0.0
-        self._queue_count = max(request.queue_count, 1)
-        self.workers.unpark_worker(worker)
-        leases: list[Lease] = []
-        while (lane := self.lanes.find_lane(worker)) and len(leases) < request.lease_count:
-            leases.append(self._create_lease(lane, worker, self._get_lease_size(lane)))
-        if lane is None:
-            self.workers.park_worker(worker)
-        elif not self._is_probing(lane):
-            self._wake_workers(
-                lane, self._count_leases(lane, lane.queued_count) - len(self.workers.pending_wakes)
-            )
-        return Grant(leases, has_more=lane is not None)
-
-    def decline_wake(self, peer: Hashable) -> None:
-        """Wake two workers instead of the busy `peer`, so that the search for an idle one widens."""
-        if worker := self.workers.get(peer):
-            self.workers.pending_wakes.discard(worker)
-            if lane := self.lanes.find_lane(worker):
-                self._wake_workers(lane, 2)
 
     def release_claims(self, peer: Hashable, task_ids: Iterable[TaskId]) -> None:
         """Take back tasks that `peer` will not finish. This costs them no attempt.
@@ -216,7 +176,7 @@ class TaskQueue:
         for tasks in self._select_claims(peer, task_ids):
             self.counters["released_claims_total"] += len(tasks.ids)
             if tasks.owner:
-                self.costs.discard_cost(tasks.owner.batch.lane.group.id)
+                self.dispatcher.costs.discard_cost(tasks.owner.batch.lane.group.id)
             self._restart_tasks(tasks)
 
     def reclaim_tasks(self, peer: Hashable, call_ids: dict[TaskId, int]) -> None:
@@ -225,7 +185,7 @@ class TaskQueue:
             self.table.create_tasks(call_ids)
             for tasks in self.table.select_tasks(call_ids):
                 if tasks.state is not _CLAIMED:
-                    self._claim_tasks(tasks, worker, owner=None)
+                    self.table.set_state(tasks, _CLAIMED, worker)
                     tasks.owner_call_ids = call_ids
                     tasks.restore_owner()
 
@@ -248,7 +208,7 @@ class TaskQueue:
         for tasks in self.table.select_tasks(entries_by_id):
             if tasks.claimant is not worker:
                 self._revoke_claims(tasks)
-            self._deliver_entries(tasks, completion.group_id, entries_by_id)
+            self._delivery.deliver_entries(tasks, completion.group_id, entries_by_id)
         for volatile in completion.volatile:
             for tasks in self._select_claims(peer, [volatile.task_id]):
                 self._finish_volatile(tasks, volatile)
@@ -259,7 +219,7 @@ class TaskQueue:
             for tasks in self._select_claims(peer, [missing.task_id]):
                 if owner := tasks.owner:
                     outcome = InputMissing(owner.get_index(missing.task_id), missing.digests)
-                    self._answer_waiter(owner).input_missing.append(outcome)
+                    self._delivery.answer_waiter(owner).input_missing.append(outcome)
                 self._restart_tasks(tasks)
 
     # Time
@@ -267,17 +227,14 @@ class TaskQueue:
     def advance_time(self, elapsed: float) -> None:
         """Report started calls, expire the claims of silent workers, and replace unanswered wake-ups."""
         self.lanes.advance_time(elapsed)
-        for batch in self._started_batches:
+        for batch in self.table.started_batches:
             self._outbox.get_update(batch)
         for worker in [worker for worker in self.workers if worker.claims]:
             worker.silent_time += elapsed
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
                 self._outbox.expired_workers.append(worker.peer)
-        self.workers.pending_wakes.clear()
-        for lane in self.lanes:
-            if lane.queued:
-                self._wake_workers(lane, self._count_leases(lane, lane.queued_count))
+        self.dispatcher.repeat_wakes()
 
     def report_blockages(self) -> None:
         """Tell the clients whose calls no connected worker can run."""
@@ -289,64 +246,6 @@ class TaskQueue:
 
     # Transitions
 
-    def _get_slot_share(self) -> float:
-        return max(self.workers.slot_count, 1) / self._queue_count
-
-    def _is_probing(self, lane: Lane) -> bool:
-        """Return whether `lane` is part of a large map of unknown cost.
-
-        The other queues have parts of it too. Their home workers would only take more leases of one task.
-        """
-        return (
-            lane.group.id not in self.costs and lane.queued_count > PROBING_BACKLOG * self._get_slot_share()
-        )
-
-    def _get_lease_size(self, lane: Lane) -> int:
-        slot_count = self._get_slot_share()
-        is_contended = self.table.queued_count - lane.queued_count >= slot_count
-        return self.costs.get_lease_size(
-            lane.group.id, math.ceil(lane.queued_count / slot_count), is_contended
-        )
-
-    def _count_leases(self, lane: Lane, task_count: int) -> int:
-        return -(-task_count // self._get_lease_size(lane))
-
-    def _wake_workers(self, lane: Lane, count: int, prefers_home: bool = False) -> None:
-        self._outbox.wakes += self.workers.wake_workers(lane, count, prefers_home)
-
-    def _offer_task(self, task_id: TaskId, node_id: str) -> None:
-        """Lease a queued task to the worker that produced its input, unless it is another user's turn."""
-        worker = self.workers.find_node(node_id)
-        for tasks in self.table.select_tasks([task_id]):
-            if worker and tasks.state is _QUEUED:
-                waiter = next(iter(tasks.waiters))
-                lane, next_lane = waiter.batch.lane, self.lanes.find_lane(worker)
-                if worker.can_run(lane) and next_lane and next_lane.user == lane.user:
-                    if not worker.claims:  # It sends heartbeats only while it has claims.
-                        worker.silent_time = 0.0
-                    lane.queued.move_to_end(waiter, last=False)
-                    self._outbox.offers.append((worker.peer, self._create_lease(lane, worker, 1)))
-                    self.counters["offers_total"] += 1
-
-    def _create_lease(self, lane: Lane, worker: WorkerRecord, size: int) -> Lease:
-        group = lane.group
-        lease = Lease(group.id, group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b"", 0, [], [])
-        while lane.queued and len(lease.calls) < size:
-            waiter = next(iter(lane.queued))
-            if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
-                if lease.calls:
-                    break
-                size = 1
-            owner = self.table.split_waiter(waiter, size - len(lease.calls))
-            self._claim_tasks(owner.tasks, worker, owner)
-            lease.task_ids += owner.calls
-            lease.calls += owner.calls.values()
-            lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)
-        self.lanes.record_lease(lane)
-        self.counters["leases_total"] += 1
-        self.counters["claims_total"] += len(lease.calls)
-        return lease
-
     def _add_calls(self, batch: Batch, calls: dict[TaskId, Call]) -> None:
         created = self.table.create_tasks(calls)
         if merged_count := len(calls) - len(created.ids):
@@ -356,12 +255,6 @@ class TaskQueue:
         else:
             self.table.add_waiter(batch, created, calls)
         self._restart_tasks(created)
-
-    def _claim_tasks(self, tasks: TaskSet, worker: WorkerRecord, owner: Waiter | None) -> None:
-        self.table.set_state(tasks, _CLAIMED, worker)
-        tasks.owner = owner
-        for waiter in tasks.waiters:
-            self._started_batches[waiter.batch] = None
 
     def _revoke_claims(self, tasks: TaskSet) -> None:
         if tasks.claimant is not None:
@@ -380,12 +273,12 @@ class TaskQueue:
         """Answer the owner, and give every other call an execution of its own."""
         if owner := task.owner:
             index = owner.get_index(result.task_id)
-            self._answer_waiter(owner).volatile.append(Volatile(index, result.entry, result.reasons))
+            self._delivery.answer_waiter(owner).volatile.append(Volatile(index, result.entry, result.reasons))
         self.table.set_state(task, _FINISHED)
         for waiter in list(task.waiters):
             call = waiter.calls[result.task_id]
             self._add_calls(waiter.batch, {get_unique_task_id(call): call})
-            self._remove_waiter(waiter)
+            self.table.remove_waiter(waiter)
 
     def _record_failure(self, task: TaskSet, failure: TaskFailure) -> None:
         self.counters["failed_attempts_total"] += 1
@@ -398,7 +291,7 @@ class TaskQueue:
                 task.failure_count += 1
                 is_final = task.failure_count >= attempt_limit
             if is_final or not failure.can_retry:
-                self._deliver_failure(task.owner, failure.failure)
+                self._delivery.deliver_failure(task.owner, failure.failure)
         self._restart_tasks(task)
 
     def _answer_from_index(self, task: TaskSet, entries: list[Entry], gc_epoch: int) -> None:
@@ -410,53 +303,9 @@ class TaskQueue:
         for waiter in list(task.waiters):
             [(task_id, call)] = waiter.calls.items()
             if task_id == call.key and not variants.issubset(call.rejected_variants):
-                self._answer_waiter(waiter).saved.append(Saved(waiter.get_index(task_id), entries))
+                self._delivery.answer_waiter(waiter).saved.append(Saved(waiter.get_index(task_id), entries))
         if not task.waiters:
             self.table.set_state(task, _FINISHED)
-
-    def _deliver_entries(
-        self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
-    ) -> None:
-        # The tasks of a lease have similar results, so one check spares a pass over many small ones.
-        first_result = entries_by_id[next(iter(tasks.ids))][-1].result
-        if tasks.claimant and tasks.owner and get_size(first_result) >= MIN_LOCAL_INPUT_SIZE:
-            self._outbox.get_update(tasks.owner.batch).producers |= {
-                entries_by_id[task_id][-1].result: tasks.claimant.info.node_id for task_id in tasks.ids
-            }
-        self.table.set_state(tasks, _FINISHED)
-        is_attributed = False
-        for waiter in list(tasks.waiters):
-            executed = not is_attributed and waiter.batch.lane.group.id == group_id
-            is_attributed |= executed
-            first_id = waiter.batch.first_call_id
-            self._answer_waiter(waiter).saved += [
-                Saved(call.id - first_id, entries_by_id[task_id], executed)
-                for task_id, call in waiter.calls.items()
-            ]
-
-    def _deliver_failure(self, owner: Waiter, failure: Failure) -> None:
-        """Fail the calls that share the group of `owner`. In another view the tasks may succeed."""
-        tasks = owner.tasks
-        for waiter in list(tasks.waiters):
-            if waiter.batch.lane.group.id == owner.batch.lane.group.id:
-                self._answer_waiter(waiter).failed += [
-                    Failed(waiter.get_index(task_id), failure) for task_id in tasks.ids
-                ]
-        tasks.failure_count = tasks.crash_count = 0
-
-    def _answer_waiter(self, waiter: Waiter) -> Outcomes:
-        """Remove `waiter`, and return the batch of outcomes to which the caller adds its outcomes."""
-        self._remove_waiter(waiter)
-        return self._outbox.get_update(waiter.batch).outcomes
-
-    def _remove_waiter(self, waiter: Waiter) -> None:
-        batch = waiter.batch
-        self.table.remove_waiter(waiter)
-        if not batch.waiters:
-            del self._batches[batch.client][batch.id]
-            batch.lane.batches.remove(batch)
-            if not batch.lane.batches:
-                self.lanes.close_lane(batch.lane)
 
     def _select_claims(self, peer: Hashable, task_ids: Iterable[TaskId]) -> list[TaskSet]:
         worker = self.workers.get(peer)

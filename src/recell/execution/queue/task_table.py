@@ -1,12 +1,13 @@
 """The unfinished tasks of a queue, kept in sets so that one step moves a whole batch or lease."""
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 
 from msgspec.structs import replace
 
 from recell.execution.messages import Call
 from recell.execution.protocol import TaskId
+from recell.execution.queue.fair_share import FairShare
 from recell.execution.queue.records import Batch, TaskSet, TaskState, Waiter, WorkerRecord
 
 
@@ -15,7 +16,17 @@ class TaskTable:
 
     def __init__(self) -> None:
         self.sets: dict[TaskId, TaskSet] = {}
+        self.lanes = FairShare()
+        self.batches: dict[Hashable, dict[int, Batch]] = {}
+        """By client and id."""
+        self.started_batches: dict[Batch, None] = {}
+        """Those with claims that their client has not heard of. A claim alone causes no message."""
         self.call_count = self.queued_count = 0
+
+    def add_batch(self, batch: Batch) -> None:
+        """It stays until its last waiter is removed."""
+        batch.lane.batches.add(batch)
+        self.batches[batch.client][batch.id] = batch
 
     def create_tasks(self, task_ids: Iterable[TaskId]) -> TaskSet:
         """Add those of `task_ids` that are absent, and return their set, which may be empty."""
@@ -71,6 +82,12 @@ class TaskTable:
         if waiter.tasks.owner is waiter:
             waiter.tasks.owner = None
             waiter.tasks.owner_call_ids = {task_id: call.id for task_id, call in waiter.calls.items()}
+        if not (batch := waiter.batch).waiters:
+            del self.batches[batch.client][batch.id]
+            self.started_batches.pop(batch, None)
+            batch.lane.batches.remove(batch)
+            if not batch.lane.batches:
+                self.lanes.close_lane(batch.lane)
 
     def _split_tasks(self, tasks: TaskSet, ids: dict[TaskId, None]) -> TaskSet:
         """Return a set of just `ids`, which are all in `tasks`."""
@@ -97,6 +114,7 @@ class TaskTable:
             self.queued_count += len(waiter.calls)
         elif waiter.tasks.state is TaskState.CLAIMED:
             waiter.batch.running_count += len(waiter.calls)
+            self.started_batches[waiter.batch] = None
 
     def _uncount_calls(self, waiter: Waiter) -> None:
         if waiter.tasks.state is TaskState.QUEUED:

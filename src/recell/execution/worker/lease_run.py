@@ -6,10 +6,10 @@ import msgspec
 
 from recell.execution.child import channel
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, Attempt, Lease, MissingInput, TaskId
+from recell.execution.worker.claims import Claims
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import list_stored_contents
 from recell.execution.worker.process_pool import ProcessPool
-from recell.execution.worker.queue_links import QueueLinks
 from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import StoreAccess
@@ -29,7 +29,7 @@ class WorkerResources(msgspec.Struct):
     """What the leases of one worker share. `memory_limit` is in bytes per task process."""
 
     store: StoreAccess
-    links: QueueLinks
+    claims: Claims
     groups: GroupCache
     slots: Slots
     processes: ProcessPool
@@ -65,7 +65,7 @@ class LeaseRun:
         except Exception as error:
             self._add_attempts(convert_error(lease.task_ids, error))
         finally:
-            resources.links.release_claims(self._take_tasks(len(lease.calls)))
+            resources.claims.release_claims(self._take_tasks(len(lease.calls)))
             resources.slots.remove_lease(self)
             self._send_report()
 
@@ -79,7 +79,7 @@ class LeaseRun:
             if task_ids.isdisjoint(self._lease.task_ids):
                 return
             process.kill()
-        self._resources.links.release_claims(task_ids.intersection(self._lease.task_ids))
+        self._resources.claims.release_claims(task_ids.intersection(self._lease.task_ids))
         self._lease.remove_tasks(task_ids)
 
     def set_blocked(self, is_blocked: bool) -> None:
@@ -95,7 +95,7 @@ class LeaseRun:
         if self._process:
             self._collect_records(self._process)
         task_ids = self._lease.task_ids
-        return not task_ids or await self._resources.links.authorize_update(task_ids[0])
+        return not task_ids or await self._resources.claims.authorize_update(task_ids[0])
 
     async def _fetch_inputs(self) -> dict[Content, channel.LocalContent]:
         """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_INPUT_SIZE."""
@@ -213,7 +213,7 @@ class LeaseRun:
             self._release_last(count)
 
     def _release_last(self, count: int) -> None:
-        self._resources.links.release_claims(self._lease.task_ids[-count:])
+        self._resources.claims.release_claims(self._lease.task_ids[-count:])
         del self._lease.task_ids[-count:], self._lease.calls[-count:]
 
     def _take_tasks(self, count: int) -> list[TaskId]:

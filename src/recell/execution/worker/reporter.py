@@ -10,7 +10,7 @@ import msgspec
 from recell.execution.child.channel import TaskRecord
 from recell.execution.messages import Failure, TaskGroup
 from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId
-from recell.execution.worker.queue_links import QueueLinks
+from recell.execution.worker.claims import Claims
 from recell.execution.worker.results import ResultWriter
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError
@@ -49,15 +49,15 @@ class Reporter:
     def __init__(
         self,
         store: StoreAccess,
-        links: QueueLinks,
+        claims: Claims,
         slot_count: int,
         counters: Counter[str],
         on_change: Callable[[], None],
     ) -> None:
         self.pending_count = 0
         self._client = store.client
-        self._writer = ResultWriter(store, links, slot_count)
-        self._links = links
+        self._writer = ResultWriter(store, claims, slot_count)
+        self._claims = claims
         self._counters = counters
         self._on_change = on_change
         self._background = BackgroundTasks()
@@ -74,15 +74,15 @@ class Reporter:
             if report.group and report.records:
                 await asyncio.gather(*report.uploads)
                 attempts += await self._writer.store_results(report.group, report.records)
-            await self._links.complete_attempts(report.group_id, report.gc_epoch, attempts, report.task_cost)
+            await self._claims.complete_attempts(report.group_id, report.gc_epoch, attempts, report.task_cost)
             unreported.clear()
         except Exception as error:
             if isinstance(error, SessionExpiredError) and self._client.gc_epoch == report.gc_epoch:
                 self._client.gc_epoch = 0
             if failures := convert_error(unreported, error):
-                await self._links.complete_attempts(report.group_id, report.gc_epoch, failures)
+                await self._claims.complete_attempts(report.group_id, report.gc_epoch, failures)
                 unreported.clear()
         finally:
-            self._links.release_claims(unreported)
+            self._claims.release_claims(unreported)
             self.pending_count -= 1
             self._on_change()

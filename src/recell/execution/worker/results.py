@@ -18,7 +18,7 @@ from recell.execution.protocol import (
     VolatileResult,
     get_task_key,
 )
-from recell.execution.worker.queue_links import QueueLinks
+from recell.execution.worker.claims import Claims
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import Blob, decode_blob, encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload, is_stored
@@ -70,8 +70,8 @@ class _ReportFiles:
 
 
 class ResultWriter:
-    def __init__(self, store: StoreAccess, links: QueueLinks, slot_count: int) -> None:
-        self._links = links
+    def __init__(self, store: StoreAccess, claims: Claims, slot_count: int) -> None:
+        self._claims = claims
         self._store = store
         self._digests = FileDigests(store)
         # These threads wait for store calls that use the default executor, so they cannot be part of it.
@@ -160,7 +160,7 @@ class ResultWriter:
             [(get_task_key(item.result.task_id), item.result.entry) for item in staged]
         )
         # Once its submitter has left, a task's files could overwrite those of a later run.
-        awaited = self._store.run(self._links.select_awaited([item.result.task_id for item in staged]))
+        awaited = self._store.run(self._claims.select_awaited([item.result.task_id for item in staged]))
         for item, entries in zip(staged, entry_lists, strict=True):
             if item.result.task_id in awaited and self._is_oldest_match(item.result.entry, entries, group):
                 # The waiter installs whatever is still missing, and reports its own errors.

@@ -71,16 +71,18 @@ class Worker:
             self._request_leases,
             lambda: self._resources.slots.free_count > 0,
         )
-        links = QueueLinks(client, ConnectionPool(client.config.credential), info, listener, random.Random())
+        self._links = QueueLinks(
+            client, ConnectionPool(client.config.credential), info, listener, random.Random()
+        )
         self._peers = PeerBlobs(client, options.address, self._counters)
         store = StoreAccess(client, self._peers, scratch_directory)
         self._resources = WorkerResources(
             store,
-            links,
+            self._links.claims,
             GroupCache(),
             Slots(options.slot_count, self._request_leases),
             processes,
-            Reporter(store, links, options.slot_count, self._counters, self._request_leases),
+            Reporter(store, self._links.claims, options.slot_count, self._counters, self._request_leases),
             options.memory_limit and options.memory_limit // options.slot_count,
         )
 
@@ -90,7 +92,7 @@ class Worker:
     async def run(self) -> None:
         try:
             self._background.start_task(self._watch_environment())
-            await self._resources.links.run()
+            await self._links.run()
         finally:
             self._is_draining = True
             self._background.cancel_tasks()
@@ -109,10 +111,10 @@ class Worker:
         gauges = {
             "slots": self._options.slot_count,
             "busy_slots": self._resources.slots.running_count,
-            "claimed_tasks": self._resources.links.claim_count,
+            "claimed_tasks": len(self._links.claims.task_ids),
         }
         metrics = {f"worker_{name}": float(value) for name, value in (gauges | self._counters).items()}
-        return metrics | {"ready": self._resources.links.is_connected}
+        return metrics | {"ready": self._links.is_connected}
 
     async def _watch_environment(self) -> None:
         while True:
@@ -124,18 +126,18 @@ class Worker:
     def _check_environment(self) -> None:
         if self._environment.detect_change():
             self._resources.processes.replace_fork_server()
-            self._resources.links.announce_environment(get_installed_versions())
+            self._links.announce_environment(get_installed_versions())
 
     def _request_leases(self) -> None:
         resources = self._resources
         self._changed.notify_all()
         has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
         if not (self._is_draining or has_backlog or resources.store.uploader.is_saturated):
-            resources.links.request_leases(resources.slots.free_count)
+            self._links.request_leases(resources.slots.free_count)
 
     def _start_lease(self, lease: Lease, queue: Connection) -> None:
         if self._is_draining:
-            self._resources.links.release_claims(lease.task_ids)
+            self._links.claims.release_claims(lease.task_ids)
             return
         self._check_environment()
         self._client.gc_epoch = max(self._client.gc_epoch, lease.gc_epoch)

@@ -1,0 +1,54 @@
+"""Gives calls their outcomes, and removes them from the table."""
+
+from recell.execution.messages import Failed, Failure, Outcomes, Saved
+from recell.execution.protocol import (
+    MIN_LOCAL_INPUT_SIZE,
+    GroupId,
+    TaskId,
+)
+from recell.execution.queue.outbox import Outbox
+from recell.execution.queue.records import TaskSet, TaskState, Waiter
+from recell.execution.queue.task_table import TaskTable
+from recell.formats.content import get_size
+from recell.formats.entry import Entry
+
+
+class Delivery:
+    def __init__(self, table: TaskTable, outbox: Outbox) -> None:
+        self._table = table
+        self._outbox = outbox
+
+    def deliver_entries(
+        self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
+    ) -> None:
+        # The tasks of a lease have similar results, so one check spares a pass over many small ones.
+        first_result = entries_by_id[next(iter(tasks.ids))][-1].result
+        if tasks.claimant and tasks.owner and get_size(first_result) >= MIN_LOCAL_INPUT_SIZE:
+            self._outbox.get_update(tasks.owner.batch).producers |= {
+                entries_by_id[task_id][-1].result: tasks.claimant.info.node_id for task_id in tasks.ids
+            }
+        self._table.set_state(tasks, TaskState.FINISHED)
+        is_attributed = False
+        for waiter in list(tasks.waiters):
+            executed = not is_attributed and waiter.batch.lane.group.id == group_id
+            is_attributed |= executed
+            first_id = waiter.batch.first_call_id
+            self.answer_waiter(waiter).saved += [
+                Saved(call.id - first_id, entries_by_id[task_id], executed)
+                for task_id, call in waiter.calls.items()
+            ]
+
+    def deliver_failure(self, owner: Waiter, failure: Failure) -> None:
+        """Fail the calls that share the group of `owner`. In another view the tasks may succeed."""
+        tasks = owner.tasks
+        for waiter in list(tasks.waiters):
+            if waiter.batch.lane.group.id == owner.batch.lane.group.id:
+                self.answer_waiter(waiter).failed += [
+                    Failed(waiter.get_index(task_id), failure) for task_id in tasks.ids
+                ]
+        tasks.failure_count = tasks.crash_count = 0
+
+    def answer_waiter(self, waiter: Waiter) -> Outcomes:
+        """Remove `waiter`, and return the batch of outcomes to which the caller adds its outcomes."""
+        self._table.remove_waiter(waiter)
+        return self._outbox.get_update(waiter.batch).outcomes

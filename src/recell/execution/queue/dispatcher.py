@@ -1,0 +1,132 @@
+"""Decides which worker gets which queued tasks, and which idle workers hear of them."""
+
+import math
+from collections import Counter
+from collections.abc import Hashable
+
+from recell.execution.protocol import (
+    Grant,
+    Lease,
+    PullRequest,
+    TaskId,
+)
+from recell.execution.queue.outbox import Outbox
+from recell.execution.queue.records import Lane, TaskState, WorkerRecord
+from recell.execution.queue.task_costs import TaskCosts
+from recell.execution.queue.task_table import TaskTable
+from recell.execution.queue.workers import WorkerRegistry
+
+MAX_INLINE_GROUP_SIZE = 32 * 1024
+PROBING_BACKLOG = 4  # Tasks per worker slot.
+# A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
+ISOLATION_LOST_WORKER_COUNT = 2
+
+
+class Dispatcher:
+    def __init__(
+        self, table: TaskTable, workers: WorkerRegistry, outbox: Outbox, counters: Counter[str]
+    ) -> None:
+        self.costs = TaskCosts()
+        self._table = table
+        self._lanes = table.lanes
+        self._workers = workers
+        self._outbox = outbox
+        self._counters = counters
+        self._queue_count = 1
+
+    def grant_leases(self, peer: Hashable, request: PullRequest) -> Grant:
+        worker = self._workers.get(peer)
+        if worker is None:
+            return Grant([], has_more=False)
+        worker.silent_time = 0.0
+        self._queue_count = max(request.queue_count, 1)
+        self._workers.unpark_worker(worker)
+        leases: list[Lease] = []
+        while (lane := self._lanes.find_lane(worker)) and len(leases) < request.lease_count:
+            leases.append(self._create_lease(lane, worker, self._get_lease_size(lane)))
+        if lane is None:
+            self._workers.park_worker(worker)
+        elif not self._is_probing(lane):
+            self._wake_workers(
+                lane, self._count_leases(lane, lane.queued_count) - len(self._workers.pending_wakes)
+            )
+        return Grant(leases, has_more=lane is not None)
+
+    def decline_wake(self, peer: Hashable) -> None:
+        """Wake two workers instead of the busy `peer`, so that the search for an idle one widens."""
+        if worker := self._workers.get(peer):
+            self._workers.pending_wakes.discard(worker)
+            if lane := self._lanes.find_lane(worker):
+                self._wake_workers(lane, 2)
+
+    def offer_task(self, task_id: TaskId, node_id: str) -> None:
+        """Lease a queued task to the worker that produced its input, unless it is another user's turn."""
+        worker = self._workers.find_node(node_id)
+        for tasks in self._table.select_tasks([task_id]):
+            if worker and tasks.state is TaskState.QUEUED:
+                waiter = next(iter(tasks.waiters))
+                lane, next_lane = waiter.batch.lane, self._lanes.find_lane(worker)
+                if worker.can_run(lane) and next_lane and next_lane.user == lane.user:
+                    if not worker.claims:  # It sends heartbeats only while it has claims.
+                        worker.silent_time = 0.0
+                    lane.queued.move_to_end(waiter, last=False)
+                    self._outbox.offers.append((worker.peer, self._create_lease(lane, worker, 1)))
+                    self._counters["offers_total"] += 1
+
+    def announce_tasks(self, lane: Lane, task_count: int) -> None:
+        """Wake workers for `task_count` newly queued tasks of `lane`."""
+        lease_count = self._count_leases(lane, min(task_count, lane.queued_count))
+        self._wake_workers(lane, lease_count, prefers_home=self._is_probing(lane))
+
+    def repeat_wakes(self) -> None:
+        """Replace unanswered wake-ups."""
+        self._workers.pending_wakes.clear()
+        for lane in self._lanes:
+            if lane.queued:
+                self._wake_workers(lane, self._count_leases(lane, lane.queued_count))
+
+    def _get_slot_share(self) -> float:
+        return max(self._workers.slot_count, 1) / self._queue_count
+
+    def _is_probing(self, lane: Lane) -> bool:
+        """Return whether `lane` is part of a large map of unknown cost.
+
+        The other queues have parts of it too. Their home workers would only take more leases of one task.
+        """
+        return (
+            lane.group.id not in self.costs and lane.queued_count > PROBING_BACKLOG * self._get_slot_share()
+        )
+
+    def _get_lease_size(self, lane: Lane) -> int:
+        slot_count = self._get_slot_share()
+        is_contended = self._table.queued_count - lane.queued_count >= slot_count
+        return self.costs.get_lease_size(
+            lane.group.id, math.ceil(lane.queued_count / slot_count), is_contended
+        )
+
+    def _count_leases(self, lane: Lane, task_count: int) -> int:
+        return -(-task_count // self._get_lease_size(lane))
+
+    def _wake_workers(self, lane: Lane, count: int, prefers_home: bool = False) -> None:
+        self._outbox.wakes += self._workers.wake_workers(lane, count, prefers_home)
+
+    def _create_lease(self, lane: Lane, worker: WorkerRecord, size: int) -> Lease:
+        group = lane.group
+        inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
+        lease = Lease(group.id, group.name, inline_data, 0, [], [])
+        while lane.queued and len(lease.calls) < size:
+            waiter = next(iter(lane.queued))
+            if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
+                if lease.calls:
+                    break
+                size = 1
+            owner = self._table.split_waiter(waiter, size - len(lease.calls))
+            self._table.set_state(owner.tasks, TaskState.CLAIMED, worker)
+            owner.tasks.owner = owner
+            lease.task_ids += owner.calls
+            lease.calls += owner.calls.values()
+            lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)
+        self._lanes.record_lease(lane)
+        self._counters["leases_total"] += 1
+        self._counters["claims_total"] += len(lease.calls)
+        return lease

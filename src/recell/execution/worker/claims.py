@@ -1,0 +1,163 @@
+"""The tasks that a worker holds, from their lease until their outcome is reported."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from recell.cluster.store_client import StoreClient
+from recell.execution import protocol
+from recell.execution.messages import Call, Failure
+from recell.execution.protocol import Attempt, GroupId, Lease, TaskId
+from recell.execution.worker.update_markers import UpdateMarker
+from recell.formats.errors import ClusterUnavailableError, RecellError, StorageFullError
+from recell.rpc.connection import Connection
+
+# After a claim moves to another queue, an outcome that is not saved waits this long for its call to follow.
+RESUBMISSION_TIMEOUT = 5.0
+_RESUBMISSION_POLL_INTERVAL = 0.05
+
+_REPEATED_UPDATE_MESSAGE = (
+    "Task {} modified a file in place, and was started again after a node failure, "
+    "so the change may have been applied twice. Check the file before running it again. "
+    "If the file is a log, put its directory in RECELL_IGNORE_PATHS"
+)
+
+
+class _Claim(msgspec.Struct, frozen=True):
+    """The tasks of a lease share one. `calls` are those of the whole lease."""
+
+    connection: Connection
+    group_name: str
+    calls: dict[TaskId, Call]
+    marker: UpdateMarker | None = None
+    resubmission_deadline: float = 0.0
+
+
+class Claims:
+    """`connections` is a live view, by address, of the queues with which the worker is registered."""
+
+    def __init__(
+        self,
+        store: StoreClient,
+        connections: Mapping[str | None, Connection],
+        on_revocation: Callable[[set[TaskId]], None],
+    ) -> None:
+        self._store = store
+        self._connections = connections
+        self._on_revocation = on_revocation
+        self._claims: dict[TaskId, _Claim] = {}
+        self._regranted: set[TaskId] = set()
+        self.task_ids = self._claims.keys()
+
+    def add_lease(self, lease: Lease, connection: Connection) -> None:
+        """Claim the tasks of `lease`, and remove from it those that this worker already holds."""
+        if held := self._claims.keys() & lease.task_ids:
+            self._claims |= {
+                task_id: replace(self._claims[task_id], connection=connection) for task_id in held
+            }
+            self._regranted |= held
+            lease.remove_tasks(held)
+        if calls := dict(zip(lease.task_ids, lease.calls, strict=True)):
+            self._claims.update(dict.fromkeys(calls, _Claim(connection, lease.group_name, calls)))
+
+    def send_heartbeats(self) -> None:
+        for connection in {claim.connection: None for claim in self._claims.values()}:
+            connection.notify(protocol.HEARTBEAT, None)
+
+    def release_claims(self, task_ids: Iterable[TaskId]) -> None:
+        """Return tasks to their queues. Tasks that this worker no longer holds are ignored."""
+        released: dict[Connection, list[TaskId]] = {}
+        for task_id in task_ids:
+            if claim := self._claims.pop(task_id, None):
+                released.setdefault(claim.connection, []).append(task_id)
+        for connection, ids in released.items():
+            connection.notify(protocol.RELEASE, ids)
+
+    def move_claims(self) -> None:
+        """Claim each task at the present primary of its key, unless it is claimed there already."""
+        deadline = asyncio.get_running_loop().time() + RESUBMISSION_TIMEOUT
+        moves: dict[Connection, dict[TaskId, _Claim]] = {}
+        addresses = self._store.get_primaries(list(map(protocol.get_task_key, self._claims)))
+        for (task_id, claim), address in zip(self._claims.items(), addresses, strict=True):
+            connection = self._connections.get(address)
+            if connection is not None and connection is not claim.connection:
+                moved_claim = replace(claim, connection=connection, resubmission_deadline=deadline)
+                moves.setdefault(connection, {})[task_id] = moved_claim
+        for connection, claims in moves.items():
+            self.release_claims(claims)
+            self._claims |= claims
+            connection.notify(
+                protocol.RECLAIM, {task_id: claim.calls[task_id].id for task_id, claim in claims.items()}
+            )
+
+    async def select_awaited(self, task_ids: list[TaskId]) -> set[TaskId]:
+        """Return the tasks whose claims are valid and whose submitters still wait."""
+        awaited: set[TaskId] = set()
+        for connection in {
+            self._claims[task_id].connection for task_id in task_ids if task_id in self._claims
+        }:
+            with contextlib.suppress(ClusterUnavailableError):
+                awaited.update(await connection.call(protocol.SELECT_AWAITED, task_ids))
+        return awaited
+
+    async def authorize_update(self, task_id: TaskId) -> bool:
+        """Durably record that the running `task_id` may modify a file in place, or else revoke it."""
+        if claim := self._claims.get(task_id):
+            marker = UpdateMarker(self._store, claim.calls[task_id])
+            self._claims[task_id] = replace(claim, marker=marker)
+            with contextlib.suppress(RecellError):
+                try:
+                    if await marker.publish_entry() == 1 or await self.select_awaited([task_id]):
+                        return True
+                    await marker.remove_entry()
+                except StorageFullError as error:
+                    failure = protocol.TaskFailure(task_id, Failure(str(error)), can_retry=False)
+                    await self.complete_attempts(b"", self._store.gc_epoch, [failure])
+        self._on_revocation({task_id})
+        return False
+
+    async def complete_attempts(
+        self, group_id: GroupId, gc_epoch: int, attempts: list[Attempt], task_cost: float = 0.0
+    ) -> None:
+        """Report `attempts`, as a Completion, to the present primaries of their keys, which commit them."""
+
+        async def send_batch(address: str, batch: list[Attempt]) -> list[None]:
+            if (connection := self._connections.get(address)) is None:
+                raise ClusterUnavailableError(f"{address}: this worker is not registered")
+            batch = [
+                attempt if isinstance(attempt, protocol.TaskResult) else await self._prepare_unsaved(attempt)
+                for attempt in batch
+            ]
+            completion = protocol.create_completion(group_id, gc_epoch, batch, task_cost)
+            await connection.call(protocol.COMPLETE, completion)
+            # The queue may have leased an unsaved task to this worker again, which `add_lease` skipped.
+            regranted = (
+                self._regranted.intersection(item.task_id for item in batch) if self._regranted else set()
+            )
+            self._regranted -= regranted
+            self.release_claims(sorted(regranted))
+            for attempt in batch:
+                self._claims.pop(attempt.task_id, None)
+            return [None] * len(batch)
+
+        keys = [protocol.get_task_key(attempt.task_id) for attempt in attempts]
+        await self._store.route_items(keys, attempts, send_batch)
+
+    async def _prepare_unsaved(self, attempt: Attempt) -> Attempt:
+        """Return what to report for `attempt`, once its queue has the call that it answers."""
+        if (claim := self._claims.get(attempt.task_id)) is None:
+            return attempt
+        loop = asyncio.get_running_loop()
+        while loop.time() < claim.resubmission_deadline and not await self.select_awaited([attempt.task_id]):
+            await asyncio.sleep(_RESUBMISSION_POLL_INTERVAL)
+        match attempt:
+            case protocol.VolatileResult(has_modified_in_place=True) if claim.marker:
+                if await claim.marker.count_attempts() > 1:
+                    failure = Failure(_REPEATED_UPDATE_MESSAGE.format(claim.group_name))
+                    return protocol.TaskFailure(attempt.task_id, failure, can_retry=False)
+            case protocol.TaskFailure(can_retry=True) if claim.marker:
+                await claim.marker.remove_entry()
+        return attempt

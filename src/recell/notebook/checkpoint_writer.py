@@ -1,6 +1,7 @@
 """Committing checkpoints behind the running cells."""
 
 import os
+import threading
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -15,6 +16,8 @@ from recell.notebook.records import NotebookSource, ReadKind
 from recell.tracing.scope import suspend_thread
 
 MAX_REASON_LENGTH = 200
+# Quick consecutive cells share a commit, which would otherwise compete with the next cell. In seconds.
+COMMIT_DELAY = 0.2
 
 
 class CheckpointWriter:
@@ -26,6 +29,9 @@ class CheckpointWriter:
         self._run_id = os.urandom(16).hex()
         self._executor = ThreadPoolExecutor(1, "recell-commit", suspend_thread)
         self._latest: Future[Content] | None = None
+        self._is_urgent = threading.Event()
+        # This runs before the session's own exit handler disconnects.
+        threading._register_atexit(self._finish_commits)  # type: ignore[attr-defined]
 
     def commit_steps(self, steps: Sequence[Step], file_name: str, notebook: bytes) -> Future[Content]:
         """Start committing `steps`, with the `notebook` file and the local modules that they imported."""
@@ -35,10 +41,18 @@ class CheckpointWriter:
         outcomes = tuple(
             ("executed" if step.reason else "restored", step.reason[:MAX_REASON_LENGTH]) for step in steps
         )
-        if self._latest is not None:
-            self._latest.cancel()
+        if self._latest is None or not self._latest.cancel():
+            self._executor.submit(self._is_urgent.wait, COMMIT_DELAY)
         self._latest = self._executor.submit(self._commit_checkpoint, cells, source, outcomes)
         return self._latest
+
+    def stop_delaying(self) -> None:
+        """Start the pending commit, and each later one, without COMMIT_DELAY."""
+        self._is_urgent.set()
+
+    def _finish_commits(self) -> None:
+        self.stop_delaying()
+        self._executor.shutdown()
 
     def _commit_checkpoint(
         self, cells: list[SavedCell], source: NotebookSource, outcomes: tuple[tuple[str, str], ...]

@@ -78,6 +78,7 @@ class NotebookRunner:
         try:
             self._run_remaining_cells()
         finally:
+            self._writer.stop_delaying()
             self._messages |= {
                 step.origin.index: step.messages
                 for step in engine.steps

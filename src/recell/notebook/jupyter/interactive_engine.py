@@ -81,7 +81,7 @@ class InteractiveEngine:
             engine.suggest_import(request.source)
         report.reason = engine.explain_miss(request.source, step)
         request.running = self.executor.begin_cell(report.index, request.source)
-        request.status_line.follow_tasks(request.running.tasks)
+        request.status_line.follow_tasks(request.running.tasks, engine.session.store.loop)
         return request.running.execution
 
     def finish_request(self, request: CellRequest, error: BaseException | None) -> None:

@@ -1,5 +1,6 @@
 """Checkpoints of an interactive kernel, and its GC session."""
 
+import asyncio
 import contextlib
 import os
 import threading
@@ -14,7 +15,6 @@ from recell.notebook.checkpoint_writer import CheckpointWriter
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
-from recell.tracing.scope import suspend_thread
 
 # After this many seconds without a cell, the kernel holds GC back by only a pin on its checkpoint.
 IDLE_TIMEOUT = 30.0
@@ -27,13 +27,14 @@ class KernelCheckpoints:
         self._writer = CheckpointWriter(session, name)
         self._pin_id = os.urandom(16).hex()
         self._commit: Future[Content] | None = None
-        self._idle_timer: threading.Timer | None = None
+        self._idle_commit: Future[Content] | None = None
+        self._idle_timer: asyncio.TimerHandle | None = None
         self._lock = threading.Lock()
 
     def resume_session(self) -> None:
         """Make sure that a GC session is open, and keep it open until the next commit."""
         with self._lock:
-            self._replace_timer(None)
+            self._idle_commit = None
             self._session.resume()
 
     def commit_steps(self, steps: Sequence[Step], is_idle: bool) -> None:
@@ -47,7 +48,8 @@ class KernelCheckpoints:
                 steps, os.path.basename(self._notebook.path), document.encode()
             )
             if is_idle:
-                self._replace_timer(threading.Timer(IDLE_TIMEOUT, self._release_session, [self._commit]))
+                self._idle_commit = self._commit
+                self._session.store.loop.call_soon_threadsafe(self._restart_idle_timer, self._commit)
 
     def get_commit_error(self) -> BaseException | None:
         commit = self._commit
@@ -56,24 +58,24 @@ class KernelCheckpoints:
     def close(self) -> None:
         """Finish the last commit and remove the pin."""
         with self._lock, contextlib.suppress(RecellError):
-            self._replace_timer(None)
+            self._idle_commit = None
+            self._writer.stop_delaying()
             if self._commit is not None:
                 self._commit.result()
                 self._session.store.run(self._session.catalog.unpin(self._pin_id))
 
-    def _replace_timer(self, timer: threading.Timer | None) -> None:
+    def _restart_idle_timer(self, commit: Future[Content]) -> None:
         if self._idle_timer is not None:
             self._idle_timer.cancel()
-        self._idle_timer = timer
-        if timer is not None:
-            timer.daemon = True
-            timer.start()
+        loop = self._session.store.loop
+        self._idle_timer = loop.call_later(
+            IDLE_TIMEOUT, loop.run_in_executor, None, self._release_session, commit
+        )
 
     def _release_session(self, commit: Future[Content]) -> None:
-        suspend_thread()
         store, catalog = self._session.store, self._session.catalog
         with self._lock, contextlib.suppress(RecellError, CancelledError):
-            if self._idle_timer is threading.current_thread():
+            if self._idle_commit is commit:
                 store.run(catalog.pin(self._pin_id, PinKind.KERNEL, self._writer.name, commit.result()))
                 self._session.release()
 

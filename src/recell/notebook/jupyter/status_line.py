@@ -1,5 +1,6 @@
 """The line under a cell: its progress while it runs, then whether it was restored or why it executed."""
 
+import asyncio
 import html
 import os
 import threading
@@ -12,7 +13,6 @@ from recell.client.task_log import TaskLog
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.records import Message
 from recell.notebook.report import CellReport, describe_progress
-from recell.tracing.scope import suspend_thread
 
 REFRESH_INTERVAL = 0.25
 
@@ -32,10 +32,10 @@ class StatusLine:
         self._is_finished = threading.Event()
         self._lock = threading.Lock()
 
-    def follow_tasks(self, tasks: TaskLog) -> None:
-        """Show the progress of `tasks`, once there are any, until `finish`."""
+    def follow_tasks(self, tasks: TaskLog, loop: asyncio.AbstractEventLoop) -> None:
+        """Show the progress of `tasks`, once there are any, until `finish`. `loop` runs on another thread."""
         if self._is_enabled:
-            threading.Thread(target=self._refresh_progress, args=(tasks,), daemon=True).start()
+            asyncio.run_coroutine_threadsafe(self._refresh_progress(tasks), loop)
 
     def show_progress(self, tasks: TaskLog, elapsed: float) -> None:
         with self._lock:
@@ -50,10 +50,10 @@ class StatusLine:
             if text or self.notices or self._display_id:
                 self._display_text(text, msgspec.to_builtins(report) or {})
 
-    def _refresh_progress(self, tasks: TaskLog) -> None:
-        suspend_thread()
+    async def _refresh_progress(self, tasks: TaskLog) -> None:
         start_time = time.monotonic()
-        while not self._is_finished.wait(REFRESH_INTERVAL):
+        while not self._is_finished.is_set():
+            await asyncio.sleep(REFRESH_INTERVAL)
             if tasks.get_counts().submitted:
                 self.show_progress(tasks, time.monotonic() - start_time)
 

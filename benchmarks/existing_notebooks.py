@@ -1,6 +1,6 @@
 """Compares recell with nbclient on any notebooks: outputs, time, and executions after harmless edits.
 
-Each notebook runs twice under nbclient, to find the cells whose outputs are deterministic. It then runs under
+Each notebook runs twice under nbclient, to find the cells with deterministic outputs. It then runs under
 recell cold, unchanged, and after each edit. An edit inserts `pass` into two random cells, which then execute
 on restored state. Every run uses a copy of ROOT. Run it without network access.
 """

@@ -8,7 +8,6 @@ import collections
 import functools
 import json
 import os
-import re
 import shutil
 import sys
 import tempfile
@@ -18,11 +17,14 @@ from pathlib import Path
 import numpy as np
 import xarray as xr
 
+from tests.fuzzing.interfaces import run_with_command, run_with_kernel
 from tests.fuzzing.library_statements import LIBRARY_SOURCES
-from tests.fuzzing.oracle import call_in_new_process, describe_checkpoint, execute_cells
+from tests.fuzzing.oracle import call_in_new_process, execute_cells
 from tests.fuzzing.programs import Program
 from tests.support.notebooks import Project
 from tests.support.serialization import install_library
+
+EDITS_PER_USER = 5
 
 
 def create_project(root):
@@ -41,16 +43,6 @@ def encode_file(relative_path, text):
     return bytes(dataset.to_netcdf(engine="scipy"))
 
 
-def run_notebook(project, cells):
-    """Run all of `cells`, also those after a cell that raises."""
-    project.write_notebook(cells)
-    notebook = json.loads(project.notebook_path.read_text())
-    for cell in notebook["cells"]:
-        cell["metadata"]["tags"] = ["raises-exception"]
-    project.notebook_path.write_text(json.dumps(notebook))
-    return project.run()
-
-
 def write_inputs(program, directory):
     for name in ("data", "output"):
         (directory / name).mkdir(parents=True, exist_ok=True)
@@ -62,63 +54,61 @@ def write_inputs(program, directory):
             path.write_bytes(encode_file(relative_path, text))
 
 
-def check_run(program, project, seen_inputs):
+def check_run(program, cells, project, run_cells, seen_inputs):
     """Assert that outputs, variables and written files are right. Return the run and its needless cells."""
     reference_directory = project.root / "reference"
     shutil.rmtree(reference_directory, ignore_errors=True)
     for directory in (project.directory, reference_directory):
         write_inputs(program, directory)
     project.environment.update(program.environment)
-    expected = call_in_new_process(execute_cells, program.cells, reference_directory, project.environment)
+    expected = call_in_new_process(execute_cells, cells, reference_directory, project.environment)
 
-    result = run_notebook(project, program.cells)
+    outcome = run_cells(project, cells)
 
-    errors = {
-        index: output
-        for index, outputs in enumerate(result.outputs, 1)
-        for output in outputs
-        if output["output_type"] == "error"
-    }
-    assert {index: error["ename"] for index, error in errors.items()} == expected["errors"], (
-        f"errors {[(index, error['evalue']) for index, error in errors.items()]}, not {expected['errors']}"
-    )
-    texts = [re.sub(r"<Figure size .*\n", "", text) for text in result.texts]
-    assert texts == expected["texts"], f"outputs {texts}, expected {expected['texts']}"
-    variables = call_in_new_process(describe_checkpoint, project.name, project.directory, project.environment)
-    assert variables == expected["variables"], sorted(variables.items() ^ expected["variables"].items())
+    error_types = {index: error[0] for index, error in outcome.errors.items()}
+    assert error_types == expected["errors"], f"errors {outcome.errors}, expected {expected['errors']}"
+    assert outcome.texts == expected["texts"], f"outputs {outcome.texts}, expected {expected['texts']}"
+    assert outcome.variables.keys() == expected["variables"].keys(), f"variables {sorted(outcome.variables)}"
+    for name, value in expected["variables"].items():
+        assert outcome.variables[name] == value, f"{name} is {outcome.variables[name]}, expected {value}"
     for path in (reference_directory / "output").iterdir():
         assert (project.directory / "output" / path.name).read_text() == path.read_text(), path.name
-    needless = [
-        index
-        for index in result.executed
-        if index not in errors and expected["inputs"][index - 1] in seen_inputs
-    ]
+    succeeded = sorted(outcome.reasons.keys() - outcome.errors.keys())
+    needless = [index for index in succeeded if expected["inputs"][index - 1] in seen_inputs]
     seen_inputs.update(expected["inputs"])
-    return result, needless
+    return outcome, needless
 
 
 def run_sequence(seed, edit_count):
-    """Return counts for one notebook. An execution is needless if the cell ran before with equal inputs."""
+    """Return counts for one notebook. An execution is needless if the cell ran before with equal inputs.
+
+    Every fifth seed uses the Jupyter kernel, and also executes three cells again out of order.
+    """
     program, counts, seen_inputs = Program(seed), collections.Counter(), set()
+    uses_kernel = seed % 5 == 4
     with tempfile.TemporaryDirectory() as root:
         project = create_project(Path(root))
         for step in range(edit_count + 1):
             kind = program.apply_edit() if step else "first run"
+            if step % EDITS_PER_USER == EDITS_PER_USER - 1:
+                project = project.copy_for_colleague(f"colleague{step}")
+            cells = program.cells + (program.cells[-2:-8:-2] if uses_kernel else [])
+            run_cells = run_with_kernel if uses_kernel else run_with_command
             try:
-                result, needless = check_run(program, project, seen_inputs)
+                outcome, needless = check_run(program, cells, project, run_cells, seen_inputs)
             except Exception as error:
-                cells = "\n".join(
-                    f"--- {index}\n{cell}"
-                    for index, cell in [*enumerate(program.cells, 1)][len(program.preamble) :]
-                )
-                print(f"FAILED seed={seed} step={step} edit={kind}: {error}\n{cells}", file=sys.stderr)
+                body = [f"--- {index}\n{cell}" for index, cell in enumerate(cells, 1)][
+                    len(program.preamble) :
+                ]
+                report = "\n".join([f"FAILED seed={seed} step={step} edit={kind}: {error!r}", *body])
+                print(report, file=sys.stderr)
                 return counts + collections.Counter(failures=1)
             for index in needless:
-                cell, reason = program.cells[index - 1], result.get_reason(index)
+                cell, reason = cells[index - 1], outcome.reasons[index]
                 print(f"needless seed={seed} step={step}: {cell!r}: {reason}", file=sys.stderr)
             if step:
                 counts.update(
-                    edits=1, cells=len(program.cells), executed=len(result.executed), needless=len(needless)
+                    edits=1, cells=len(cells), executed=len(outcome.reasons), needless=len(needless)
                 )
     return counts
 

@@ -15,8 +15,9 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
+from tests.fuzzing.variables import VARIABLE_NAME, describe_variable, describe_variables
+
 PRELOADED_LIBRARIES = ["dask.array", "dask.bag", "matplotlib.pyplot", "netCDF4", "pandas", "xarray"]
-VARIABLE_NAME = re.compile(r"\b(?:[nldagpforxzsc][012]|extra|index)\b")
 DEFINITION_NAME = re.compile(r"\b(?:work|Box)\b")
 
 
@@ -35,36 +36,6 @@ class SerialTask:
     def submit(self, argument):
         value = self.function(argument)
         return types.SimpleNamespace(result=lambda: value)
-
-
-def describe_xarray(value):
-    """A copy is described, because loading a lazy value changes which arrays share its memory."""
-    return value.copy(deep=True).compute().to_dict(), value.encoding.get("level")
-
-
-def describe_axes(axes):
-    lines = [(list(line.get_ydata()), line.get_linewidth(), line.get_color()) for line in axes.lines]
-    return lines, axes.get_title()
-
-
-def describe_variable(name, value):
-    describers = {
-        "a": lambda: value.tolist(),
-        "g": lambda: value.bit_generator.state,
-        "p": lambda: value.to_dict(),
-        "f": lambda: value(1),
-        "o": lambda: (vars(value), value.scale, value.total()),
-        "r": lambda: value.result(),
-        "c": lambda: describe_axes(value),
-        **dict.fromkeys("xzs", lambda: describe_xarray(value)),
-    }
-    return repr(describers.get(name[0], lambda: value)())
-
-
-def describe_variables(namespace):
-    return {
-        name: describe_variable(name, namespace[name]) for name in namespace if VARIABLE_NAME.fullmatch(name)
-    }
 
 
 def find_mutable_ids(value):

@@ -3,7 +3,7 @@ import pytest
 from tests.fuzzing.campaign import run_sequence
 
 
-@pytest.mark.parametrize("seed", range(0, 8, 2))
+@pytest.mark.parametrize("seed", range(5))
 def test_edited_notebook_equals_a_fresh_run(cluster, seed):
     counts = run_sequence(seed, edit_count=5)
     assert (counts["edits"], counts["failures"]) == (5, 0)

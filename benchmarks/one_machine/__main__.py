@@ -10,7 +10,7 @@ from benchmarks.harness import print_record, start_cluster, summarize_samples
 from benchmarks.one_machine.fanout import measure_fanout
 from benchmarks.one_machine.notebook_state import measure_notebook_state
 
-TOOLS = ["recell", "joblib", "dask", "nbclient", "dill", "marimo"]
+TOOLS = ["recell", "joblib", "dask", "loop", "nbclient", "dill", "marimo"]
 # These suites are commands of their own, which take sizes as options.
 COMMANDS = {
     "edit": ["benchmarks.edit_overhead"],

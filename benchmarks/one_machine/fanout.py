@@ -26,7 +26,7 @@ def measure_fanout(
         first_number = random.randrange(2**40)
         for tool in [tool for tool in tools if tool in _RUNNERS]:
             phases = {"cold": task_count, "unchanged": 0, "changed": len(range(0, task_count, 100))}
-            for phase, execution_count in list(phases.items())[: 1 if tool == "dask" else None]:
+            for phase, execution_count in list(phases.items())[: 1 if tool in ("dask", "loop") else None]:
                 log_path.write_bytes(b"")
                 os.sync()
                 arguments = [tool, workload, phase, first_number, task_count, worker_count, str(log_path)]
@@ -65,7 +65,27 @@ def _run_dask(numbers: list[int], worker_count: int, **keywords: str) -> tuple[f
         return time.perf_counter() - start, results
 
 
-_RUNNERS = {"recell": _run_recell, "joblib": _run_joblib, "dask": _run_dask}
+def _run_loop(numbers: list[int], worker_count: int, **keywords: str) -> tuple[float, None]:
+    """The roofline: each process calls the function on an equal share, and drops the results."""
+    import multiprocessing
+
+    def run_share(share: list[int]) -> None:
+        for number in share:
+            fanout_tasks.run_task(number, **keywords)
+
+    start = time.perf_counter()
+    create_process = multiprocessing.get_context("fork").Process
+    processes = [
+        create_process(target=run_share, args=[numbers[index::worker_count]]) for index in range(worker_count)
+    ]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    return time.perf_counter() - start, None
+
+
+_RUNNERS = {"loop": _run_loop, "recell": _run_recell, "joblib": _run_joblib, "dask": _run_dask}
 
 
 def _run_phase(
@@ -76,7 +96,7 @@ def _run_phase(
         numbers[::100] = [number + task_count for number in numbers[::100]]
     seconds, results = _RUNNERS[tool](numbers, worker_count, workload=workload, log_path=log_path)
     expected = [fanout_tasks.compute_expected(workload, number) for number in numbers]
-    check_equal("results are right", results == expected, True)
+    check_equal("results are right", tool == "loop" or results == expected, True)
     return seconds
 
 

@@ -17,9 +17,9 @@ from recell.formats.errors import ClusterError, ContentMissingError
 from recell.formats.merkle import CHUNK_SIZE
 from recell.tracing.scope import mark_volatile
 
-# Small batches reuse their receive buffers instead of faulting in new pages (journal/client-speed.md).
-PREFETCH_BATCH_SIZE = 4 * 1024 * 1024
-PREFETCH_DEPTH = 4
+# Each batch hands the GIL between threads several times (journal/client-speed.md).
+PREFETCH_BATCH_SIZE = 8 * 1024 * 1024
+PREFETCH_DEPTH = 3
 MIN_RESERVATION_SIZE = 256 * 1024
 RECOVERY_BATCH_LENGTH = 1024
 

@@ -90,25 +90,25 @@ class ContentClient:
     async def fetch_batch(self, contents: Sequence[Content]) -> Iterator[list[Buffer]]:
         """As `get`, for a few MiB or one large content.
 
-        The iterator verifies small blobs and copies their frames, on the thread that consumes it.
+        The iterator copies the frames of small contents, so they are in the heap of the consuming thread.
         """
         digests = get_roots(contents)
-        found = await self._get_blobs(digests) if digests else []
-        missing = [digest for digest, blob in zip(digests, found, strict=True) if blob is None]
-        blobs = list(filter(None, found))
-        parents = {index: blob for index, blob in enumerate(blobs) if blob.children}
+        roots = await self._get_nodes(digests)
+        missing = [digest for digest, root in zip(digests, roots, strict=True) if root is None]
         assembled: dict[int, list[Buffer]] = {}
-        for index, root in zip(parents, await _decode_blobs(list(parents.values())), strict=True):
+        for index, root in [item for item in enumerate(filter(None, roots)) if item[1].children]:
             try:
                 assembled[index] = await self._assemble_frames(root)
             except ContentMissingError:
                 missing.append(root.digest)
         if missing:
             raise _create_missing_error(missing)
-        leaves = map(_read_leaf, await _decode_blobs([blob for blob in blobs if not blob.children]))
-        if len(contents) == len(blobs) and not parents:
-            return leaves
-        stored = (assembled.pop(index) if index in parents else next(leaves) for index in range(len(blobs)))
+        stored = (
+            assembled.pop(index) if root.children else _read_leaf(root)
+            for index, root in enumerate(filter(None, roots))
+        )
+        if len(contents) == len(roots):
+            return stored
         return (next(stored) if is_stored(content) else [content[1:]] for content in contents)
 
     async def load_records(self, contents: Sequence[Content], record_type: type[T]) -> list[T]:
@@ -120,7 +120,7 @@ class ContentClient:
                 file.write((await self.get([content]))[0][0])
                 return
             digest = get_digest(content)
-            (root,) = await self._get_nodes([digest], digest)
+            root = _require_node((await self._get_nodes([digest]))[0], digest)
             layout = read_root(root)
             assert isinstance(layout, ChunkedLayout)
             # The first chunk is the frame size table.
@@ -128,23 +128,21 @@ class ContentClient:
                 async for bodies in batches:
                     await asyncio.to_thread(file.writelines, bodies)
 
-    async def _get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
-        """Return for each of `digests` a blob that claims to have it. `decode_blob` verifies the claim."""
-        blobs = await self._store.get_blobs(digests)
+    async def _get_nodes(self, digests: list[Digest]) -> list[Node | None]:
+        """Fetch and verify one batch of blobs."""
+        blobs = await self._store.get_blobs(digests) if digests else []
         for fallback in self.fallbacks:
             if absent := [index for index, blob in enumerate(blobs) if blob is None]:
                 fetched = await fallback([digests[index] for index in absent])
                 for index, blob in zip(absent, fetched, strict=True):
                     blobs[index] = blob
-        pairs = zip(digests, blobs, strict=True)
-        return [blob if blob and blob.digest == digest else None for digest, blob in pairs]
 
-    async def _get_nodes(self, digests: list[Digest], root_digest: Digest) -> list[Node]:
-        """Fetch and verify one batch of the blobs of the content `root_digest`."""
-        blobs = list(filter(None, await self._get_blobs(digests)))
-        if len(blobs) < len(digests):
-            raise _create_missing_error([root_digest])
-        return list(await _decode_blobs(blobs))
+        def decode_blobs() -> list[Node | None]:
+            pairs = zip(digests, blobs, strict=True)
+            return [decode_blob(blob) if blob and blob.digest == digest else None for digest, blob in pairs]
+
+        size = sum([blob.size for blob in blobs if blob])
+        return await asyncio.to_thread(decode_blobs) if _needs_thread(size, len(blobs)) else decode_blobs()
 
     async def _put_nodes(self, nodes: list[Node]) -> None:
         if not _needs_thread(sum(len(node.body) for node in nodes), len(nodes)):
@@ -175,16 +173,16 @@ class ContentClient:
             yield [node.body for node in nodes]
 
     def _iterate_nodes(self, root: Node, digests: list[Digest]) -> AsyncGenerator[list[Node]]:
-        batches = split_by_length(digests, BATCH_CHUNK_COUNT)
-        return map_concurrently(lambda batch: self._get_nodes(batch, root.digest), batches)
+        async def fetch_nodes(batch: list[Digest]) -> list[Node]:
+            return [_require_node(node, root.digest) for node in await self._get_nodes(batch)]
+
+        return map_concurrently(fetch_nodes, split_by_length(digests, BATCH_CHUNK_COUNT))
 
 
-async def _decode_blobs(blobs: list[Blob]) -> Iterable[Node]:
-    """Verify large `blobs` in a thread now, and small ones as the result is iterated."""
-    nodes = map(decode_blob, blobs)
-    if _needs_thread(sum([blob.size for blob in blobs]), len(blobs)):
-        return await asyncio.to_thread(list, nodes)
-    return nodes
+def _require_node(node: Node | None, root_digest: Digest) -> Node:
+    if node is None:
+        raise _create_missing_error([root_digest])
+    return node
 
 
 def _read_leaf(root: Node) -> list[Buffer]:

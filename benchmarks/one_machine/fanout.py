@@ -66,23 +66,19 @@ def _run_dask(numbers: list[int], worker_count: int, **keywords: str) -> tuple[f
 
 
 def _run_loop(numbers: list[int], worker_count: int, **keywords: str) -> tuple[float, None]:
-    """The roofline: each process calls the function on an equal share, and drops the results."""
+    """The roofline: the mean time of processes that each run an equal share and drop the results."""
     import multiprocessing
 
-    def run_share(share: list[int]) -> None:
-        for number in share:
-            fanout_tasks.run_task(number, **keywords)
+    with multiprocessing.Pool(worker_count) as pool:
+        shares = [(numbers[index::worker_count], keywords) for index in range(worker_count)]
+        return sum(pool.starmap(_time_share, shares, chunksize=1)) / worker_count, None
 
+
+def _time_share(numbers: list[int], keywords: dict[str, str]) -> float:
     start = time.perf_counter()
-    create_process = multiprocessing.get_context("fork").Process
-    processes = [
-        create_process(target=run_share, args=[numbers[index::worker_count]]) for index in range(worker_count)
-    ]
-    for process in processes:
-        process.start()
-    for process in processes:
-        process.join()
-    return time.perf_counter() - start, None
+    for number in numbers:
+        fanout_tasks.run_task(number, **keywords)
+    return time.perf_counter() - start
 
 
 _RUNNERS = {"loop": _run_loop, "recell": _run_recell, "joblib": _run_joblib, "dask": _run_dask}

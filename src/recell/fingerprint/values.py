@@ -50,7 +50,7 @@ def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
     if CONTAINER_TYPES.issuperset(map(type, values)) and find_plain_containers(values) is not None:
         contents = [_INLINE_TEMPLATE % opcodes for opcodes in encode_plain_values(values)]
         return [item if len(item) <= MAX_INLINE_SIZE + 1 else Payload([item[1:]]) for item in contents]
-    batch = _Batch()
+    batch = None
     results: list[Content | Payload] = []
     for value in values:
         encode_atom = ATOM_ENCODERS.get(type(value))
@@ -59,6 +59,7 @@ def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
             is_inline = len(opcodes) <= _MAX_INLINE_OPCODES_SIZE
             results.append(_INLINE_TEMPLATE % opcodes if is_inline else _build_atom_payload(opcodes))
             continue
+        batch = batch or _Batch()
         payload = batch.serialize(value)
         frames = payload.frames
         is_inline = len(frames) == 1 and len(frames[0]) <= MAX_INLINE_SIZE and not payload.links

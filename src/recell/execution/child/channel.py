@@ -18,10 +18,14 @@ from recell.tracing.access_log import AccessLog
 HEADER_SIZE = 8
 CONTENT_FILE_SUFFIX = ".recell-content"
 
+_ENCODER = msgspec.msgpack.Encoder()
 
-def encode_message(message: object) -> bytes:
-    body = msgspec.msgpack.encode(message)
-    return len(body).to_bytes(HEADER_SIZE, "little") + body
+
+def encode_message(message: object) -> bytearray:
+    data = bytearray(HEADER_SIZE)
+    _ENCODER.encode_into(message, data, HEADER_SIZE)
+    data[:HEADER_SIZE] = (len(data) - HEADER_SIZE).to_bytes(HEADER_SIZE, "little")
+    return data
 
 
 def receive_exactly(connection: socket.socket, size: int) -> bytearray:

@@ -78,7 +78,7 @@ class ForkClient:
             exited.set_result(channel.Exited(process_number, -signal.SIGKILL, has_modified_in_place=False))
 
     def _send_request(self, request: channel.ForkServerRequest, descriptors: Sequence[int] = ()) -> None:
-        def send_data(data: bytes) -> None:
+        def send_data(data: bytearray) -> None:
             with contextlib.suppress(ConnectionError):
                 sent_size = socket.send_fds(self._connection, [data], descriptors) if descriptors else 0
                 self._connection.sendall(data[sent_size:])

@@ -16,6 +16,9 @@ from recell.execution.worker.store_access import StoreAccess
 from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError
 from recell.rpc.background import BackgroundTasks
 
+# A waiting lease needs this many loop steps to start. Hashing results earlier would leave its slot idle.
+LEASE_START_STEP_COUNT = 3
+
 _logger = logging.getLogger(__name__)
 
 
@@ -72,6 +75,8 @@ class Reporter:
         try:
             attempts = report.attempts
             if report.group and report.records:
+                for _ in range(LEASE_START_STEP_COUNT):
+                    await asyncio.sleep(0)
                 await asyncio.gather(*report.uploads)
                 attempts += await self._writer.store_results(report.group, report.records)
             await self._claims.complete_attempts(report.group_id, report.gc_epoch, attempts, report.task_cost)

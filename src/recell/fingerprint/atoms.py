@@ -7,6 +7,8 @@ import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
+from recell.fingerprint.addresses import iterate_ids
+
 HEADER = pickle.PROTO + b"\x05"
 # Equal immutable values whose encoding is longer than this are written once per payload.
 MAX_REPEATED_SIZE = 512
@@ -96,7 +98,7 @@ def find_plain_containers(
             )
             if item_type in (list, dict):
                 expected_count = len(containers) + len(group)
-                containers.update(zip(map(id, group), group, strict=True))
+                containers.update(zip(iterate_ids(group), group, strict=True))
                 if len(containers) != expected_count:
                     return None
             elif max(map(len, group)) > MAX_REPEATED_SIZE:

@@ -147,16 +147,22 @@ def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> 
 def _partition_by_sharing(descriptions: dict[str, ValueDescription]) -> list[list[str]]:
     """Return the connected components of the variables that share mutable objects, each sorted."""
     components = {name: {name} for name in descriptions}
+    # The objects of the largest variable, often nearly all, are searched where they are.
+    largest = max(descriptions, key=lambda name: len(descriptions[name].objects), default="")
     owners: dict[int, str] = {}
 
     def join_owners(name: str, objects: dict[int, object]) -> None:
-        for owner in {owners[key] for key in objects.keys() & owners.keys()}:
+        names = {owners[key] for key in objects.keys() & owners.keys()}
+        if not objects.keys().isdisjoint(descriptions[largest].objects.keys()):
+            names.add(largest)
+        for owner in names:
             joined = components[name] | components[owner]
             components.update(dict.fromkeys(joined, joined))
 
     for name, description in descriptions.items():
-        join_owners(name, description.objects)
-        owners.update(dict.fromkeys(description.objects, name))
+        if name != largest:
+            join_owners(name, description.objects)
+            owners.update(dict.fromkeys(description.objects, name))
     for name, description in descriptions.items():
         join_owners(name, description.borrowed)
     return [sorted(component) for component in {id(item): item for item in components.values()}.values()]

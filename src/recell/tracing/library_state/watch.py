@@ -1,7 +1,6 @@
 """Finding the changes to libraries' Python-level data, by the identity of what each object references."""
 
 import contextlib
-import ctypes
 import gc
 import itertools
 import sys
@@ -10,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
+from recell.fingerprint.addresses import pack_ids
 from recell.tracing.library_state.containers import (
     CACHED_SINGLETON,
     MAPPING,
@@ -43,7 +43,6 @@ INITIAL_EPOCH = b""
 IMPORT_EPOCH = b"import"
 
 _SECTION_SIZE = 48
-_LIST_ITEMS_OFFSET = list.__basicsize__ - 2 * ctypes.sizeof(ctypes.c_void_p)
 _STATELESS_TYPES = ATOM_TYPES | {
     types.CodeType,
     types.GetSetDescriptorType,
@@ -265,8 +264,7 @@ class _Section:
         # The collector does not visit string keys.
         for get_view in (dict.keys, dict.values):
             referents += itertools.chain.from_iterable(map(get_view, self._mappings))
-        start = ctypes.c_void_p.from_address(id(referents) + _LIST_ITEMS_OFFSET)
-        return ctypes.string_at(start, len(referents) * ctypes.sizeof(start))
+        return pack_ids(referents)
 
 
 def _compare_nodes(nodes: list[Node]) -> list[Change]:

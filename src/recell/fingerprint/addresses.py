@@ -16,4 +16,4 @@ def pack_ids(items: list[Any]) -> bytes:
 
 
 def iterate_ids(items: Collection[Any]) -> Iterable[int]:
-    return map(id, items) if len(items) < _MIN_BULK_COUNT else memoryview(pack_ids(list(items))).cast("N")
+    return map(id, items) if len(items) < _MIN_BULK_COUNT else memoryview(pack_ids(list(items))).cast("P")

@@ -59,7 +59,10 @@ async def add_worker_services(
     store = services.add(StoreClient(config))
     store.start_watching()
     services.add(
-        Worker(store, WorkerOptions(node.id, node.slots, node.memory_limit, node.owner, node.address))
+        Worker(
+            store,
+            WorkerOptions(node.id, node.data_dir, node.slots, node.memory_limit, node.owner, node.address),
+        )
     )
     if "store" not in node.roles:
         services.add(StatusReporter(store, get_status))

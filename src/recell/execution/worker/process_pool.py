@@ -47,11 +47,25 @@ class ProcessPool:
         self._can_preload = True
         self._idle = [self._fork_process()]
 
+    @property
+    def preloaded_modules(self) -> set[str]:
+        return self._fork_client.modules
+
+    def preload_modules(self, modules: list[str]) -> None:
+        if not self._fork_client.is_running:
+            exit_code = self._fork_client.process.wait()
+            _logger.warning("the fork server exited with code %d; restarting it", exit_code)
+            # If an import crashed it, task processes import for themselves, and the task fails by name.
+            self._can_preload &= exit_code == -signal.SIGKILL
+            self.replace_fork_server()
+        if self._can_preload:
+            self._fork_client.preload_modules(modules)
+
     def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
         """Return a process that has imported the modules of `group`. It may still be starting."""
         modules = group.preload_modules
         self._select_fork_server(group)
-        self._preload_modules(modules)
+        self.preload_modules(modules)
         required = self._fork_client.modules.intersection(modules)
         while self._idle:
             process = next((idle for idle in self._idle if idle.group_id == group_id), self._idle[0])
@@ -70,7 +84,7 @@ class ProcessPool:
         self._patching_packages.update(process.foreign_patches)
         if process.foreign_patches and process.fork_client not in self._replaced:
             self.replace_fork_server()
-        self._preload_modules(
+        self.preload_modules(
             [name for name in process.imported_modules if get_package(name) not in self._patching_packages]
         )
         for outdated in [
@@ -125,13 +139,3 @@ class ProcessPool:
     def _fork_process(self) -> TaskProcess:
         self._counters["forks_total"] += 1
         return TaskProcess(self._fork_client)
-
-    def _preload_modules(self, modules: list[str]) -> None:
-        if not self._fork_client.is_running:
-            exit_code = self._fork_client.process.wait()
-            _logger.warning("the fork server exited with code %d; restarting it", exit_code)
-            # If an import crashed it, task processes import for themselves, and the task fails by name.
-            self._can_preload &= exit_code == -signal.SIGKILL
-            self.replace_fork_server()
-        if self._can_preload:
-            self._fork_client.preload_modules(modules)

@@ -14,6 +14,7 @@ from recell.execution.worker.environment import EnvironmentWatcher
 from recell.execution.worker.groups import GroupCache
 from recell.execution.worker.lease_run import LeaseRun, WorkerResources
 from recell.execution.worker.peer_blobs import PeerBlobs
+from recell.execution.worker.preload_history import save_modules, take_modules
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
 from recell.execution.worker.reporter import Reporter
@@ -39,6 +40,7 @@ class WorkerOptions(msgspec.Struct, frozen=True):
     """
 
     node_id: str
+    data_directory: str
     slot_count: int = 1
     memory_limit: int | None = None
     owner: str | None = None
@@ -62,6 +64,7 @@ class Worker:
         cluster_file = create_cluster_file(client.config, scratch_directory)
         environ = {**os.environ, "RECELL_CLUSTER": cluster_file}
         processes = ProcessPool(options.slot_count, scratch_directory, environ, self._counters)
+        processes.preload_modules(take_modules(options.data_directory))
         info = WorkerInfo(
             options.node_id, options.slot_count, get_installed_versions(), options.owner, options.address
         )
@@ -104,6 +107,7 @@ class Worker:
             await self._changed.wait()
 
     def close(self) -> None:
+        save_modules(self._options.data_directory, self._resources.processes.preloaded_modules)
         self._resources.processes.close()
         self._peers.close()
 

@@ -1,0 +1,28 @@
+"""The libraries that a worker imports as soon as it starts, because its previous run needed them.
+
+An embedded cluster starts with the notebook, so its imports then overlap with the kernel's.
+"""
+
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+
+from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES, get_package
+
+_FILE_NAME = "preloaded-modules.txt"
+
+
+def take_modules(data_directory: str) -> list[str]:
+    """Return the saved module names and delete them, so that an import that crashes is not repeated."""
+    path = Path(data_directory, _FILE_NAME)
+    try:
+        names = path.read_text(errors="replace").split()
+        path.unlink()
+    except OSError:
+        return []
+    return [name for name in names if get_package(name) in SELF_CONTAINED_PACKAGES]
+
+
+def save_modules(data_directory: str, names: Iterable[str]) -> None:
+    with contextlib.suppress(OSError):
+        Path(data_directory, _FILE_NAME).write_text("\n".join(sorted(names)))

@@ -94,6 +94,8 @@ class CellExecution:
 
     def stop_observing(self) -> None:
         self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
+        if "get_ipython" in self.tracker.reads:
+            self._runtime.libraries.watch_modules(["IPython"])
         self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
 
     def has_accessed_state(self) -> bool:

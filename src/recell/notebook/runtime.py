@@ -1,6 +1,7 @@
 """Bringing this process to a state, and rebuilding the values that were not saved."""
 
 import contextlib
+import functools
 import os
 import sys
 from collections.abc import Callable, Iterator
@@ -32,6 +33,7 @@ from recell.notebook.random_state import create_random_states
 from recell.notebook.records import SetupAction, get_owner_module
 from recell.notebook.setup_player import SetupPlayer
 from recell.notebook.shell import TrackedShell
+from recell.notebook.shell_settings import read_shell_settings
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.value_description import hash_live_values
@@ -77,6 +79,7 @@ class Runtime:
         self.lazy_arrays = LazyArrayMonitor()
         self.background_work = BackgroundWork()
         self.libraries = LibraryTracker()
+        self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))
         self.library_caches = LibraryCaches(self.libraries.watch)
         self._player = SetupPlayer(
             self.libraries, self.imports, shell.namespace.globals, self._repeat_statement, self._replay_setup

@@ -22,18 +22,27 @@ from recell.notebook.packed_values import pack_values
 from recell.notebook.process_settings import may_contain_secret
 from recell.notebook.records import SetupAction
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupClassifier, SetupScope
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import (
+    ENGINE_PACKAGES,
+    SELF_CONTAINED_PACKAGES,
+    get_package,
+    is_audited,
+)
 from recell.tracing.library_state.watch import IMPORT_EPOCH, Change
 
 # A patch is part of its cell's record, which every run loads. A larger change is restored by a replay.
 MAX_PATCH_SIZE = 2**20
 
+# Configuring one of these affects only the cells that use it.
+_ISOLATED_PACKAGES = (
+    SELF_CONTAINED_PACKAGES - sys.stdlib_module_names - ENGINE_PACKAGES - {"pylab", "threadpoolctl"}
+)
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.URL)
 
 
 def get_library_setting(name: str) -> str:
     """Return the setting that identifies the state of the package or distribution `name`."""
-    if name in sys.stdlib_module_names:
+    if name in sys.stdlib_module_names or name == "IPython":
         return SetupScope.PROCESS.value
     return (
         SetupScope.PLOTS.value if name in PLOT_PACKAGES else f"state of {min(get_providers(name) or [name])}"
@@ -100,7 +109,9 @@ class SetupRecorder:
             action = self._create_action(statement, source)
         except SerializationError:
             action, is_repeatable = SetupAction(statement=source), False
-        self._extend_digest(scope.value, source.encode(), action.arguments)
+        settings = self._find_library_settings(statement, action) or {scope.value}
+        for setting in settings:
+            self._extend_digest(setting, source.encode(), action.arguments)
         if is_repeatable:
             self.actions.append(action)
         else:
@@ -113,7 +124,7 @@ class SetupRecorder:
             changes, self._epoch, can_read_inputs, source.encode(), action.arguments
         )
         if can_read_inputs and not changes:
-            self._input_dependent_settings.add(scope.value)
+            self._input_dependent_settings |= settings
 
     def record_local_modules(self, module_names: Iterable[str]) -> None:
         """Make later cells depend on those of `module_names` that configure a library when imported."""
@@ -191,6 +202,15 @@ class SetupRecorder:
         for setting in self._input_dependent_settings:
             self._extend_digest(setting, compute_variant(inputs))
         return self.settings
+
+    def _find_library_settings(self, statement: ast.stmt, action: SetupAction) -> set[str]:
+        """Return the settings of the libraries that `statement` configures, unless it may affect others."""
+        packages = self._classifier.list_configured_packages(statement)
+        is_assignment = isinstance(statement, ast.Assign) and not isinstance(statement.targets[0], ast.Name)
+        if any(map(is_local_module, action.packages)) or not packages.isdisjoint(ENGINE_PACKAGES):
+            return set()
+        is_isolated = is_assignment or (packages <= _ISOLATED_PACKAGES and not action.global_names)
+        return set(map(get_library_setting, packages)) if is_isolated else set()
 
     def _commit_repeated_changes(
         self, changes: list[Change], epoch: bytes, can_read_inputs: bool, *identity: bytes

@@ -84,6 +84,9 @@ class SetupClassifier:
         scope = SetupScope.PROCESS if SetupScope.PROCESS in scopes else next(iter(scopes), None)
         return scope, is_repeatable
 
+    def list_configured_packages(self, statement: ast.stmt) -> set[str]:
+        return set(filter(None, map(self._find_configured_package, _iterate_simple_statements(statement))))
+
     def _find_configured_package(self, statement: ast.stmt) -> str | None:
         match statement:
             case ast.ImportFrom("__future__"):

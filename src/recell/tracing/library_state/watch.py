@@ -5,7 +5,7 @@ import gc
 import itertools
 import sys
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
@@ -15,6 +15,7 @@ from recell.tracing.library_state.containers import (
     MAPPING,
     NAMESPACE,
     WEAK_REGISTRY,
+    Accessor,
     Items,
     get_attribute_dict,
 )
@@ -103,6 +104,13 @@ class LibraryWatch:
             names = self._unwatched_names.pop(package)
             nodes = [node for name in names for node in self._create_module_nodes(name)]
             self._add_nodes(nodes, INITIAL_EPOCH)
+
+    def add_probe(self, package: str, read_items: Callable[[], Items]) -> None:
+        """Count a change of what `read_items` returns as a change of `package` that cannot be written."""
+        node = Node(
+            None, Accessor(lambda _: read_items(), is_computed=True), package, None, "", INITIAL_EPOCH
+        )
+        self._sections.setdefault(package, []).append(_Section([node]))
 
     def find_changes(self, packages: Iterable[str] | None = None) -> list[Change]:
         """Return the uncommitted changes to the state of `packages`, by default of all watched ones."""

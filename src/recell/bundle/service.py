@@ -9,7 +9,6 @@ from recell.bundle import transfer
 from recell.bundle.attachment import Attachment
 from recell.bundle.location import run_request
 from recell.bundle.packs import WrittenPack
-from recell.bundle.read_priority import ReadPriority
 from recell.bundle.reader import BundleReader
 from recell.bundle.store_clients import StoreClients
 from recell.cluster.catalog_messages import ImportRecord
@@ -46,7 +45,6 @@ class BundleService:
         self._clients = StoreClients(config)
         self._has_new_import = asyncio.Event()
         self._indexing_lock = asyncio.Lock()
-        self._priority = ReadPriority()
         self._progress: dict[str, tuple[int, int]] = {}
         self._failures: dict[str, str] = {}
         self._open_reader = functools.lru_cache(_MAX_CACHED_READERS)(BundleReader)
@@ -96,7 +94,7 @@ class BundleService:
             return await transfer.export_pack(store.get_blobs, request, self._read_local_blobs)
 
     async def _ingest_pack(self, request: transfer.IngestRequest, peer: Connection) -> int:
-        async with self._priority.admit_transfer(), self._clients.borrow_client(request.gc_epoch) as store:
+        async with self._clients.borrow_client(request.gc_epoch) as store:
             return await transfer.ingest_pack(store, request)
 
     async def _ingest_entries(self, request: transfer.EntriesRequest, peer: Connection) -> None:
@@ -110,12 +108,7 @@ class BundleService:
     async def _get_attached_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob | None]:
         if not (imports := await self._list_imports()):
             return [None] * len(digests)
-        if not (readers := await self._open_attached(imports)):
-            return await self._read_blobs([], digests)
-        with self._priority.track_read():
-            return await self._read_blobs(readers, digests)
-
-    async def _read_blobs(self, readers: list[BundleReader], digests: list[Digest]) -> list[Blob | None]:
+        readers = await self._open_attached(imports)
         sizes = await _find_sizes(readers, digests)
         digests = next(
             split_by_size(digests, lambda digest: sizes.get(digest, CHUNK_SIZE), _MAX_RESPONSE_SIZE), []

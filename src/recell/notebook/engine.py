@@ -97,6 +97,10 @@ class Engine:
         origin = Origin(index, source, self.state)
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
+        if any(step.cell.record.temporary_directories for step in self.steps):
+            from recell.notebook.temporary_directories import remove_unused_directories
+
+            remove_unused_directories(self.state)
         return self.steps[-1]
 
     def store_cell(self, cell: SavedCell, can_adopt: bool = True) -> SavedCell:

@@ -121,13 +121,22 @@ class LazyArrayMonitor:
                 self._record_memory(cache.array.array)
             return original(cache, *arguments)
 
+        def select_part(original: Callable[..., Any], cache: Any, indexer: object) -> Any:
+            part, data = record_view(original, cache, indexer), cache.array
+            if hasattr(type(data), "source") and is_filled(part):
+                from recell.fingerprint.adapters.xarray_cache import CachedSelection
+
+                whole = cache_type(data.source)
+                part.array = CachedSelection(part.array.array, lambda: original(whole, indexer).array)
+            return part
+
         def is_in_memory(variable: Any, original: Any = xarray.Variable._in_memory.fget) -> Any:
             self._is_dependent |= type(variable._data) is cache_type
             return original(variable)
 
         wrappers: dict[str, Any] = dict.fromkeys(_CACHE_DEPENDENT_METHODS, record_dependency)
-        wrappers |= {"async_get_duck_array": record_dependency}
-        wrappers |= {"__getitem__": record_view, "get_duck_array": self._read_data}
+        wrappers |= {"async_get_duck_array": record_dependency, "get_duck_array": self._read_data}
+        wrappers |= dict.fromkeys(("__getitem__", "_oindex_get", "_vindex_get"), select_part)
         for name in wrappers.keys() & vars(cache_type).keys():
             setattr(cache_type, name, _wrap_method(getattr(cache_type, name), wrappers[name]))
         xarray.Variable._in_memory = property(is_in_memory)

@@ -26,6 +26,7 @@ from recell.tracing.library_state.packages import (
 from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch
 from recell.tracing.scope import suspend_tracing
 
+_WATCH_PACKAGE = "recell.tracing.library_state"
 _IMPORT_MACHINERY = (
     *("_frozen_importlib", "contextlib", "importlib"),
     *("recell.notebook.module_state", "recell.tracing", __name__),
@@ -188,10 +189,15 @@ class LibraryTracker:
     def _observe_library_import(self, name: str, is_package: bool) -> Iterator[None]:
         """Unless it `is_package`, a module that a library imports during a call is part of the call."""
         package, importer = get_package(name), _find_importer()
+        if importer == _WATCH_PACKAGE or package == "recell":
+            self._watches_nested_imports = False
+            with self._observe_nested_import(name):
+                yield
+            return
         is_direct = importer == "recell" or is_user_module(importer)
         is_watched = is_direct or not is_audited(importer)
         can_patch = package not in SELF_CONTAINED_PACKAGES and (is_direct or name == package)
-        is_separate = can_patch or (importer != "recell" and (is_direct or is_package))
+        is_separate = can_patch or is_package or (is_direct and importer != "recell")
         if is_separate:
             self._commit_changes()
         if can_patch and is_watched:
@@ -211,7 +217,7 @@ class LibraryTracker:
 
     @contextlib.contextmanager
     def _observe_nested_import(self, name: str) -> Iterator[None]:
-        package, importing_package = get_package(name), self._library_imports[-1]
+        package, importing_package = get_package(name), next(reversed(self._library_imports), "recell")
         self._library_imports.append(package)
         try:
             yield
@@ -239,11 +245,14 @@ class LibraryTracker:
 
 
 def _find_importer() -> str:
-    """Return the package whose code requested the import in progress."""
+    """Return the package that requested the import in progress, or _WATCH_PACKAGE if it is running."""
     frame: FrameType | None = sys._getframe(2)
+    importer = ""
     while frame is not None:
         name = str(dict.get(frame.f_globals, "__name__", "__main__"))
-        if not name.startswith(_IMPORT_MACHINERY):
-            return get_package(name)
+        if name.startswith(_WATCH_PACKAGE):
+            return _WATCH_PACKAGE
+        if not (importer or name.startswith(_IMPORT_MACHINERY)):
+            importer = get_package(name)
         frame = frame.f_back
-    return "__main__"
+    return importer or "__main__"

@@ -12,11 +12,13 @@ import tempfile
 import weakref
 from typing import Any
 
+from recell.notebook.state import State
 from recell.tracing.scope import suspend_tracing
 
 # The directories that this process has locked, and those of them that no cell's record lists yet.
 _locked_paths: set[str] = set()
 _new_paths: list[str] = []
+_claimed_paths: set[str] = set()
 
 
 def claim_directory(path: str) -> bool:
@@ -27,10 +29,21 @@ def claim_directory(path: str) -> bool:
         os.mkdir(path, 0o700)
     if not _lock_directory(path):
         return False
+    _claimed_paths.add(path)
     atexit.register(shutil.rmtree, path, ignore_errors=True)
     for entry in os.scandir(path):  # Left by a run that was killed.
         (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
     return True
+
+
+def remove_unused_directories(state: State) -> None:
+    """Do what the finalizers would have done for the restored objects that no variable holds any longer."""
+    variables = list(filter(None, map(state.get_variable, state.bindings))) if _claimed_paths else []
+    for path in list(_claimed_paths):
+        is_held = any(item.error or path in item.global_names for item in variables)
+        if not (is_held or any(os.fsencode(path) in action.arguments for action in state.setup)):
+            _claimed_paths.remove(path)
+            shutil.rmtree(path, ignore_errors=True)
 
 
 def take_new_directories() -> list[str]:
@@ -49,6 +62,7 @@ def register_directory_reducer() -> None:
             raise TypeError("it was created with the argument dir or delete")
         if path not in _locked_paths and _lock_directory(path):
             _new_paths.append(path)
+        encoder.findings.global_names.add(path)  # Marks the variables that hold it.
         return Reduction(restore_directory, (path, directory._ignore_cleanup_errors))
 
 

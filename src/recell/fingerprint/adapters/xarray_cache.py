@@ -1,9 +1,10 @@
 """The data that xarray keeps in memory after reading a whole variable of a dataset opened without chunks.
 
-While that data is unmodified, a notebook variable is encoded as if it had not been read. The kernel
+While that data is unmodified, it is encoded as if it had not been read. The kernel
 restores the cache separately (see notebook/lazy_arrays.py).
 """
 
+from collections.abc import Callable
 from typing import Any
 
 from xarray.core.indexing import MemoryCachedArray, NumpyIndexingAdapter
@@ -35,6 +36,30 @@ class CachedData(NumpyIndexingAdapter):
         return hash_value(self.source) == self.source_digest and hash_array(self.array) == self.digest
 
 
+class CachedSelection(NumpyIndexingAdapter):
+    """Part of a cached array. `select_source` returns the same part of the lazy source."""
+
+    __slots__ = ("select_source",)
+
+    def __init__(self, array: Any, select_source: Callable[[], Any]) -> None:
+        super().__init__(array)  # type: ignore[no-untyped-call]
+        self.select_source = select_source
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return NumpyIndexingAdapter, (self.array,)
+
+    @property
+    def source(self) -> Any:
+        return self.select_source()
+
+    def equals_source(self) -> bool:
+        try:
+            data = self.source.get_duck_array()
+        except (OSError, LookupError, RuntimeError):  # The file was removed or replaced.
+            return False
+        return (data.dtype, data.shape, data.tobytes()) == (self.dtype, self.shape, self.array.tobytes())
+
+
 def hash_array(array: Any) -> bytes:
     return get_digest(build_tree(serialize(array)).content)
 
@@ -43,7 +68,10 @@ def hash_array(array: Any) -> bytes:
 def _reduce_cache(cache: Any, encoder: Encoder) -> Reduction:
     encoder.findings.indexes.append(cache)
     data = cache.array
-    if type(data) is CachedData and encoder.context.namespace is not None and data.equals_source():
+    if encoder.context.namespace is None:
+        # A task gets a copy, so its identity need not depend on what the kernel has read.
+        data = data.source if type(data) in (CachedData, CachedSelection) and data.equals_source() else data
+    elif type(data) is CachedData and data.equals_source():
         use, owner = ArrayUse(data.array, False), find_memory_owner(data.array)
         encoder.findings.arrays.append(use)
         encoder.findings.borrowed[id(owner)] = owner

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, NAMESPACE, Accessor, Items
 from recell.tracing.library_state.packages import IGNORED_DATA, PRIVATE_SETTINGS, get_package, is_audited
+from recell.tracing.library_state.unit_registries import UNIT_REGISTRY
 
 ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 
@@ -50,6 +51,8 @@ _AUDITED_ACCESSORS = {
     "_thread._local": containers.THREAD_LOCAL,
     "functools._lru_cache_wrapper": containers.CACHED_SINGLETON,
     "weakref.WeakValueDictionary": containers.WEAK_REGISTRY,
+    "pint.ApplicationRegistry": UNIT_REGISTRY,
+    "pint.GenericPlainRegistry": UNIT_REGISTRY,
     "itertools.count": containers.COUNTER,
     "logging.Logger": containers.LOGGER,
 }
@@ -132,10 +135,13 @@ def list_audited_children(parent: Node) -> list[tuple[Any, Accessor]]:
 
     The containers of inner modules, such as `a.b.c`, are caches whatever their names.
     """
+    cls: Any
     items = parent.items
     if parent.accessor is not NAMESPACE:
         return [
-            (key, _PLAIN_ACCESSORS[cls]) for key in items if (cls := type(items[key])) in _PLAIN_ACCESSORS
+            (key, _PLAIN_ACCESSORS[cls])
+            for key in items
+            if (cls := type(items[key])) in _PLAIN_ACCESSORS and key is not ATTRIBUTES_KEY
         ]
     children = []
     if (parent.parent or parent).key.count(".") < 2:
@@ -153,7 +159,7 @@ def list_audited_children(parent: Node) -> list[tuple[Any, Accessor]]:
             if _is_own_class(items[key], parent.package)
         ]
         children += [
-            (key, _PLAIN_ACCESSORS.get(cls, containers.FIELDS))
+            (key, containers.MAPPING if issubclass(cls, dict) else _find_accessor(cls) or containers.FIELDS)
             for key in _SETTING_NAMES.get(parent.key, ())
             if not ((cls := type(items.get(key))) in ATOM_TYPES or issubclass(cls, _DEFINITION_TYPES))
         ]

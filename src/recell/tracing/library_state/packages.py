@@ -23,52 +23,53 @@ SELF_CONTAINED_PACKAGES = (
     | ENGINE_PACKAGES
     | frozenset(
         """
-    PIL _cffi_backend _cyutility _yaml attr attrs bottleneck certifi cftime charset_normalizer click
-    cloudpickle contourpy cycler cytoolz dask dateutil defusedxml donfig fontTools fsspec google_crc32c
-    h5netcdf h5py idna importlib_metadata jinja2 joblib kiwisolver locket lz4 markupsafe matplotlib
-    mpl_toolkits msgpack narwhals netCDF4 numcodecs numexpr numpy packaging pandas partd platformdirs psutil
-    pyarrow pylab pyparsing pytz scipy six sklearn sortedcontainers tblib threadpoolctl tlz toolz
-    typing_extensions tzdata xarray yaml zarr zict zipp zstandard
-    """.split()
+        PIL _cffi_backend _cyutility _yaml attr attrs bottleneck certifi cftime charset_normalizer click
+        cloudpickle contourpy cycler cytoolz dask dateutil defusedxml donfig fontTools fsspec google_crc32c
+        h5netcdf h5py idna importlib_metadata jinja2 joblib kiwisolver locket lz4 markupsafe matplotlib
+        mpl_toolkits msgpack narwhals netCDF4 numcodecs numexpr numpy packaging pandas partd platformdirs
+        psutil pyarrow pylab pyparsing pytz scipy six sklearn sortedcontainers tblib threadpoolctl tlz toolz
+        typing_extensions tzdata xarray yaml zarr zict zipp zstandard
+        """.split()
     )
 )
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
-    aiobotocore aiohttp botocore cartopy cf_xarray cffi cmocean flox frozenlist geopandas gsw ipywidgets
-    llvmlite metpy multidict nc_time_axis networkx numba numbagg openpyxl patsy pint propcache pydantic
-    pydantic_core pyogrio pyproj rasterio requests rich rioxarray rpds s3fs seaborn shapely statsmodels tqdm
-    urllib3 wrapt xclim yarl
+    aiobotocore aiohttp botocore cartopy cf_xarray cffi cmocean eofs flox frozenlist geopandas gsw imageio
+    ipywidgets lazy_loader llvmlite metpy multidict nc_time_axis networkx numba numbagg numpy_groupies
+    openpyxl patsy pint pint_xarray pooch propcache pydantic pydantic_core pyogrio pyproj rasterio requests
+    rich rioxarray rpds s3fs seaborn shapely skimage statsmodels tifffile tqdm urllib3 wrapt xclim xskillscore
+    yarl
     """.split()
 )
 # The private data, instances and inner containers of audited packages that users configure.
 PRIVATE_SETTINGS = frozenset(
     """
-    calendar:c decimal:DefaultContext gettext:_current_domain gettext:_localedirs logging:_levelToName
-    logging:_logRecordFactory logging:_loggerClass logging:_nameToLevel shutil:_ARCHIVE_FORMATS
-    shutil:_UNPACK_FORMATS xml.etree.ElementTree:_namespace_map
-    dask.array.chunk_types:_HANDLED_CHUNK_TYPES h5py._hl.files:_drivers joblib.compressor:_COMPRESSORS
-    matplotlib.cm:_colormaps matplotlib.colors:_color_sequences matplotlib.projections:projection_registry
-    matplotlib.scale:_scale_mapping numpy.ma.core:masked_print_option pandas.core.dtypes.base:_registry
-    scipy.cluster.hierarchy:_link_line_colors zarr.core.config:config
-    pandas.tseries.holiday:holiday_calendars xarray.backends.common:BACKEND_ENTRYPOINTS
-    geopandas._config:options xclim.core.options:OPTIONS
+    calendar:c dask.array.chunk_types:_HANDLED_CHUNK_TYPES decimal:DefaultContext geopandas._config:options
+    gettext:_current_domain gettext:_localedirs h5py._hl.files:_drivers joblib.compressor:_COMPRESSORS
+    logging:_levelToName logging:_logRecordFactory logging:_loggerClass logging:_nameToLevel
+    matplotlib.cm:_colormaps matplotlib.colors:_color_sequences matplotlib.colors:_colors_full_map
+    matplotlib.projections:projection_registry matplotlib.scale:_scale_mapping
+    numpy.ma.core:masked_print_option pandas.core.dtypes.base:_registry
+    pandas.tseries.holiday:holiday_calendars pint:application_registry
+    scipy.cluster.hierarchy:_link_line_colors shutil:_ARCHIVE_FORMATS shutil:_UNPACK_FORMATS
+    xarray.backends.common:BACKEND_ENTRYPOINTS xclim.core.options:OPTIONS xclim.core.units:units
+    xml.etree.ElementTree:_namespace_map zarr.core.config:config
     """.split()
 )
 # Modules and public data of audited packages that are caches, or that are tracked by other means.
 IGNORED_DATA = frozenset(
     """
-    copyreg:dispatch_table inspect:modulesbyfile linecache:cache posix:environ warnings:filters
-    warnings:onceregistry sys:argv sys:displayhook sys:excepthook sys:last_exc sys:last_traceback
-    sys:last_type sys:last_value sys:meta_path sys:modules sys:path sys:path_hooks sys:path_importer_cache
-    sys:stderr sys:stdin sys:stdout tempfile:tempdir builtins:get_ipython builtins:exit builtins:quit
-    builtins:input getpass:getpass
-    gc:callbacks pydoc:pager
     PIL.Image:DECODERS PIL.Image:ENCODERS PIL.Image:EXTENSION PIL.Image:ID PIL.Image:MIME PIL.Image:OPEN
-    PIL.Image:SAVE PIL.Image:SAVE_ALL PIL.ImageColor:colormap cartopy:config cffi.api dask.config
-    dask.config:config dask.threaded fsspec.asyn geopandas.io.file importlib_metadata matplotlib:rcParams
-    matplotlib.backends:backend matplotlib.pyplot:draw_if_interactive networkx.utils.decorators
-    numcodecs.registry partd.file:cleanup_files scipy._lib._ccallback xarray.core.options:OPTIONS
-    pandas._config.config:_global_config tqdm:*.monitor tqdm:*.mp_lock zarr.core.sync
+    PIL.Image:SAVE PIL.Image:SAVE_ALL PIL.ImageColor:colormap builtins:exit builtins:get_ipython
+    builtins:input builtins:quit cartopy:config cffi.api copyreg:dispatch_table dask.config dask.config:config
+    dask.threaded dask.widgets:TEMPLATE_PATHS fsspec.asyn gc:callbacks geopandas.io.file getpass:getpass
+    importlib_metadata inspect:modulesbyfile linecache:cache matplotlib.backends:backend
+    matplotlib.pyplot:draw_if_interactive matplotlib:rcParams mimetypes networkx.utils.decorators
+    numcodecs.registry pandas._config.config:_global_config partd.file:cleanup_files posix:environ pydoc:pager
+    scipy._lib._ccallback sys:argv sys:displayhook sys:excepthook sys:last_exc sys:last_traceback
+    sys:last_type sys:last_value sys:meta_path sys:modules sys:path sys:path_hooks sys:path_importer_cache
+    sys:stderr sys:stdin sys:stdout tempfile:tempdir tqdm:*.monitor tqdm:*.mp_lock warnings:filters
+    warnings:onceregistry xarray.core.options:OPTIONS zarr.core.sync
     """.split()
 )
 

@@ -101,7 +101,7 @@ class LibraryWatch:
             self._collect_ignored_objects()
         # An object that two packages reference belongs to the first.
         for package in sorted(packages, key=is_audited, reverse=True):
-            names = self._unwatched_names.pop(package)
+            names = self._unwatched_names.pop(package, [])  # Reading an object may import a module.
             nodes = [node for name in names for node in self._create_module_nodes(name)]
             self._add_nodes(nodes, INITIAL_EPOCH)
 
@@ -212,20 +212,28 @@ class LibraryWatch:
             references.add(node.package if node else find_defining_package(value))
             if node or object_id in self._ignored:
                 continue
-            if accessor := select_accessor(parent, key, value):
-                nodes[object_id] = Node(value, accessor, package, parent, key, epoch)
-                children.append(nodes[object_id])
-                if accessor is CACHED_SINGLETON:
-                    self._cached_functions.setdefault(get_package(value.__module__), set()).add(value)
-                elif accessor is WEAK_REGISTRY:
-                    self.registry_nodes.append(children[-1])
-                elif type(value).__name__ == "ndarray" and value.flags.writeable:
-                    from recell.fingerprint.adapters.array_memory import find_memory_owner
-
-                    self.array_nodes.setdefault(id(find_memory_owner(value)), children[-1])
-            elif has_unreadable_state(value):
+            try:
+                if accessor := select_accessor(parent, key, value):
+                    children.append(self._register_node(Node(value, accessor, package, parent, key, epoch)))
+                elif has_unreadable_state(value):
+                    self._opaque_packages.add(package)
+            except Exception:  # A metaclass or proxy can refuse any access.
                 self._opaque_packages.add(package)
         return children
+
+    def _register_node(self, node: Node) -> Node:
+        value = node.value
+        if node.accessor is CACHED_SINGLETON:
+            package = get_package(getattr(value, "__module__", node.package))
+            self._cached_functions.setdefault(package, set()).add(value)
+        elif node.accessor is WEAK_REGISTRY:
+            self.registry_nodes.append(node)
+        elif type(value).__name__ == "ndarray" and value.flags.writeable:
+            from recell.fingerprint.adapters.array_memory import find_memory_owner
+
+            self.array_nodes.setdefault(id(find_memory_owner(value)), node)
+        self.nodes[id(value)] = node
+        return node
 
     def _create_audited_children(self, parent: Node, epoch: bytes) -> list[Node]:
         children = []

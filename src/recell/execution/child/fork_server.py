@@ -21,6 +21,7 @@ from recell.execution.child import channel
 from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import TaskLoop
+from recell.formats.frame_stack import call_with_large_stack
 from recell.tracing.library_state.packages import get_package
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
@@ -166,5 +167,5 @@ def run_fork_server(descriptor: int, supervisor_count: int, scratch_directory: s
 
 
 if __name__ == "__main__":
-    run_fork_server(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
+    call_with_large_stack(run_fork_server, int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
     os._exit(0)

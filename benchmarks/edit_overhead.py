@@ -51,7 +51,7 @@ def run_scenarios(
         executions = project.take_executions()
         counts = {function: len(seconds) for function, seconds in executions.items()}
         check_equal(f"{name} executions", counts, {key: n for key, n in expected_counts.items() if n})
-        expected_answer = project.run_reference(threshold).answer
+        expected_answer = project.compute_answer(threshold)
         check_equal(f"{name} answers are right", all(run.answer == expected_answer for run in runs), True)
         task_seconds = [seconds for function_seconds in executions.values() for seconds in function_seconds]
         return max(run.seconds for run in runs) - max([sum(task_seconds) / worker_count, *task_seconds])

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import hashlib
 import io
 import json
 import multiprocessing
@@ -11,7 +12,6 @@ import pickle
 import re
 import sys
 import tempfile
-import time
 import types
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -107,13 +107,17 @@ class HeatwaveProject:
         """Execute the cells above the edit with no cache. Call this again after changing input files."""
         os.environ["MPLBACKEND"] = "agg"
         self._reference_namespace = {"recell": types.SimpleNamespace(task=_ReferenceTask)}
-        self._execute_reference(self._sources[: EDITED_CELL - 1])
+        self._execute_reference(self._sources[: EDITED_CELL - 1], self.root)
         del os.environ["MPLBACKEND"]
 
-    def run_reference(self, threshold: float) -> Run:
-        start = time.perf_counter()
-        self._execute_reference([f"threshold = {threshold}", *self._sources[EDITED_CELL:-1]])
-        return Run(time.perf_counter() - start, [], _read_answer(self.root))
+    def compute_answer(self, threshold: float) -> list[bytes]:
+        """Return the expected `Run.answer`, from the reference."""
+        with tempfile.TemporaryDirectory(dir=self.root) as directory:
+            self._execute_reference([f"threshold = {threshold}", *self._sources[EDITED_CELL:-1]], directory)
+            return _read_answer(Path(directory))
+
+    def compute_answers(self, thresholds: list[float]) -> list[list[bytes]]:
+        return _call_in_processes([functools.partial(self.compute_answer, item) for item in thresholds])
 
     def time_local_cells(self) -> float:
         """Return the wall time of the cells after the last fan-out, with their imports, in plain Python."""
@@ -131,8 +135,8 @@ class HeatwaveProject:
         ]
         return run_timed([sys.executable, "-c", "\n".join(sources)], {"MPLBACKEND": "agg"}, self.root)[0]
 
-    def _execute_reference(self, sources: list[str]) -> None:
-        with contextlib.chdir(self.root), contextlib.redirect_stdout(io.StringIO()):
+    def _execute_reference(self, sources: list[str], directory: Path | str) -> None:
+        with contextlib.chdir(directory), contextlib.redirect_stdout(io.StringIO()):
             for source in sources:
                 exec(source.replace("import recell", ""), self._reference_namespace)
 
@@ -143,18 +147,24 @@ class _Values(list):
 
 
 class _ReferenceTask:
-    """An uncached map. A large one runs on a process pool, which inherits the calls by fork."""
+    """An uncached map. A large one runs on a process pool."""
 
     def __init__(self, function) -> None:
         self._function = function
 
     def map(self, *iterables, **kwargs) -> _Values:
         rows = zip(*iterables, strict=True)
-        _reference_calls[:] = [functools.partial(self._function, *arguments, **kwargs) for arguments in rows]
-        if len(_reference_calls) < _MINIMUM_POOL_CALL_COUNT:
-            return _Values(call() for call in _reference_calls)
-        with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
-            return _Values(pool.map(_run_reference_call, range(len(_reference_calls))))
+        calls = [functools.partial(self._function, *arguments, **kwargs) for arguments in rows]
+        if len(calls) < _MINIMUM_POOL_CALL_COUNT:
+            return _Values(call() for call in calls)
+        return _Values(_call_in_processes(calls))
+
+
+def _call_in_processes(calls: list[functools.partial]) -> list:
+    """Return the results of `calls` from a process pool, which inherits them by fork."""
+    _reference_calls[:] = calls
+    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+        return pool.map(_run_reference_call, range(len(calls)))
 
 
 def _run_reference_call(index: int) -> object:
@@ -162,4 +172,4 @@ def _run_reference_call(index: int) -> object:
 
 
 def _read_answer(directory: Path) -> list[bytes]:
-    return [(directory / name).read_bytes() for name in _ANSWER_FILES]
+    return [hashlib.sha256((directory / name).read_bytes()).digest() for name in _ANSWER_FILES]

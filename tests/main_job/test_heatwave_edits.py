@@ -9,7 +9,7 @@ def test_each_edit_executes_only_its_descendants_and_matches_an_uncached_run(
 ):
     project = HeatwaveProject(tmp_path, create_cluster().path)
 
-    run_scenarios(project, file_count=120, worker_count=2, edit_count=1, seed=7)
+    run_scenarios(project, file_count=120, worker_count=2, edit_count=1, timeline_count=1, seed=7)
 
     records = {
         record["benchmark"]: record for record in map(json.loads, capsys.readouterr().out.splitlines())

@@ -141,6 +141,30 @@ def test_cell_returns_before_its_tasks_and_is_saved_behind_them(project):
     project.check(cells, executed=[])
 
 
+def test_new_cells_use_pending_refs_and_are_restored_unless_they_saw_progress(project):
+    gate = project.log_directory / "gate"
+    cells = [
+        GATED_TASK.format(gate=str(gate)) + "\n@recell.task\ndef double(x): return 2 * x",
+        "refs = wait_for_gate.map([0]) + wait_for_gate.map([1])",
+        "first = refs[0].result()",
+        "last = refs[1]",
+        "doubled = double.submit(last)",
+        "first, len(refs)",
+        "print(refs.done())",
+        "print('pending' in repr(doubled))",
+        "doubled.result()",
+    ]
+    with open_kernel(project) as kernel:
+        texts = [execution.text for execution in run_cells(kernel, project, cells[:-1])]
+        assert texts[-3:] == ["(0, 2)", "False\n", "True\n"]
+        gate.touch()
+        assert kernel.execute_cell(project.instrument_cell(cells[-1])).text == "2"
+        is_saved = "not get_ipython().kernel.get_interactive_engine().background_cells"
+        wait_until(lambda: kernel.execute_cell(f"%%recell force\n{is_saved}").text == "True")
+    result = project.run(cells)
+    assert (result.executed, result.texts[-4:]) == ([7, 8], ["(0, 2)", "True\n", "False\n", "2"])
+
+
 def test_interrupt_cancels_tasks_and_keeps_saved_results(project):
     gate = project.log_directory / "gate"
     fan_out = project.instrument_cell(

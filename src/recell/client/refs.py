@@ -48,7 +48,7 @@ class Ref:
         return get_digest(RefList([self]).get_contents()[0]).hex()
 
     def done(self) -> bool:
-        return self.column.results[self.index] is not None
+        return self.column.wait(range(self.index, self.index + 1), 0)
 
     def cancel(self) -> None:
         """Stop waiting for the task. It keeps running if another client waits for it."""
@@ -80,7 +80,7 @@ class Ref:
         return restore_ref, (content, Links(pack_links([content])))
 
     def __repr__(self) -> str:
-        content = self.column.results[self.index]
+        content = self.column.results[self.index] if self.done() else None
         if not content:
             return f"<Ref {self.column.name}: {'pending' if content is None else 'failed'}>"
         return f"<Ref {get_digest(content).hex()[:12]}, {get_size(content):,} bytes>"
@@ -171,6 +171,8 @@ class RefList(Sequence[Ref]):
         return restore_ref_list, (msgspec.msgpack.encode(contents), Links(pack_links(contents)))
 
     def __repr__(self) -> str:
+        for column, indices in self.segments:
+            column.wait(indices, 0)  # Counts as a poll.
         results = [column.results[index] for column, indices in self.segments for index in indices]
         saved = [result for result in results if result]
         if len(saved) == len(results):

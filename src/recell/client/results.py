@@ -43,6 +43,7 @@ class ResultColumn:
         self.results = list(results)
         self.errors: dict[int, BaseException] = {}
         self.pending_count = self.results.count(None)
+        self.poll_count = 0  # How often `wait` has reported a pending task.
         self.listeners: list[Callable[[list[int]], None]] = []
         self.index_listeners: dict[int, list[Callable[[], None]]] = {}
         self.prefetched_frames: dict[int, list[Buffer]] = {}
@@ -90,12 +91,13 @@ class ResultColumn:
         if self._changed is None or not self.pending_count or is_finished():
             return True
         if timeout == 0:
+            self.poll_count += 1
             return False
         if _is_waiting_forbidden.get():
             raise SerializationError(f"Tasks of {self.name} are still running")
         context = get_task_context()
         with context.release_slot() if context else contextlib.nullcontext(), self._changed:
-            return self._changed.wait_for(is_finished, timeout)
+            return self._changed.wait_for(is_finished, timeout) or self.wait(indices, 0)
 
 
 Segment: TypeAlias = tuple[ResultColumn, range]

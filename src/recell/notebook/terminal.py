@@ -37,7 +37,10 @@ class TerminalObserver:
     def handle_start(self, index: int, tasks: "TaskLog") -> None:
         self._is_finished = threading.Event()
         threading.Thread(
-            target=self._show_progress, args=(index, tasks, self._is_finished), daemon=True
+            target=self._show_progress,
+            name="recell-progress",
+            args=(index, tasks, self._is_finished),
+            daemon=True,
         ).start()
 
     def handle_message(self, message: Message) -> None:

@@ -86,6 +86,8 @@ def capture_variables(
 
     def is_modified(name: str) -> bool:
         variable = descriptions[name].variable
+        if name in inherited and variable.type_name in ("recell.Ref", "recell.RefList"):
+            return False  # They are immutable, also while they are pending and so unserializable.
         if name in rebound or variable.error:
             return True
         return variable.digest != (

@@ -14,6 +14,7 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import get_default_name
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.executor import Executor, RunningCell
+from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
@@ -39,6 +40,7 @@ class CellRequest:
     status_line: StatusLine
     step: Step | None = None
     running: RunningCell | None = None
+    early_reads: EarlyReads | None = None
     start_time: float = field(default_factory=time.monotonic)
 
 
@@ -79,6 +81,8 @@ class InteractiveEngine:
             return None
         if not any(step.reason for step in engine.steps):
             engine.suggest_import(request.source)
+        if not step.examples and not step.reason:
+            request.early_reads = EarlyReads(engine.state)
         report.reason = engine.explain_miss(request.source, step)
         request.running = self.executor.begin_cell(report.index, request.source)
         request.status_line.follow_tasks(request.running.tasks, engine.session.store.loop)
@@ -122,12 +126,17 @@ class InteractiveEngine:
 
     def _save_execution(self, request: CellRequest, cell: RunningCell, error: BaseException | None) -> None:
         is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
+        early_reads = request.early_reads or EarlyReads(self.engine.state)
+        is_finished = is_finished and early_reads.wait_for_producers(TASK_GRACE_PERIOD)
         with forbid_waiting():
             capture = self.executor.capture_cell(cell, error)
+        if early_reads.has_observed_progress():
+            capture.record.volatile_reasons.append("saw unfinished tasks of an earlier cell")
         request.report.status = "executed" if error is None else "failed"
         if not is_finished:
-            request.step = self._defer_saving(request, cell, capture)
+            request.step = self._defer_saving(request, cell, capture, early_reads)
             return
+        early_reads.complete_dependencies(capture.record)
         request.step = step = self._append_capture(cell.index, cell.source.text, capture, cell)
         if step.messages != capture.messages:
             self._shell.replay_messages(
@@ -147,16 +156,24 @@ class InteractiveEngine:
             )
             return self.executor.append_cell(index, source, capture, self.executor.abandon_cell(capture))
 
-    def _defer_saving(self, request: CellRequest, cell: RunningCell, capture: CellCapture) -> Step:
+    def _defer_saving(
+        self, request: CellRequest, cell: RunningCell, capture: CellCapture, early_reads: EarlyReads
+    ) -> Step:
         step = self.executor.append_cell(
             cell.index, cell.source.text, capture, self.executor.save_values(capture)
         )
         is_saved = threading.Event()
 
         def wait_until_saved(group: Group) -> None:
+            if not group.has_errors():  # It holds no pending Refs.
+                return
+            reads = self._request.early_reads if self._request else None
+            if reads and reads.add_values(
+                [capture.variables.values[name] for name in group.variables], is_saved
+            ):
+                return
             try:
-                if group.has_errors():  # It may hold pending Refs.
-                    is_saved.wait()
+                is_saved.wait()
             except KeyboardInterrupt:
                 cell.tasks.cancel()
                 raise
@@ -164,6 +181,7 @@ class InteractiveEngine:
         def save_when_finished() -> None:
             suspend_thread()
             try:
+                early_reads.complete_dependencies(capture.record)
                 step.cell = self.executor.complete_cell(capture, cell)
             except RecellError as error:
                 self._add_notice(f"Cell [{cell.index}] was not saved: {error}")
@@ -178,7 +196,7 @@ class InteractiveEngine:
         step.origin.wait_until_saved, request.step = wait_until_saved, step
         self.background_cells.append(cell)
         request.status_line.show_progress(cell.tasks, time.monotonic() - cell.start_time)
-        threading.Thread(target=save_when_finished, daemon=True).start()
+        threading.Thread(target=save_when_finished, name="recell-save", daemon=True).start()
         return step
 
     def _show_status(self, request: CellRequest) -> None:

@@ -162,7 +162,7 @@ def test_new_cells_use_pending_refs_and_are_restored_unless_they_saw_progress(pr
         is_saved = "not get_ipython().kernel.get_interactive_engine().background_cells"
         wait_until(lambda: kernel.execute_cell(f"%%recell force\n{is_saved}").text == "True")
     result = project.run(cells)
-    assert (result.executed, result.texts[-4:]) == ([7, 8], ["(0, 2)", "True\n", "False\n", "2"])
+    assert (result.executed, result.texts[-4:]) == ([7, 8], ["(0, 2)\n", "True\n", "False\n", "2\n"])
 
 
 def test_interrupt_cancels_tasks_and_keeps_saved_results(project):

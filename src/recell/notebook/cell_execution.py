@@ -42,7 +42,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
 from recell.tracing.library_inputs import LibraryInputs
-from recell.tracing.library_state.packages import ENGINE_PACKAGES, get_package, is_audited
+from recell.tracing.library_state.packages import get_package, is_audited
 from recell.tracing.resolution import Trace, observe_location, resolve_trace
 
 # Methods through which pandas and xarray use matplotlib without a variable that references it.
@@ -239,8 +239,7 @@ class CellExecution:
         """Depend on the state of the libraries that `modules` use, and complete the setup."""
         packages = self._runtime.libraries.find_reachable_packages(self._find_library_usage(modules).packages)
         self._reads.update(
-            Read(ReadKind.SETTING, get_library_setting(package))
-            for package in packages - PLOT_PACKAGES - ENGINE_PACKAGES
+            Read(ReadKind.SETTING, get_library_setting(package)) for package in packages - PLOT_PACKAGES
         )
         variables = {name: item for name in read_names if (item := self._state.get_variable(name))}
         variables.update(item for group in changes.groups for item in group.variables.items())

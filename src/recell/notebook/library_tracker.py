@@ -99,7 +99,7 @@ class LibraryTracker:
                 pending |= self.watch.find_referenced_packages(package)
                 pending.update(self._patch_links.get(package, ()))
             pending -= reached | ENGINE_PACKAGES
-        return reached
+        return reached - ENGINE_PACKAGES
 
     def start_listening(self, listener: ChangeListener) -> None:
         """Report changes to `listener`, except those of the imports that loading values has performed."""

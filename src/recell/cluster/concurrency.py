@@ -1,7 +1,6 @@
 """Structured concurrency for requests that fan out to several nodes."""
 
 import asyncio
-import collections
 from collections.abc import Coroutine, Iterable
 from typing import Any, TypeVar
 
@@ -37,34 +36,3 @@ class Notifier:
         if self._future is None:
             self._future = asyncio.get_running_loop().create_future()
         await asyncio.wait([self._future], timeout=timeout)
-
-
-class IterationBudget:
-    """Admits work in arrival order, about `limit` units in each iteration of the event loop."""
-
-    def __init__(self, limit: int) -> None:
-        self._limit = limit
-        self._spent = 0
-        self._waiters: collections.deque[tuple[int, asyncio.Future[None]]] = collections.deque()
-
-    async def acquire(self, cost: int) -> None:
-        """Return when work of the positive `cost` may run, without yielding if that is now."""
-        loop = asyncio.get_running_loop()
-        if self._spent >= self._limit:
-            future = loop.create_future()
-            self._waiters.append((cost, future))
-            await future
-            return
-        if not self._spent:
-            loop.call_soon(self._admit_waiters)
-        self._spent += cost
-
-    def _admit_waiters(self) -> None:
-        self._spent = 0
-        while self._waiters and self._spent < self._limit:
-            cost, future = self._waiters.popleft()
-            if not future.cancelled():
-                future.set_result(None)
-                self._spent += cost
-        if self._spent:
-            asyncio.get_running_loop().call_soon(self._admit_waiters)

@@ -27,7 +27,7 @@ class PackFiles(Protocol):
         """Read each (offset, size). Bytes that are absent or unreadable give a short result."""
 
     def read_cached(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
-        """Like `read`, but a result is also short if it would have to wait for the disk."""
+        """Like `read`, but the results are short from the first that would have to wait for the disk."""
 
     def truncate(self, pack: int, size: int) -> None:
         """Cut the pack to `size` bytes and make those durable."""
@@ -97,6 +97,8 @@ class PackDirectory:
                 except OSError as error:
                     if not flags and error.errno != errno.EIO:
                         raise
+                if flags and len(results[index]) < size:
+                    break  # Each further attempt could start a readahead, which takes milliseconds.
         return results
 
     def _get_path(self, pack: int) -> str:

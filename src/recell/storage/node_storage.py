@@ -13,15 +13,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from recell.formats.batches import split_by_length
 from recell.formats.blob import Blob
 from recell.formats.digest import Buffer, Digest
 from recell.formats.errors import CorruptDataError, StorageFullError
 from recell.formats.memory import retain_freed_buffers
-from recell.formats.pack import RECORD_HEADER_SIZE, parse_record_header
+from recell.formats.pack import RECORD_HEADER_SIZE, get_record_size, parse_record_header
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
 from recell.storage.index import LmdbIndex, Steps
-from recell.storage.pacing import Pacer
+from recell.storage.pacing import IterationBudget, Pacer
 from recell.storage.reads import parse_records, read_records
 from recell.storage.rows import Location
 
@@ -30,6 +31,10 @@ MAX_UNFLUSHED_PACKS = 16
 MAINTENANCE_INTERVAL = 0.5
 IDLE_INTERVALS_BEFORE_FLUSH = 6
 DISK_THREAD_COUNT = 16
+# Larger reads take turns, in steps of this many blobs.
+BLOBS_PER_READ_STEP = 64
+# A small request needs about this many iterations of the event loop, so it waits for about one step.
+ITERATIONS_PER_READ_STEP = 12
 # Smaller blobs verify faster on the event loop, because a thread must reacquire the GIL for each one.
 MIN_THREADED_BLOB_SIZE = 128 << 10
 # A busy event loop retakes the GIL more often than every 5 ms, the default interval, so a disk thread's
@@ -49,6 +54,7 @@ class AsyncStorage:
         self.pacer = Pacer()
         # Called whenever `engine.durable_position` advances.
         self.on_durable: Callable[[], None] = lambda: None
+        self._read_budget = IterationBudget(BLOBS_PER_READ_STEP, ITERATIONS_PER_READ_STEP)
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._commit_requested = asyncio.Event()
         self._index_lock = asyncio.Lock()
@@ -84,16 +90,16 @@ class AsyncStorage:
 
         The result ends with the blob that brings it to `size` bytes.
         """
-        digests, blobs, locations = self.engine.locate_prefix(digests, size)
-        while locations:
-            blobs |= await self._read_intact_blobs(locations)
-            locations = {digest: locations[digest] for digest in locations if digest not in blobs}
-            if locations:
-                self.engine.drop_corrupt_blobs(locations)
-                # Compaction may have moved a blob during the read.
-                moved_blobs, locations = self.engine.locate_blobs(list(locations))
-                blobs |= moved_blobs
-        return list(map(blobs.get, digests))
+        blobs: list[Blob | None] = []
+        for batch in split_by_length(digests, BLOBS_PER_READ_STEP):
+            if len(digests) > BLOBS_PER_READ_STEP:
+                await self._read_budget.acquire(len(batch))
+            batch_blobs = await self._read_batch(batch, size)
+            blobs += batch_blobs
+            size -= sum(map(get_record_size, filter(None, batch_blobs)))
+            if size <= 0 or len(batch_blobs) < len(batch):
+                break
+        return blobs
 
     async def read_children(self, digests: Sequence[Digest]) -> dict[Digest, bytes]:
         """Return the packed child digests of each stored blob, without reading its data."""
@@ -149,6 +155,18 @@ class AsyncStorage:
         except asyncio.CancelledError:
             await asyncio.wait([call])
             raise
+
+    async def _read_batch(self, digests: Sequence[Digest], size: float) -> list[Blob | None]:
+        digests, blobs, locations = self.engine.locate_prefix(digests, size)
+        while locations:
+            blobs |= await self._read_intact_blobs(locations)
+            locations = {digest: locations[digest] for digest in locations if digest not in blobs}
+            if locations:
+                self.engine.drop_corrupt_blobs(locations)
+                # Compaction may have moved a blob during the read.
+                moved_blobs, locations = self.engine.locate_blobs(list(locations))
+                blobs |= moved_blobs
+        return list(map(blobs.get, digests))
 
     async def _read_intact_blobs(self, locations: dict[Digest, Location]) -> dict[Digest, Blob]:
         if sum([location.size for location in locations.values()]) < len(locations) * MIN_THREADED_BLOB_SIZE:

@@ -1,6 +1,7 @@
-"""Pauses between the steps of maintenance work, which leave the event loop and the disk to requests."""
+"""Limits on bulk and maintenance work, which leave the event loop and the disk to small requests."""
 
 import asyncio
+import collections
 import math
 
 MIN_PAUSE = 0.001
@@ -27,3 +28,39 @@ class Pacer:
             duration += min(PAUSE_RATIO * (get_time() - self._resume_time), MAX_PAUSE)
         await asyncio.sleep(duration)
         self._resume_time = get_time()
+
+
+class IterationBudget:
+    """Admits work in arrival order, about `limit` units in every `iteration_count` event loop iterations."""
+
+    def __init__(self, limit: int, iteration_count: int = 1) -> None:
+        self._iteration_count = iteration_count
+        self._limit = limit
+        self._spent = 0
+        self._waiters: collections.deque[tuple[int, asyncio.Future[None]]] = collections.deque()
+
+    async def acquire(self, cost: int) -> None:
+        """Return when work of the positive `cost` may run, without yielding if that is now."""
+        loop = asyncio.get_running_loop()
+        if self._spent >= self._limit:
+            future = loop.create_future()
+            self._waiters.append((cost, future))
+            await future
+            return
+        if not self._spent:
+            loop.call_soon(self._admit_waiters, 1)
+        self._spent += cost
+
+    def _admit_waiters(self, iteration_number: int) -> None:
+        loop = asyncio.get_running_loop()
+        if iteration_number < self._iteration_count:
+            loop.call_soon(self._admit_waiters, iteration_number + 1)
+            return
+        self._spent = 0
+        while self._waiters and self._spent < self._limit:
+            cost, future = self._waiters.popleft()
+            if not future.cancelled():
+                future.set_result(None)
+                self._spent += cost
+        if self._spent:
+            loop.call_soon(self._admit_waiters, 1)

@@ -8,7 +8,7 @@ import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from recell.cluster.concurrency import IterationBudget, run_concurrently
+from recell.cluster.concurrency import run_concurrently
 from recell.cluster.placement import ObjectName
 from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.reconciler import Reconciler
@@ -22,6 +22,7 @@ from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry, EntryKind, Key
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, SessionExpiredError
 from recell.storage.node_storage import AsyncStorage
+from recell.storage.pacing import IterationBudget
 
 # A burst of large requests must not occupy one event loop iteration for so long that heartbeats time out.
 NAMES_PER_ITERATION = 4096

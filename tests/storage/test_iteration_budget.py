@@ -1,6 +1,6 @@
 import asyncio
 
-from recell.cluster.concurrency import IterationBudget
+from recell.storage.pacing import IterationBudget
 from tests.support.simulation.loop import simulated
 
 

@@ -67,6 +67,8 @@ _REFLECTION_NAMES = frozenset(
     {"locals", "vars", "globals", "eval", "exec", "query", "f_locals", "f_globals"}
     | {"encoding", "filename", "filepath"}
 )
+# These attributes of a file, a store or an OSError hold its path.
+_PATH_ATTRIBUTES = frozenset({"name", "path", "store", "store_path", "args"})
 _IGNORED_OPERATIONS = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL", "RESUME"})
 
 
@@ -242,6 +244,8 @@ def _get_attribute(owner: object, name: str) -> object:
         return None
     if issubclass(type(owner), types.ModuleType):
         return inspect.getattr_static(owner, name, None)
+    if name in _PATH_ATTRIBUTES:
+        raise _EscapeError
     return _Method(owner, name)
 
 

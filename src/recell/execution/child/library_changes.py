@@ -26,7 +26,13 @@ _SETTER_NAME = re.compile(
 )
 _REFLECTION_NAMES = frozenset(
     {"eval", "exec", "vars", "modules", "__dict__", "__globals__", "__subclasses__"}
+    | {"__import__", "import_module", "resolve_name", "getmodule", "attrgetter", "methodcaller", "patch"}
 )
+# The methods that change an object of an audited package, which one of its functions may have returned.
+_MUTATING_METHODS = {
+    "matplotlib": {"set_bad", "set_over", "set_under", "set_extremes", "addfont", "get_named_colors_mapping"},
+    "pint": {"define", "load_definitions", "add_context", "enable_contexts", "setup_matplotlib", "formatter"},
+}
 # With these, an attribute assignment can reach a class that the code does not name.
 _LOOKUP_NAMES = frozenset({"type", "getattr", "__class__", "__bases__", "__mro__", "__func__"})
 _IMMUTABLE_TYPE_FLAG = 1 << 8
@@ -48,14 +54,16 @@ class LibraryChanges:
         self._names: set[str] = set()
         self._namespaces: dict[int, Any] = {}
         self._whole_packages: set[str] = set()
+        self._containers: list[Any] = []
         self._calls_setter = assigns_attributes = False
         for code in decoded_code.values():
             assigns_attributes |= analyze_code(code).writes_outer_state
             for nested in iterate_code(code):
-                self._names.update(
-                    nested.co_names,
-                    (item for item in nested.co_consts if "getattr" in nested.co_names and type(item) is str),
-                )
+                self._names.update(nested.co_names)
+                if "getattr" in nested.co_names or _REFLECTION_NAMES.intersection(nested.co_names):
+                    texts = [item for item in nested.co_consts if type(item) is str]
+                    self._names.update(*(text.split(".") for text in texts))
+                    module_names = {*module_names, *(sys.modules.keys() & map(get_package, texts))}
         # A global may hold a library's class or function under another name.
         scopes = (vars(module) for module in list(sys.modules.values()) if type(module) is ModuleSnapshot)
         for value in (value for scope in scopes for value in scope.values() if _is_definition(value)):
@@ -73,6 +81,10 @@ class LibraryChanges:
             self._whole_packages.update(find_usage(frozenset(module_names)).packages)
             self._whole_packages.update(map(get_package, module_names))
         library_watch.add_packages(self._whole_packages)
+        self._calls_setter |= any(
+            self._names & names for package, names in _MUTATING_METHODS.items() if package in sys.modules
+        )
+        self._container_copies = [container.copy() for container in self._containers]
         self._snapshot = DictSnapshot(self._namespaces.values())
         self._module_names = set(sys.modules)
         self._module_count = len(sys.modules)
@@ -85,7 +97,7 @@ class LibraryChanges:
             # The initial state of a module that the task imported is unknown.
             if not compared.isdisjoint(map(get_package, sys.modules.keys() - self._module_names)):
                 return True
-        if self._calls_setter or self._snapshot.has_changed():
+        if self._calls_setter or self._containers != self._container_copies or self._snapshot.has_changed():
             return True
         return bool(
             compared and (any(map(library_watch.is_opaque, compared)) or library_watch.find_changes(compared))
@@ -107,6 +119,8 @@ class LibraryChanges:
                 self._calls_setter |= name != "set_options"
             elif name.endswith("register") if _is_definition(value) else _is_mutable(cls):
                 self._whole_packages.add(get_package(module_name))
+                if cls in (dict, list, set):  # LibraryWatch takes private and inner containers for caches.
+                    self._containers.append(value)
             elif cls is types.FunctionType:
                 self._add_namespace(value, module_name)
             elif issubclass(cls, type):

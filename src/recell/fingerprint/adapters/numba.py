@@ -1,11 +1,16 @@
 """Reducers for numba, whose own pickles hold a random id and a private copy of the function's globals."""
 
+import copy
+import types
 import uuid
+import weakref
+from collections.abc import Callable
 from typing import Any
 
+from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
-from recell.fingerprint.modules import find_attribute
+from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -15,6 +20,58 @@ from recell.fingerprint.registry import (
     reduce_immutable,
     register_reducer,
 )
+from recell.fingerprint.values import hash_value
+
+# By argument types, the data globals that numba turned into constants when it compiled a function.
+FrozenGlobals = dict[str, dict[str, Any]]
+
+_frozen_globals = weakref.WeakKeyDictionary[object, FrozenGlobals]()
+
+
+def compile_function(
+    original: Callable[..., Any],
+    typingctx: Any,
+    targetctx: Any,
+    func: Any,
+    args: Any,
+    *more: Any,
+    **options: Any,
+) -> Any:
+    """Wrap `compile_extra`. Remember the globals of user code, or use those of a restored function."""
+    if type(func) is not types.FunctionType or not is_user_module(func.__module__):
+        return original(typingctx, targetctx, func, args, *more, **options)
+    scope, key = func.__globals__, repr(tuple(args))
+    values = {name: scope[name] for name in sorted(analyze_code(func.__code__).global_names) if name in scope}
+    if frozen := _frozen_globals.get(func, {}).get(key):
+        scope = {"__name__": func.__module__, **values, **frozen}
+        substitute = types.FunctionType(func.__code__, scope, None, func.__defaults__, func.__closure__)
+        return original(typingctx, targetctx, substitute, args, *more, **options)
+    result = original(typingctx, targetctx, func, args, *more, **options)
+    if frozen := {name: copy.deepcopy(value) for name, value in values.items() if _is_constant(value)}:
+        _frozen_globals.setdefault(func, {})[key] = frozen
+    return result
+
+
+def _is_constant(value: object) -> bool:
+    if isinstance(value, tuple):
+        return all(map(_is_constant, value))
+    return isinstance(value, int | float | complex | str | bytes | None) or (
+        type(value).__module__ == "numpy" and not callable(value)
+    )
+
+
+def _select_frozen_globals(function: Any, encoder: Encoder) -> FrozenGlobals:
+    """A task needs only those that have changed since, so that a trial call does not change its identity."""
+    items = sorted(_frozen_globals.get(function, {}).items()) if function else []
+    return {
+        key: values
+        for key, values in items
+        if encoder.context.namespace is not None
+        or any(
+            hash_value(value) != hash_value(copy.deepcopy(function.__globals__.get(name)))
+            for name, value in values.items()
+        )
+    }
 
 
 @register_reducer(
@@ -32,10 +89,18 @@ def _reduce_compiled_function(function: Any, encoder: Encoder) -> Reduction | Re
         state["uuid"] = ""
     if not state.get("frozen") and state.get("is_dynamic", True) and "typesigs" in state:
         state["typesigs"] = []  # Each call with new types compiles a signature again.
-    return Reduction(restore_compiled_function, (type(function), Unaliased(state)), sharing=Sharing.PRESERVED)
+    frozen = _select_frozen_globals(_get_python_function(state), encoder)
+    arguments = (type(function), Unaliased(state), Unaliased(frozen))
+    return Reduction(restore_compiled_function, arguments, sharing=Sharing.PRESERVED)
 
 
-def restore_compiled_function(cls: Any, state: dict[str, Any]) -> Any:
+def _get_python_function(state: dict[str, Any]) -> Any:
+    return state.get("py_func") or state.get("pyfunc")
+
+
+def restore_compiled_function(cls: Any, state: dict[str, Any], frozen: FrozenGlobals) -> Any:
+    if frozen:
+        _frozen_globals[_get_python_function(state)] = frozen
     return cls._rebuild(**state | ({"uuid": str(uuid.uuid4())} if "uuid" in state else {}))
 
 

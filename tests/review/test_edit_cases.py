@@ -17,6 +17,7 @@ directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a c
 """
 
 import importlib.util
+import os
 import re
 import shutil
 import tomllib
@@ -53,7 +54,8 @@ def check_version(project, case, is_edited):
 
     project.environment |= {name: expand_text(text) for name, text in case.get("environment", {}).items()}
     if any(path.startswith("site-packages/") for path in case.get("files", ())):
-        project.environment["PYTHONPATH"] = str(project.directory / "site-packages")
+        directories = [str(project.directory / "site-packages"), os.environ.get("PYTHONPATH")]
+        project.environment["PYTHONPATH"] = os.pathsep.join(filter(None, directories))
     for path, text in case.get("files", {}).items():
         if needs_applying(text):
             project.write_file(path, expand_text(text))

@@ -32,6 +32,7 @@ from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.file_digests import FileDigests, FileVersion, hash_files
 from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.scope import share_staged_writes, suspend_tracing
+from recell.tracing.task_options import capture_options
 from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 
@@ -77,10 +78,11 @@ class Session:
     def get_view(self) -> View:
         """Return the present view. It is the same object for as long as nothing changes."""
         with suspend_tracing():
-            sources = (os.getcwd(), dict(vars(os.environ)["_data"]), get_task_context())
+            options = capture_options()
+            sources = (os.getcwd(), dict(vars(os.environ)["_data"]), get_task_context(), options)
         if sources == self._view_sources:
             return self._view
-        view = capture_view(self.directory)
+        view = replace(capture_view(self.directory), options=options)
         if context := get_task_context():
             view = replace(context.view, working_directory=view.working_directory, environ=view.environ)
         if view != self._view:

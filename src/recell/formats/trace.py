@@ -10,11 +10,19 @@ from recell.formats.digest import hash_parts
 from recell.formats.records import encode_record
 
 
+class PackedOptions(msgspec.Struct, array_like=True, frozen=True):
+    """`data` is a pickled dictionary of a library's options, and `digest` identifies its value."""
+
+    digest: bytes
+    data: bytes
+
+
 class View(msgspec.Struct, frozen=True):
     """How one client sees files and the environment. It is sent to workers and never stored.
 
     `directory` is the notebook's directory, `roots` maps data root names to absolute paths.
     `replaced_variables` has the previous value of each variable that a library set while it was imported.
+    `options` has the changed options of libraries, by package.
     """
 
     directory: str
@@ -24,6 +32,7 @@ class View(msgspec.Struct, frozen=True):
     immutable_url_prefixes: list[str] = []
     environ: dict[str, str] = {}
     replaced_variables: dict[str, str | None] = {}
+    options: dict[str, PackedOptions] = {}
 
 
 class ObservationKind(enum.IntEnum):
@@ -45,6 +54,7 @@ class ObservationKind(enum.IntEnum):
     BINARY_VARIABLES = 16  # the variables that a binary or its shared libraries name
     SHARED_LIBRARIES = 17  # those of a binary
     LIBRARIES = 18  # `state` is an encoded list of a task's observations of libraries
+    OPTIONS = 19  # those that a task's client has set for a package
 
 
 class Observation(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):

@@ -24,13 +24,21 @@ from recell.notebook.dependencies import resolve_reads
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
 from recell.notebook.holders import HolderSearch
 from recell.notebook.lazy_arrays import get_cached_digest, is_array_cache
-from recell.notebook.library_options import NUMPY_ERROR_STATE
+from recell.notebook.library_options import NUMPY_ERROR_STATE, TASK_OPTION_READS
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import get_import_setting
 from recell.notebook.outputs import has_mime_type
 from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY, is_secret
-from recell.notebook.records import CellRecord, IndexLink, Message, Read, ReadKind, get_owner_module
+from recell.notebook.records import (
+    CellRecord,
+    Dependency,
+    IndexLink,
+    Message,
+    Read,
+    ReadKind,
+    get_owner_module,
+)
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder, get_library_setting
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupScope
@@ -58,6 +66,7 @@ class CellCapture:
     trace: Trace
     messages: list[Message]
     effects: list[FileEffect] = field(default_factory=list)
+    task_options: list[Dependency] = field(default_factory=list)
 
 
 class CellExecution:
@@ -189,7 +198,9 @@ class CellExecution:
         trace.observations = [*observations, *self._observe_process(modules, outputs, view)]
         record.settings |= self._setup.add_inputs(observations)
         record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
-        return CellCapture(record, variables, trace, messages)
+        return CellCapture(
+            record, variables, trace, messages, task_options=resolve_reads(self._state, TASK_OPTION_READS)
+        )
 
     def _find_volatile_reasons(self) -> list[str]:
         reasons = []

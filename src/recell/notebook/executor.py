@@ -28,6 +28,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
+from recell.notebook.library_options import add_task_options
 from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
 from recell.notebook.outputs import has_live_widgets
@@ -143,6 +144,7 @@ class Executor:
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
             effects, task_tree = merge_effects(effects, summary.effects, cell.view), summary.tree
             record.volatile_reasons += summary.volatile_reasons
+            add_task_options(record, capture.task_options, observations)
             record.task_count = cell.tasks.get_counts().submitted
             describe_change = self._session.create_validator().describe_change
             cell.task_groups = explain_task_groups(

@@ -12,9 +12,12 @@ from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, replace
 from typing import Any
 
+from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.packed_values import pack_values, unpack_values
+from recell.notebook.records import CellRecord, Dependency, Read, ReadKind
 from recell.notebook.watched_storage import watch_reads
 from recell.tracing.hooks.patching import wrap_function
+from recell.tracing.hooks.plot_options import BACKEND_PARAMETERS, PlotOptionMonitor
 from recell.tracing.import_hooks import call_after_import
 
 Options = dict[str, Any]
@@ -23,8 +26,7 @@ Options = dict[str, Any]
 NUMPY_ERROR_STATE = "numpy error state"
 _NUMPY_ERROR_HANDLING = "numpy error handling"
 
-# Activating a backend sets these, whenever the first figure is created.
-_BACKEND_PARAMETERS = ("backend", "backend_fallback", "interactive")
+_PLOT_OPTIONS = "matplotlib rcParams"
 _UNOBSERVED_ATTRIBUTES = frozenset({"get_options", "OPTIONS"})
 _DECIMAL_ATTRIBUTES = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
@@ -74,7 +76,7 @@ def _get_matplotlib_options(matplotlib: Any) -> Options:
     return {
         key: list(value) if type(value) is list else value
         for key, value in dict.items(matplotlib.rcParams)
-        if key not in _BACKEND_PARAMETERS
+        if key not in BACKEND_PARAMETERS
     }
 
 
@@ -97,7 +99,7 @@ _OPTION_SETS = {
     "decimal context": _OptionSet(
         "decimal", _get_decimal_options, lambda module, key, value: setattr(module.getcontext(), key, value)
     ),
-    "matplotlib rcParams": _OptionSet(
+    _PLOT_OPTIONS: _OptionSet(
         "matplotlib", _get_matplotlib_options, lambda module, key, value: module.rcParams.update({key: value})
     ),
     "numpy options": _NUMPY,
@@ -114,6 +116,20 @@ _OPTION_SETS = {
         _XARRAY, key_pattern="display", storage_path=("xarray.core.formatting", "OPTIONS")
     ),
 }
+# Each name starts with its package. The other options that tasks adopt are set by setup statements.
+TASK_OPTION_READS = [
+    Read(ReadKind.SETTING, name) for name in (_PLOT_OPTIONS, "pandas options", "xarray options")
+]
+
+
+def add_task_options(
+    record: CellRecord, candidates: list[Dependency], observations: set[Observation]
+) -> None:
+    """Replace the `observations` of options, which a cell's tasks made, by dependencies of its `record`."""
+    observations -= (options := {item for item in observations if item.kind is ObservationKind.OPTIONS})
+    packages = {item.subject for item in options}
+    used = (item for item in candidates if item.read.name.split()[0] in packages)
+    record.dependencies = sorted({*record.dependencies, *used}, key=lambda item: item.read)
 
 
 class LibraryOptions:
@@ -126,19 +142,24 @@ class LibraryOptions:
         self._applied: dict[str, bytes] = {}
         # Has only the settings whose use is observed.
         self._is_used = {NUMPY_ERROR_STATE: False}
+        self._plot_options = PlotOptionMonitor()
         for function_name in ("geterr", "seterr"):
             wrap_function("numpy", function_name, self._use_error_state)
         for name, option_set in _OPTION_SETS.items():
             call_after_import(option_set.module_name, functools.partial(self._handle_import, name))
 
     def apply_settings(self, settings: dict[str, bytes]) -> None:
+        self._set_options(settings)
+        self._is_used = dict.fromkeys(self._is_used, False)
+        self._plot_options.reset_usage()
+
+    def _set_options(self, settings: dict[str, bytes]) -> None:
         for name, option_set in _OPTION_SETS.items():
             packed = settings.get(name, b"")
             if packed != self._applied.get(name, b""):
                 __import__(option_set.module_name)
                 option_set.set_options(self._defaults[name] | unpack_values(packed, self._namespace))
                 self._applied[name], self._snapshots[name] = packed, option_set.get_options()
-        self._is_used = dict.fromkeys(self._is_used, False)
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
@@ -146,7 +167,8 @@ class LibraryOptions:
         applied, snapshots, is_used = dict(self._applied), dict(self._snapshots), dict(self._is_used)
         present = {name: _OPTION_SETS[name].get_options() for name in self._defaults}
         try:
-            self.apply_settings(settings)
+            self._set_options(settings)
+            self._is_used = dict.fromkeys(self._is_used, False)
             yield
         finally:
             for name, options in (self._defaults | present).items():
@@ -159,6 +181,7 @@ class LibraryOptions:
         is_used = self._is_used
         if not _UNOBSERVED_ATTRIBUTES.isdisjoint(attributes):
             is_used = {name: True for name in is_used if is_used[name]}
+        is_used = is_used | {_PLOT_OPTIONS: self._plot_options.is_used(libraries)}
         return [_NUMPY_ERROR_HANDLING] * ("numpy" in libraries) + [
             name for name, item in _OPTION_SETS.items() if is_used.get(name, item.module_name in libraries)
         ]

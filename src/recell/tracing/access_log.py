@@ -28,6 +28,7 @@ class NoteKind(enum.IntEnum):
     WORKING_DIRECTORY = 16  # any code obtained the working directory
     SUBMISSION = 17  # the work submitted tasks, which must see the files that it wrote
     LIBRARY_INPUT = 18  # the subject is an input of the ObservationKind named in `detail`
+    SUBPROCESS_IMPORT = 19  # a subprocess imported the installed package
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):

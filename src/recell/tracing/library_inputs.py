@@ -11,11 +11,14 @@ from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.binaries import find_library, list_shared_libraries, select_variables
 from recell.tracing.environment_variables import select_library_variables
+from recell.tracing.package_variables import NATIVE_VARIABLES, select_source_variables
 from recell.tracing.paths import PathMapper
 from recell.tracing.programs import find_program
 
 # A binary is named by a path subject, or by one of these and a name.
 PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX = "package ", "program ", "library "
+# With this, a subject of BINARY_VARIABLES names the Python files of a package.
+SOURCE_PREFIX = "source "
 # Shell loops export names such as N, and most large binaries have such a constant.
 MIN_INSTALLED_VARIABLE_LENGTH = 3
 
@@ -23,6 +26,7 @@ VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.B
 LIBRARY_KINDS = VARIABLE_KINDS | {
     ObservationKind.DISTRIBUTION,
     ObservationKind.MODULE,
+    ObservationKind.OPTIONS,
     ObservationKind.PLUGINS,
 }
 
@@ -60,6 +64,8 @@ class LibraryInputs:
             return (environment.get_version(subject) or "").encode()
         if kind is ObservationKind.MODULE:
             return environment.hash_module(subject)
+        if kind is ObservationKind.OPTIONS:
+            return self._view.options[subject].digest if subject in self._view.options else b""
         if kind is ObservationKind.PLUGINS:
             plugins = environment.find_plugins(subject)
             return hash_parts(msgspec.msgpack.encode(plugins)) if plugins else b""
@@ -73,6 +79,12 @@ class LibraryInputs:
             patterns = subject.split()
             prefixes = tuple(pattern[:-1] for pattern in patterns if pattern.endswith("*"))
             return {name for name in names if name in patterns or name.startswith(prefixes)}
+        if subject.startswith(SOURCE_PREFIX):
+            package, names = subject.removeprefix(SOURCE_PREFIX), set(names)
+            selected = select_source_variables(package, names)
+            if package not in NATIVE_VARIABLES:
+                selected |= self.select_read_variables(kind, PACKAGE_PREFIX + package, names)
+            return selected
         if subject.startswith((PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX)):
             names = [name for name in names if len(name) >= MIN_INSTALLED_VARIABLE_LENGTH]
         paths = find_binaries(subject, self._view)
@@ -84,6 +96,8 @@ class LibraryInputs:
         states = (observation.state, self.get_state(kind, subject))
         if kind is ObservationKind.DISTRIBUTION:
             return f"{subject} " + " -> ".join(version.decode() or "absent" for version in states)
+        if kind is ObservationKind.OPTIONS:
+            return f"options of {subject}"
         if kind is ObservationKind.PLUGINS:
             return f"plugins of {subject}"
         if kind is ObservationKind.MODULE:

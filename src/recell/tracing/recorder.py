@@ -80,7 +80,7 @@ class Recorder:
         if not self.policy.is_tracked(path):
             if self.log.commands and (match := _INSTALLED_MODULE.search(path)):
                 # A Python subprocess has no import hooks.
-                self.record_note(Note(NoteKind.LIBRARY_INPUT, match[1], ObservationKind.MODULE.name))
+                self.record_note(Note(NoteKind.SUBPROCESS_IMPORT, match[1]))
             return None
         if not is_utf8(path):
             self.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")

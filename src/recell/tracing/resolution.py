@@ -13,7 +13,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.library_graph import resolve_providers
-from recell.tracing.library_inputs import PROGRAM_PREFIX, LibraryInputs
+from recell.tracing.library_inputs import PROGRAM_PREFIX, SOURCE_PREFIX, LibraryInputs
 from recell.tracing.paths import (
     HOME_ROOT,
     NOTEBOOK_ROOT,
@@ -174,7 +174,12 @@ class _Resolver:
     def _resolve_libraries(self, observations: list[Observation]) -> list[Observation]:
         """Observe what the work searched the installation for, and the inputs of its binaries."""
         notes = (note for note in self._log.notes if note.kind == NoteKind.LIBRARY_INPUT)
-        subjects = set(resolve_providers((ObservationKind[note.detail], note.subject) for note in notes))
+        subjects = {(ObservationKind[note.detail], note.subject) for note in notes}
+        for note in self._log.notes:
+            if note.kind == NoteKind.SUBPROCESS_IMPORT:
+                subjects.add((ObservationKind.MODULE, note.subject))
+                subjects.add((ObservationKind.BINARY_VARIABLES, SOURCE_PREFIX + note.subject))
+        subjects = set(resolve_providers(subjects))
         programs = {command[0] for command in self._log.commands}
         names = {*map(os.path.basename, programs), *map(self._to_subject, programs)}
         binaries = {subject for kind, subject in subjects if kind is ObservationKind.BINARY_VARIABLES}
@@ -190,6 +195,7 @@ class _Resolver:
         return LibraryInputs(self._view).observe_subjects(subjects) + [
             Observation(ObservationKind.SHARED_LIBRARIES, subject, hash_libraries(subject))
             for subject in binaries
+            if not subject.startswith(SOURCE_PREFIX)
         ]
 
     def _depends_on_location(self, outputs: Sequence[Buffer] | None) -> bool:

@@ -1,5 +1,6 @@
 """The libraries that a task uses: those of its code and arguments, and those that it imports at run time."""
 
+import functools
 import os
 import sys
 
@@ -9,9 +10,17 @@ from recell.fingerprint import environment
 from recell.fingerprint.modules import is_user_module
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment_variables import select_library_variables
-from recell.tracing.library_graph import Usage, find_usage, list_libraries, pending_imports, take_imports
+from recell.tracing.library_graph import (
+    Subject,
+    Usage,
+    find_usage,
+    list_libraries,
+    pending_imports,
+    take_imports,
+)
 from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, list_changed_names, pack_observations
 from recell.tracing.library_state.packages import get_package
+from recell.tracing.task_options import TaskOptions
 from recell.tracing.view import IMPLICIT_VARIABLES
 
 _SERIALIZER_PREFIX = "recell.fingerprint."
@@ -19,6 +28,7 @@ _ADAPTER_PREFIX = "recell.fingerprint.adapters."
 
 # The view under which the libraries of this process were imported and used.
 _library_view = View("/", "/", environ=dict(os.environ))
+_get_task_options = functools.cache(TaskOptions)
 
 
 class GroupLibraries:
@@ -32,7 +42,7 @@ class GroupLibraries:
         self._group = group
         self.direct_modules = set(group.preload_modules)
         self.modules = self._group_modules = frozenset(group.preload_modules)
-        self._observations: dict[Usage, list[Observation]] = {}
+        self._observations: dict[tuple[Usage, frozenset[Subject]], list[Observation]] = {}
         take_imports()
 
     def begin_task(self) -> None:
@@ -64,16 +74,17 @@ class GroupLibraries:
         self.collect_imports()
         if not self.modules:
             return []
-        if (usage := find_usage(self.modules)) not in self._observations:
-            self._observations[usage] = self._observe_usage(usage)
-        return self._observations[usage]
+        usage = find_usage(self.modules)
+        if (key := (usage, _get_task_options().take_subjects(usage.packages))) not in self._observations:
+            self._observations[key] = self._observe_subjects(usage.subjects | key[1])
+        return self._observations[key]
 
-    def _observe_usage(self, usage: Usage) -> list[Observation]:
+    def _observe_subjects(self, subjects: frozenset[Subject]) -> list[Observation]:
         known = {
             (ObservationKind.DISTRIBUTION, name) for name in (environment.PYTHON, *self._group.environment)
         }
         known.update((ObservationKind.LIBRARY_VARIABLES, name) for name in IMPLICIT_VARIABLES)
-        observations = LibraryInputs(self._group.view).observe_subjects(usage.subjects - known)
+        observations = LibraryInputs(self._group.view).observe_subjects(subjects - known)
         return [pack_observations(observations)] if observations else []
 
 
@@ -85,8 +96,9 @@ def cache_library_states() -> None:
 
 
 def switch_library_view(view: View) -> list[str]:
-    """Return the variables that a loaded library may have read with another value than that of `view`."""
+    """Adopt the options of `view`. Return the variables that a loaded library read with other values."""
     global _library_view
+    _get_task_options().adopt_options(view.options)
     previous, _library_view = _library_view, view
     names = list_changed_names(select_library_variables(previous), select_library_variables(view))
     subjects = find_usage(list_libraries()).subjects if names else ()

@@ -1,6 +1,7 @@
 """Telling calls by user code from calls by libraries."""
 
 import functools
+import itertools
 import os
 import sys
 from collections.abc import Container, Iterator
@@ -41,6 +42,16 @@ def find_caller() -> tuple[str, bool]:
         ):
             return module_name, True
     return "", True
+
+
+def list_calling_libraries() -> set[str]:
+    """Return the library modules on the stack, up to the nearest module body or user code."""
+    names = set()
+    for frame in itertools.takewhile(lambda frame: is_library_code(frame.f_code), _iterate_frames()):
+        names.add(str(dict.get(frame.f_globals, "__name__")))
+        if frame.f_code.co_name == "<module>":
+            break
+    return names
 
 
 def is_library_import() -> bool:

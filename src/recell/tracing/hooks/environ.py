@@ -9,9 +9,10 @@ from typing import Any
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.environment_variables import is_session_variable
-from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
+from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call, list_calling_libraries
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.library_graph import add_library_input
+from recell.tracing.library_inputs import SOURCE_PREFIX
 from recell.tracing.library_state.packages import get_package, is_audited
 from recell.tracing.programs import LOCALE_VARIABLES
 from recell.tracing.scope import add_note, is_recording, state
@@ -81,6 +82,9 @@ def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:
     caller, is_library = find_caller()
     if is_library:
         add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, caller.partition(".")[0].upper() + "_*")
+        for module_name in list_calling_libraries():
+            if not is_audited(package := get_package(module_name)):
+                add_library_input(module_name, ObservationKind.BINARY_VARIABLES, SOURCE_PREFIX + package)
     if is_recording() and (is_user_call(_MAPPING_MODULES) or _is_library_search()):
         add_note(NoteKind.VARIABLE, "*")
     return iter(keys)

@@ -21,23 +21,10 @@ from recell.tracing.library_graph import (
     pending_imports,
 )
 from recell.tracing.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX
+from recell.tracing.package_variables import NATIVE_VARIABLES
 from recell.tracing.path_literals import source_paths
 from recell.tracing.scope import add_note, is_recording
 
-# The variables that the compiled code of common packages reads. The files of others are searched.
-_NATIVE_VARIABLES = {
-    **dict.fromkeys(("netCDF4", "h5py"), "HDF5_* NETCDF_* NCZARR_* NCRCENV_*"),
-    **dict.fromkeys(("numcodecs", "blosc2"), "BLOSC_*"),
-    "pyarrow": "ARROW_*",
-    **dict.fromkeys(
-        """
-        numpy scipy pandas sklearn cftime bottleneck matplotlib PIL kiwisolver contourpy fontTools llvmlite
-        yaml markupsafe msgpack msgspec lz4 zstandard google_crc32c psutil tornado zmq uvloop blake3 cytoolz
-        aiohttp multidict yarl frozenlist propcache wrapt charset_normalizer rpds cryptography _cffi_backend
-        """.split(),  # noqa: SIM905
-        "",
-    ),
-}
 # xarray imports every installed backend to list them. Only the one that opens a dataset is used.
 _XARRAY_PLUGINS = "xarray.backends.plugins"
 _XARRAY_GROUP = "xarray.backends"
@@ -153,9 +140,9 @@ def _execute_extension(original: Function, loader: Any, module: ModuleType) -> N
     package = loader.name.partition(".")[0]
     values = getattr(module, "__dict__", {}).values()
     pending_imports.update((package, value.__name__, True) for value in values if type(value) is ModuleType)
-    if package not in _NATIVE_VARIABLES:
+    if package not in NATIVE_VARIABLES:
         add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)
-    for pattern in _NATIVE_VARIABLES.get(package, "").split():
+    for pattern in NATIVE_VARIABLES.get(package, "").split():
         add_library_input(package, ObservationKind.LIBRARY_VARIABLES, pattern)
 
 
@@ -188,7 +175,7 @@ def _load_library(original: Function, loader: Any, name: Any, *args: Any, **kwar
     if isinstance(name, str | os.PathLike) and not is_platform_library(file_name := os.path.basename(name)):
         _add_input(ObservationKind.BINARY_VARIABLES, LIBRARY_PREFIX + file_name)
         caller, is_library = find_caller()
-        if is_library and (package := caller.partition(".")[0]) not in _NATIVE_VARIABLES:
+        if is_library and (package := caller.partition(".")[0]) not in NATIVE_VARIABLES:
             add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)
     return original(loader, name, *args, **kwargs)
 

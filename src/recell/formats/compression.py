@@ -1,6 +1,7 @@
 """Chunk compression: Zstandard, after a byte shuffle where that helps."""
 
 import enum
+import sys
 
 import zstandard
 
@@ -47,23 +48,22 @@ def decompress_data(codec: Codec, data: Buffer, size: int) -> Buffer:
         shuffled = zstandard.ZstdDecompressor().decompress(data)
     except zstandard.ZstdError as error:
         raise CorruptDataError(f"Compressed frame is invalid: {error}") from error
-    return _unshuffle_bytes(shuffled, codec)
+    return _shuffle_bytes(shuffled, codec, is_inverse=True)
 
 
-def _shuffle_bytes(data: Buffer, element_size: int) -> Buffer:
+def _shuffle_bytes(data: Buffer, element_size: int, is_inverse: bool = False) -> Buffer:
+    """Group the first bytes of all elements, then their second bytes, and so on; or undo that."""
     if element_size == 1:
         return data
-    data = bytes(data)
-    return b"".join([data[index::element_size] for index in range(element_size)])
-
-
-def _unshuffle_bytes(shuffled: bytes, element_size: int) -> Buffer:
-    if element_size == 1:
-        return shuffled
-    data = bytearray(len(shuffled))
-    offset = 0
+    result, offset = bytearray(len(data)), 0
+    # numpy copies without the GIL. It is optional and slow to import, so it is used only if it is loaded.
+    view = getattr(sys.modules.get("numpy"), "frombuffer", None) if len(data) > SAMPLE_SIZE else None
+    source, target = (view(data, "u1"), view(result, "u1")) if view else (bytes(data), result)
     for index in range(element_size):
         plane_size = len(range(index, len(data), element_size))
-        data[index::element_size] = shuffled[offset : offset + plane_size]
+        if is_inverse:
+            target[index::element_size] = source[offset : offset + plane_size]
+        else:
+            target[offset : offset + plane_size] = source[index::element_size]
         offset += plane_size
-    return data
+    return result

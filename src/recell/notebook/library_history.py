@@ -13,7 +13,6 @@ from typing import Any
 from recell.fingerprint.library_objects import Address
 from recell.formats.errors import SerializationError
 from recell.tracing.library_state.containers import Items
-from recell.tracing.library_state.native_settings import NATIVE_SETTINGS
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node, find_singleton_name
 from recell.tracing.library_state.packages import get_package, is_audited
 from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch, revert_changes
@@ -49,7 +48,7 @@ class LibraryHistory:
 
     def create_address(self, node: Node) -> Address | None:
         """Return None if the path to `node` has a key that another process cannot recognize."""
-        if node.accessor is NATIVE_SETTINGS:
+        if node.parent is None and node is self._watch.native_nodes.get(node.key):
             return node.key, None
         steps, root = [], node
         while root.parent is not None:

@@ -28,6 +28,7 @@ from recell.fingerprint.registry import (
     register_reducer,
 )
 
+_STATELESS_ACCESSOR_PACKAGES = frozenset({"cf_xarray", "hvplot", "metpy", "pint_xarray", "xarray"})
 _GLOBAL_LOCK_NAMES = ("HDF5_LOCK", "NETCDFC_LOCK")
 
 register_reducer("xarray.core.indexes.PandasIndex", "xarray.core.utils.ReprObject")(reduce_immutable)
@@ -46,13 +47,43 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
     fields, is_index = _get_fields(value), isinstance(value, xarray.IndexVariable)
     if is_index:
         encoder.findings.indexes.append(value)
-    fields.pop("_cache", None)
+    if (cache := fields.pop("_cache", None)) and (accessors := _reduce_accessors(value, cache)):
+        fields["_cache"] = accessors
     if fields.get("_close") and _is_in_memory(value):
         fields["_close"] = None  # It leads to the file, which a loaded dataset no longer needs.
     for name in sorted(fields.keys() & {"_attrs", "_encoding"}):
         if fields[name] is not None:
             fields[name] = _reduce_metadata(fields[name], name == "_encoding", is_index, encoder)
     return reduce_with_state(value, (None, fields), Sharing.PRESERVED if is_index else Sharing.ALIASED)
+
+
+def _reduce_accessors(owner: object, cache: dict[str, Any]) -> dict[str, object]:
+    """Return the cached accessors of `owner` that have state of their own."""
+    accessors: dict[str, object] = {}
+    for name, accessor in sorted(cache.items()):
+        package = type(accessor).__module__.partition(".")[0]
+        if package == "rioxarray":
+            if fields := _get_raster_fields(owner, accessor):
+                accessors[name] = reduce_with_state(accessor, fields, Sharing.IGNORED)
+        elif package not in _STATELESS_ACCESSOR_PACKAGES and any(
+            item is not None and item is not owner for item in _get_fields(accessor).values()
+        ):
+            accessors[name] = accessor
+    return accessors
+
+
+def _get_raster_fields(owner: object, accessor: Any) -> dict[str, Any]:
+    """Return the fields of a `rio` accessor, or none if a new one would derive the same values."""
+    new_accessor = type(accessor)(owner)
+    defaults = dict(vars(new_accessor))
+    changes = {
+        name: item for name in ("_x_dim", "_y_dim") if (item := vars(accessor)[name]) != defaults[name]
+    }
+    for name in ("crs", "nodata"):
+        item = vars(accessor).get(f"_{name}")  # False stands for a derived None.
+        if item is not None and repr(None if item is False else item) != repr(getattr(new_accessor, name)):
+            changes[f"_{name}"] = item
+    return defaults | changes if changes else {}
 
 
 def _reduce_metadata(metadata: dict[Any, Any], is_encoding: bool, is_index: bool, encoder: Encoder) -> object:

@@ -10,7 +10,7 @@ class _Settings(NamedTuple):
     """Both functions take the module. `write_items` receives only the items that changed."""
 
     read_items: Callable[[Any], Items]
-    write_items: Callable[[Any, Items], object]
+    write_items: Callable[[Any, Items], object] | None
 
 
 def _pair_functions(**setter_names: str) -> _Settings:
@@ -33,9 +33,19 @@ def _read_dask_options(dask: Any) -> Items:
     return options
 
 
+def _read_plot_defaults(holoviews: Any) -> Items:
+    """Return what `opts.defaults` and `output` set."""
+    items = {"output": repr(holoviews.Store.output_settings.options)}
+    for backend, tree in holoviews.Store._options.items():
+        for path, node in tree.data.items():
+            items |= {f"{backend} {path} {name}": repr(group.kwargs) for name, group in node.groups.items()}
+    return items
+
+
 _SETTINGS = {
     "csv": _pair_functions(field_size_limit="field_size_limit"),
     "dask": _Settings(_read_dask_options, lambda dask, items: dask.config.set(items)),
+    "holoviews": _Settings(_read_plot_defaults, None),
     "locale": _Settings(
         lambda locale: {"locale": locale.setlocale(locale.LC_ALL)},
         lambda locale, items: locale.setlocale(locale.LC_ALL, items["locale"]),
@@ -58,19 +68,18 @@ _SETTINGS = {
 }
 
 
-def has_native_settings(module_name: str) -> bool:
-    return module_name in _SETTINGS
+def create_settings_accessor(module_name: str) -> Accessor | None:
+    """Return the accessor for the native settings of a module, if it has any."""
+    if module_name not in _SETTINGS:
+        return None
+    read_items, write_items = _SETTINGS[module_name]
 
+    def read_settings(module: Any) -> Items:
+        try:
+            return read_items(module)
+        except AttributeError:  # This version of the library lacks the settings.
+            return {}
 
-def _read_settings(module: Any) -> Items:
-    try:
-        return _SETTINGS[module.__name__].read_items(module)
-    except AttributeError:  # This version of the library lacks the settings.
-        return {}
-
-
-NATIVE_SETTINGS = Accessor(
-    _read_settings,
-    lambda module, _, items: _SETTINGS[module.__name__].write_items(module, items),
-    is_computed=True,
-)
+    if write_items is None:
+        return Accessor(read_settings, is_computed=True)
+    return Accessor(read_settings, lambda module, _, items: write_items(module, items), is_computed=True)

@@ -34,17 +34,24 @@ SELF_CONTAINED_PACKAGES = (
 )
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
-    aiobotocore aiohttp botocore cartopy cf_xarray cffi cmocean eofs flox frozenlist geopandas gsw imageio
+    aiobotocore _plotly_utils bokeh colorcet datashader geoviews holoviews hvplot intake intake_esm panel param plotly pyviz_comms xesmf cf_units sparse aiohttp botocore cartopy cf_xarray cffi cmocean eofs flox frozenlist geopandas gsw imageio
     ipywidgets lazy_loader llvmlite metpy multidict nc_time_axis networkx numba numbagg numpy_groupies
     openpyxl patsy pint pint_xarray pooch propcache pydantic pydantic_core pyogrio pyproj rasterio requests
     rich rioxarray rpds s3fs seaborn shapely skimage statsmodels tifffile tqdm urllib3 wrapt xclim xskillscore
     yarl
     """.split()
 )
+# Unaudited packages whose native code keeps nothing between calls. Their Python-level data is watched.
+STATELESS_NATIVE_PACKAGES = frozenset(
+    """
+    astropy cramjam erfa fastparquet fiona lightgbm lxml mpmath orjson pykdtree pyresample regex sqlalchemy
+    sympy ujson xgboost
+    """.split()
+)
 # The private data, instances and inner containers of audited packages that users configure.
 PRIVATE_SETTINGS = frozenset(
     """
-    calendar:c dask.array.chunk_types:_HANDLED_CHUNK_TYPES decimal:DefaultContext geopandas._config:options
+    calendar:c holoviews.core.util:config dask.array.chunk_types:_HANDLED_CHUNK_TYPES decimal:DefaultContext geopandas._config:options
     gettext:_current_domain gettext:_localedirs h5py._hl.files:_drivers joblib.compressor:_COMPRESSORS
     logging:_levelToName logging:_logRecordFactory logging:_loggerClass logging:_nameToLevel
     matplotlib.cm:_colormaps matplotlib.colors:_color_sequences matplotlib.colors:_colors_full_map

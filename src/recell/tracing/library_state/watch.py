@@ -19,7 +19,7 @@ from recell.tracing.library_state.containers import (
     Items,
     get_attribute_dict,
 )
-from recell.tracing.library_state.native_settings import NATIVE_SETTINGS, has_native_settings
+from recell.tracing.library_state.native_settings import create_settings_accessor
 from recell.tracing.library_state.nodes import (
     ATOM_TYPES,
     Difference,
@@ -34,6 +34,7 @@ from recell.tracing.library_state.nodes import (
 from recell.tracing.library_state.packages import (
     ENGINE_PACKAGES,
     IGNORED_DATA,
+    STATELESS_NATIVE_PACKAGES,
     get_package,
     is_audited,
 )
@@ -148,7 +149,7 @@ class LibraryWatch:
 
     def find_referenced_packages(self, package: str) -> set[str]:
         """Return the packages whose modules, definitions or data the unaudited `package` holds."""
-        return self._references.get(package, set())
+        return set(filter(sys.modules.__contains__, self._references.get(package, ())))
 
     def mark_opaque(self, packages: Iterable[str]) -> None:
         """Declare that the state of `packages` can change unobserved, as it does in their own threads."""
@@ -156,7 +157,7 @@ class LibraryWatch:
 
     def is_opaque(self, package: str) -> bool:
         """Return whether the watched `package` may have state that cannot be read, as in native code."""
-        return not is_audited(package) and (
+        return not (is_audited(package) or package in STATELESS_NATIVE_PACKAGES) and (
             package in self._opaque_packages
             or not _FOREIGN_FUNCTION_PACKAGES.isdisjoint(self.find_referenced_packages(package))
         )
@@ -187,9 +188,9 @@ class LibraryWatch:
         self.nodes[id(module)] = node
         if str(node.items.get("__file__")).endswith(tuple(EXTENSION_SUFFIXES)):
             self._opaque_packages.add(package)
-        if not has_native_settings(name):
+        if (accessor := create_settings_accessor(name)) is None:
             return [node]
-        self.native_nodes[name] = Node(module, NATIVE_SETTINGS, package, None, name, INITIAL_EPOCH)
+        self.native_nodes[name] = Node(module, accessor, package, None, name, INITIAL_EPOCH)
         return [node, self.native_nodes[name]]
 
     def _add_nodes(self, nodes: list[Node], epoch: bytes) -> None:

@@ -26,6 +26,8 @@ from recell.tracing.library_state.packages import (
 from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch
 from recell.tracing.scope import suspend_tracing
 
+# These reach any package by its name.
+_REFLECTIVE_PACKAGES = frozenset({"importlib", "sys", "unittest"})
 _WATCH_PACKAGE = "recell.tracing.library_state"
 _IMPORT_MACHINERY = (
     *("_frozen_importlib", "contextlib", "importlib"),
@@ -36,8 +38,8 @@ _IMPORT_MACHINERY = (
 class ChangeListener(Protocol):
     """Commits the changes to library state that the running code makes."""
 
-    def commit_changes(self) -> None:
-        """Commit the changes so far, because others are about to follow that are not the code's own."""
+    def commit_changes(self, packages: Iterable[str] | None = None) -> None:
+        """Commit the changes so far to `packages`, by default to all."""
 
     def commit_import(self, module_name: str, changes: list[Change]) -> None:
         """Commit the `changes` that importing `module_name` made."""
@@ -52,8 +54,8 @@ class EpochListener:
     def __init__(self, tracker: "LibraryTracker", epoch: bytes) -> None:
         self._tracker, self._epoch = tracker, epoch
 
-    def commit_changes(self) -> None:
-        self._tracker.history.commit_changes(self._tracker.watch.find_changes(), self._epoch)
+    def commit_changes(self, packages: Iterable[str] | None = None) -> None:
+        self._tracker.history.commit_changes(self._tracker.watch.find_changes(packages), self._epoch)
 
     def commit_import(self, module_name: str, changes: list[Change]) -> None:
         self._tracker.history.commit_changes(changes, IMPORT_EPOCH)
@@ -70,7 +72,7 @@ class LibraryTracker:
         self.history = LibraryHistory(self.watch)
         self._listener: ChangeListener | None = None
         self._module_count = 0
-        self._is_library_used = False
+        self._used_packages: set[str] = set()
         self._named_packages: set[str] = set()
         self._patch_links: dict[str, set[str]] = {}
         self._library_imports: list[str] = []
@@ -81,8 +83,8 @@ class LibraryTracker:
 
     def watch_modules(self, module_names: Iterable[str]) -> None:
         """Watch the packages of `module_names`, which notebook code is about to use, and those they use."""
-        self._is_library_used = True
-        if packages := set(map(get_package, module_names)) - self._named_packages:
+        self._used_packages.update(map(get_package, module_names))
+        if packages := self._used_packages - self._named_packages:
             self._named_packages |= packages
             with suspend_tracing():
                 self._watch_packages({package for package in packages if not is_user_module(package)})
@@ -101,6 +103,17 @@ class LibraryTracker:
             pending -= reached | ENGINE_PACKAGES
         return reached - ENGINE_PACKAGES
 
+    def find_unaudited_packages(self, module_names: Iterable[str]) -> set[str]:
+        """Return the unaudited packages that `module_names` reach, other than through audited ones."""
+        found = set(itertools.filterfalse(is_audited, map(get_package, module_names)))
+        reachable = self.find_reachable_packages(found)
+        audited = frozenset(filter(is_audited, reachable))
+        pending = found | (reachable - find_usage(audited).packages)
+        while pending := pending - audited:
+            found |= pending
+            pending = set().union(*map(self.watch.find_referenced_packages, pending)) & (reachable - found)
+        return found
+
     def start_listening(self, listener: ChangeListener) -> None:
         """Report changes to `listener`, except those of the imports that loading values has performed."""
         if len(sys.modules) != self._module_count:
@@ -108,9 +121,12 @@ class LibraryTracker:
         self._listener = listener
 
     def stop_listening(self, commits_changes: bool) -> None:
-        if commits_changes and self._is_library_used:
-            self._commit_changes()
-        self._listener, self._module_count, self._is_library_used = None, len(sys.modules), False
+        listener, packages = self._listener, self._used_packages
+        self._listener, self._used_packages, self._module_count = None, set(), len(sys.modules)
+        if commits_changes and listener is not None:
+            is_confined = packages <= SELF_CONTAINED_PACKAGES and packages.isdisjoint(_REFLECTIVE_PACKAGES)
+            with suspend_tracing():
+                listener.commit_changes(packages if is_confined else None)
 
     @contextlib.contextmanager
     def use_listener(self, listener: ChangeListener | None) -> Iterator[None]:
@@ -154,7 +170,7 @@ class LibraryTracker:
         self.watch.add_packages(packages)
         while unwatched := [
             package
-            for package in self.find_reachable_packages(itertools.filterfalse(is_audited, packages))
+            for package in self.find_unaudited_packages(packages)
             if not (self.watch.has_package(package) or is_user_module(package))
         ]:
             self.watch.add_packages(unwatched)
@@ -225,7 +241,7 @@ class LibraryTracker:
             can_patch = importing_package != package and importing_package not in SELF_CONTAINED_PACKAGES
             if can_patch and self._watches_nested_imports and not is_user_module(package):
                 with suspend_tracing():
-                    self.watch.add_packages([] if is_audited(importing_package) else [package])
+                    self.watch.add_packages([] if any(map(is_audited, self._library_imports)) else [package])
             self._library_imports.pop()
 
     def _install_import_hook(self) -> None:

@@ -143,9 +143,9 @@ class SetupRecorder:
         self._input_dependent_settings.add(SetupScope.PROCESS.value)
         self.volatile_reasons.append(reason)
 
-    def commit_changes(self) -> None:
+    def commit_changes(self, packages: Iterable[str] | None = None) -> None:
         """Record the uncommitted changes to library state by value, or else as needing a replay."""
-        if not (changes := self._libraries.watch.find_changes()):
+        if not (changes := self._libraries.watch.find_changes(packages)):
             return
         packages = tuple(sorted({change.node.package for change in changes}))
         patch = create_patch(changes, self._libraries.history, self._variables.namespace.globals)
@@ -171,12 +171,7 @@ class SetupRecorder:
 
         The cell may have run code of `called_modules`. `is_opaque` classifies local packages.
         """
-        unaudited_packages = itertools.filterfalse(is_audited, map(get_package, called_modules))
-        called_packages = {
-            package
-            for package in self._libraries.find_reachable_packages(unaudited_packages)
-            if not is_audited(package)
-        }
+        called_packages = self._libraries.find_unaudited_packages(called_modules)
         opaque_packages = {
             package
             for package in called_packages

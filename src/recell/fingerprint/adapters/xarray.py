@@ -72,17 +72,19 @@ def _reduce_accessors(owner: object, cache: dict[str, Any]) -> dict[str, object]
     return accessors
 
 
-def _get_raster_fields(owner: object, accessor: Any) -> dict[str, Any]:
+def _get_raster_fields(owner: Any, accessor: Any) -> dict[str, Any]:
     """Return the fields of a `rio` accessor, or none if a new one would derive the same values."""
-    new_accessor = type(accessor)(owner)
-    defaults = dict(vars(new_accessor))
+    new_accessor = owner.copy(deep=False).rio  # Deriving a value writes to the owner's accessor.
+    defaults = vars(new_accessor) | {"_obj": owner}
     changes = {
         name: item for name in ("_x_dim", "_y_dim") if (item := vars(accessor)[name]) != defaults[name]
     }
     for name in ("crs", "nodata"):
         item = vars(accessor).get(f"_{name}")  # False stands for a derived None.
-        if item is not None and repr(None if item is False else item) != repr(getattr(new_accessor, name)):
-            changes[f"_{name}"] = item
+        if item is not None:
+            present, derived = None if item is False else item, getattr(new_accessor, name)
+            if present != derived and str(present) != str(derived):  # NaN differs from itself.
+                changes[f"_{name}"] = item
     return defaults | changes if changes else {}
 
 

@@ -20,6 +20,8 @@ from recell.tracing.library_state.unit_registries import UNIT_REGISTRY
 ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 
 _IMMUTABLE_TYPE_FLAG = 1 << 8
+# A larger container of an audited package is a table, such as a colormap, whose rows are constant.
+_MAX_SEARCHED_ITEM_COUNT = 32
 _MAX_COPIED_ARRAY_SIZE = 2**18
 _MISSING = object()
 # The interpreter and common libraries add these to modules and classes as they are used.
@@ -138,6 +140,8 @@ def list_audited_children(parent: Node) -> list[tuple[Any, Accessor]]:
     cls: Any
     items = parent.items
     if parent.accessor is not NAMESPACE:
+        if len(items) > _MAX_SEARCHED_ITEM_COUNT:
+            return []
         return [
             (key, _PLAIN_ACCESSORS[cls])
             for key in items

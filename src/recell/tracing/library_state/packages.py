@@ -34,11 +34,12 @@ SELF_CONTAINED_PACKAGES = (
 )
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
-    aiobotocore _plotly_utils bokeh colorcet datashader geoviews holoviews hvplot intake intake_esm panel param plotly pyviz_comms xesmf cf_units sparse aiohttp botocore cartopy cf_xarray cffi cmocean eofs flox frozenlist geopandas gsw imageio
+    _plotly_utils aiobotocore jsonschema nbformat aiohttp bokeh botocore cartopy cf_units cf_xarray cffi cmocean colorcet
+    datashader eofs flox frozenlist geopandas geoviews gsw holoviews hvplot imageio intake intake_esm
     ipywidgets lazy_loader llvmlite metpy multidict nc_time_axis networkx numba numbagg numpy_groupies
-    openpyxl patsy pint pint_xarray pooch propcache pydantic pydantic_core pyogrio pyproj rasterio requests
-    rich rioxarray rpds s3fs seaborn shapely skimage statsmodels tifffile tqdm urllib3 wrapt xclim xskillscore
-    yarl
+    openpyxl panel param patsy pint pint_xarray plotly pooch propcache pydantic pydantic_core pyogrio pyproj
+    pyviz_comms rasterio regionmask requests rich rioxarray rpds s3fs seaborn shapely skimage sparse
+    statsmodels tifffile tqdm urllib3 wrapt xclim xesmf xskillscore yarl
     """.split()
 )
 # Unaudited packages whose native code keeps nothing between calls. Their Python-level data is watched.
@@ -51,12 +52,12 @@ STATELESS_NATIVE_PACKAGES = frozenset(
 # The private data, instances and inner containers of audited packages that users configure.
 PRIVATE_SETTINGS = frozenset(
     """
-    calendar:c holoviews.core.util:config dask.array.chunk_types:_HANDLED_CHUNK_TYPES decimal:DefaultContext geopandas._config:options
-    gettext:_current_domain gettext:_localedirs h5py._hl.files:_drivers joblib.compressor:_COMPRESSORS
-    logging:_levelToName logging:_logRecordFactory logging:_loggerClass logging:_nameToLevel
-    matplotlib.cm:_colormaps matplotlib.colors:_color_sequences matplotlib.colors:_colors_full_map
-    matplotlib.projections:projection_registry matplotlib.scale:_scale_mapping
-    numpy.ma.core:masked_print_option pandas.core.dtypes.base:_registry
+    calendar:c dask.array.chunk_types:_HANDLED_CHUNK_TYPES decimal:DefaultContext geopandas._config:options
+    gettext:_current_domain gettext:_localedirs h5py._hl.files:_drivers holoviews.core.util:config
+    joblib.compressor:_COMPRESSORS logging:_levelToName logging:_logRecordFactory logging:_loggerClass
+    logging:_nameToLevel matplotlib.cm:_colormaps matplotlib.colors:_color_sequences
+    matplotlib.colors:_colors_full_map matplotlib.projections:projection_registry
+    matplotlib.scale:_scale_mapping numpy.ma.core:masked_print_option pandas.core.dtypes.base:_registry
     pandas.tseries.holiday:holiday_calendars pint:application_registry
     scipy.cluster.hierarchy:_link_line_colors shutil:_ARCHIVE_FORMATS shutil:_UNPACK_FORMATS
     xarray.backends.common:BACKEND_ENTRYPOINTS xclim.core.options:OPTIONS xclim.core.units:units

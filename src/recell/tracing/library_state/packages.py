@@ -34,12 +34,12 @@ SELF_CONTAINED_PACKAGES = (
 )
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
-    _plotly_utils aiobotocore jsonschema nbformat aiohttp bokeh botocore cartopy cf_units cf_xarray cffi cmocean colorcet
+    _plotly_utils aiobotocore aiohttp bokeh botocore cartopy cf_units cf_xarray cffi cmocean colorcet
     datashader eofs flox frozenlist geopandas geoviews gsw holoviews hvplot imageio intake intake_esm
-    ipywidgets lazy_loader llvmlite metpy multidict nc_time_axis networkx numba numbagg numpy_groupies
-    openpyxl panel param patsy pint pint_xarray plotly pooch propcache pydantic pydantic_core pyogrio pyproj
-    pyviz_comms rasterio regionmask requests rich rioxarray rpds s3fs seaborn shapely skimage sparse
-    statsmodels tifffile tqdm urllib3 wrapt xclim xesmf xskillscore yarl
+    ipywidgets jsonschema lazy_loader llvmlite metpy multidict nbformat nc_time_axis networkx numba numbagg
+    numpy_groupies openpyxl panel param patsy pint pint_xarray plotly pooch propcache pydantic pydantic_core
+    pyogrio pyproj pyviz_comms rasterio regionmask requests rich rioxarray rpds s3fs seaborn shapely skimage
+    sparse statsmodels tifffile tqdm urllib3 wrapt xclim xesmf xskillscore yarl
     """.split()
 )
 # Unaudited packages whose native code keeps nothing between calls. Their Python-level data is watched.

@@ -1,10 +1,14 @@
 """Bundles whose pack list and task entries are too large to read while attaching. The limits are lowered."""
 
 import asyncio
+import contextlib
 
 import pytest
 
+from recell.bundle import attachment
 from recell.bundle.reader import BundleReader
+from recell.cluster.catalog_messages import ImportRecord
+from recell.cluster.coordinator import open_coordinator
 from tests.support.bundles import FILE_COUNT, build_cells, create_partner
 
 COMMAND = """
@@ -46,3 +50,16 @@ def test_tasks_wait_for_the_entries_of_an_attached_bundle(reader, author, create
     assert (result.texts[-1], result.counts) == (f"{FILE_COUNT}\n", {})
     partner.run_command("import", "--wait")
     partner.run_command("fsck")
+
+
+def test_ingestion_stops_once_its_import_is_removed(cluster, monkeypatch):
+    monkeypatch.setattr(attachment, "RECORD_CHECK_INTERVAL", 0.01)
+    monkeypatch.setattr(attachment, "ingest_entries", lambda store, reader: asyncio.Event().wait())
+    config, record = cluster.config, ImportRecord("removed", "name", "location", is_attached=True)
+
+    async def index_entries():
+        with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
+            await attachment.Attachment(config, coordinator, None, record).index_entries()
+            assert await attachment.find_import(coordinator, record.namespace) is None
+
+    asyncio.run(index_entries())

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -21,6 +21,12 @@ from recell.cluster.imports import call_driver
 from recell.cluster.store_client import StoreClient
 
 PROGRESS_INTERVAL = 0.2
+RECORD_CHECK_INTERVAL = 5.0
+
+
+async def find_import(coordinator: Coordinator, namespace: str) -> ImportRecord | None:
+    key = IMPORTS.make_key(namespace)
+    return IMPORTS.get_record(await coordinator.read(key), key)
 
 
 async def start_ingestion(store: StoreClient) -> None:
@@ -41,7 +47,10 @@ async def wait_until_durable(store: StoreClient, on_progress: ProgressCallback) 
 
 
 class Attachment:
-    """Each step has its own GC session. It replaces `record`, unless that changed or the session expired."""
+    """Each step has its own GC session, and replaces `record` unless that session expired.
+
+    A step stops if the record changes, or GC removes it because its notebooks were deleted.
+    """
 
     def __init__(
         self, config: ClusterConfig, coordinator: Coordinator, reader: BundleReader, record: ImportRecord
@@ -52,26 +61,37 @@ class Attachment:
         self._record = record
 
     async def index_entries(self) -> None:
-        async with self._run_step(msgspec.structs.replace(self._record, is_indexed=True)) as store:
-            await ingest_entries(store, self._reader)
+        successor = msgspec.structs.replace(self._record, is_indexed=True)
+        await self._run_step(lambda store: ingest_entries(store, self._reader), successor)
 
     async def ingest_results(self, on_progress: ProgressCallback) -> None:
-        reader = self._reader
-        async with self._run_step(msgspec.structs.replace(self._record, is_attached=False)) as store:
-            packs = [pack for pack in await reader.list_packs() if pack.kind is not PackKind.INPUT]
-            await ingest_packs(store, reader, packs, {pack.footer.name for pack in packs}, on_progress)
-            await confirm_contents(store, reader)
+        async def copy_packs(store: StoreClient) -> None:
+            packs = [pack for pack in await self._reader.list_packs() if pack.kind is not PackKind.INPUT]
+            await ingest_packs(store, self._reader, packs, {pack.footer.name for pack in packs}, on_progress)
+            await confirm_contents(store, self._reader)
 
-    @contextlib.asynccontextmanager
-    async def _run_step(self, successor: ImportRecord) -> AsyncIterator[StoreClient]:
+        await self._run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))
+
+    async def _run_step(
+        self, step: Callable[[StoreClient], Awaitable[None]], successor: ImportRecord
+    ) -> None:
         with contextlib.closing(await StoreClient.connect(self._config)) as store:
             catalog = CatalogClient(store)
             await catalog.open_session()
+            assert catalog.session is not None
+            task = asyncio.ensure_future(step(store))
             try:
-                yield store
-                assert catalog.session is not None
+                while not task.done():
+                    await asyncio.wait([task], timeout=RECORD_CHECK_INTERVAL)
+                    if (
+                        not task.done()
+                        and await find_import(self._coordinator, successor.namespace) != self._record
+                    ):
+                        return
+                task.result()
                 await self._replace_record(successor, catalog.session.session_id)
             finally:
+                task.cancel()
                 await catalog.close_session()
 
     async def _replace_record(self, successor: ImportRecord, session_id: str) -> None:

@@ -1,6 +1,7 @@
 """Deciding what a bundle holds: records, task entries, blobs, inputs and the environment."""
 
 import asyncio
+import itertools
 from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass
 
@@ -14,7 +15,6 @@ from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
-from recell.formats.batches import split_by_length
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
@@ -97,12 +97,9 @@ class Selection:
     async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
         """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none."""
         for tree in filter(None, dict.fromkeys(entry.tasks for entry in self.records.checkpoint.cells)):
-            tasks = [
-                task
-                for table in await load_record(self.staging.contents, tree, list[TaskTable])
-                for task in table.iterate_rows()
-            ]
-            for task_batch in split_by_length(tasks, ENTRY_BATCH_SIZE):
+            tables = await load_record(self.staging.contents, tree, list[TaskTable])
+            tasks = (task for table in tables for task in table.iterate_rows())
+            while task_batch := list(itertools.islice(tasks, ENTRY_BATCH_SIZE)):
                 found = await self._find_entries(task_batch)
                 entries = await self._select_contents(
                     await self._exclusions.rewrite_effects(list(found.values()))

@@ -6,7 +6,7 @@ import functools
 import logging
 
 from recell.bundle import transfer
-from recell.bundle.attachment import Attachment
+from recell.bundle.attachment import Attachment, find_import
 from recell.bundle.location import run_request
 from recell.bundle.packs import WrittenPack
 from recell.bundle.reader import BundleReader
@@ -135,18 +135,14 @@ class BundleService:
                     readers.append(await run_request(self._open_reader, record.location, record.namespace))
         return readers
 
-    async def _find_import(self, namespace: str) -> ImportRecord | None:
-        key = IMPORTS.make_key(namespace)
-        return IMPORTS.get_record(await self._coordinator.read(key), key)
-
     async def _open_attachment(self, record: ImportRecord) -> Attachment:
         reader = await run_request(self._open_reader, record.location, record.namespace)
         return Attachment(self._config, self._coordinator, reader, record)
 
     async def _index_import(self, namespace: str) -> None:
-        while (record := await self._find_import(namespace)) and not record.is_indexed:
+        while (record := await find_import(self._coordinator, namespace)) and not record.is_indexed:
             async with self._indexing_lock:
-                if await self._find_import(namespace) == record:
+                if await find_import(self._coordinator, namespace) == record:
                     await (await self._open_attachment(record)).index_entries()
 
     async def _complete_import(self, namespace: str) -> None:
@@ -154,7 +150,11 @@ class BundleService:
             if router.get_primary(get_driver_name(namespace)) != self._address:
                 return
         await self._index_import(namespace)
-        if (record := await self._find_import(namespace)) and record.is_attached and record.is_indexed:
+        if (
+            (record := await find_import(self._coordinator, namespace))
+            and record.is_attached
+            and record.is_indexed
+        ):
             attachment = await self._open_attachment(record)
             await attachment.ingest_results(
                 lambda done, total: self._progress.update({namespace: (done, total)})

@@ -12,6 +12,7 @@ from recell.bundle.reader import BundleReader
 from recell.bundle.verification import check_entries
 from recell.cluster.content_client import BlobSource, BlobStore
 from recell.cluster.store_client import StoreClient
+from recell.formats.batches import split_by_length
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.digest import Digest
 from recell.formats.entry import make_key
@@ -19,6 +20,8 @@ from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.rpc.method import Method
 
 MAX_MARKER_SIZE = 1024
+# Other requests wait behind each batch in the event loops of the store nodes.
+_PUBLISH_BATCH_SIZE = 1024
 
 
 class ExportRequest(msgspec.Struct):
@@ -96,9 +99,9 @@ async def ingest_pack(store: BlobStore, request: IngestRequest) -> int:
 
 
 async def ingest_entry_file(store: StoreClient, reader: BundleReader, request: EntriesRequest) -> None:
-    entries = await reader.read_entries(request.index)
-    await check_entries(reader.contents, entries)
-    await publish_entries(store, reader.digest, entries)
+    for entries in split_by_length(await reader.read_entries(request.index), _PUBLISH_BATCH_SIZE):
+        await check_entries(reader.contents, entries)
+        await publish_entries(store, reader.digest, entries)
 
 
 async def publish_entries(store: StoreClient, namespace: str, entries: list[IndexedEntry]) -> None:

@@ -63,3 +63,18 @@ def test_ingestion_stops_once_its_import_is_removed(cluster, monkeypatch):
             assert await attachment.find_import(coordinator, record.namespace) is None
 
     asyncio.run(index_entries())
+
+
+def test_attached_update_waits_for_its_attached_base(reader, author, create_cluster, bundle_path, tmp_path):
+    partner = create_partner(author, create_cluster(stores=1, workers=1))
+    author.run(build_cells(threshold=7))
+    author.run_command("export", author.name, tmp_path / "update", "--since", bundle_path)
+    path = max(bundle_path.glob("packs/*"), key=lambda item: item.stat().st_size)
+    intact = path.read_bytes()
+    path.write_bytes(bytes(len(intact)))
+    for location in (bundle_path, tmp_path / "update"):
+        partner.run_command("import", location, "--attach")
+    assert "corrupt" in partner.run_command("import", "--wait", exit_code=1).stderr
+    path.write_bytes(intact)
+    partner.run_command("import", "--wait")
+    partner.run_command("fsck")

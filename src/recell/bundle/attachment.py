@@ -65,12 +65,16 @@ class Attachment:
         await self._run_step(lambda store: ingest_entries(store, self._reader), successor)
 
     async def ingest_results(self, on_progress: ProgressCallback) -> None:
+        """Does nothing while a bundle that this one extends is still attached."""
+
         async def copy_packs(store: StoreClient) -> None:
             packs = [pack for pack in await self._reader.list_packs() if pack.kind is not PackKind.INPUT]
             await ingest_packs(store, self._reader, packs, {pack.footer.name for pack in packs}, on_progress)
             await confirm_contents(store, self._reader)
 
-        await self._run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))
+        bases = [await find_import(self._coordinator, base) for base in self._reader.manifest.bases]
+        if not any(base and base.is_attached for base in bases):
+            await self._run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))
 
     async def _run_step(
         self, step: Callable[[StoreClient], Awaitable[None]], successor: ImportRecord

@@ -73,27 +73,29 @@ class BackgroundWork:
         reasons = [f"overlapped with {description}" for description in self.descriptions]
         earlier_descriptions, self._known_descriptions = (
             self._known_descriptions,
-            {job.description for job in jobs},
+            {job.description for job in jobs if "__main__" in job.modules},
         )
         self.descriptions, self.exposed_names, self.local_modules = [], set(), set()
         variables = state.get_variables() if jobs else {}
         variables.update(item for group in changes.groups for item in group.variables.items())
         for job in jobs:
-            # A value that cannot be saved counts as changed by every use anyway.
-            names = {
+            holders = [
                 name
                 for name, objects in changes.objects.items()
-                if name in variables
-                and not variables[name].error
-                and not objects.keys().isdisjoint(job.objects)
-            }
+                if name in variables and not objects.keys().isdisjoint(job.objects)
+            ]
+            # A value that cannot be saved counts as changed by every use anyway.
+            names = {name for name in holders if not variables[name].error}
             names.update(_find_data_globals(job.global_names, variables))
             if (local_modules := set(filter(is_local_module, job.modules))) or names:
                 self.descriptions.append(job.description)
                 self.exposed_names |= names
                 self.local_modules |= local_modules
             is_new = "__main__" in job.modules and job.description not in earlier_descriptions
-            if not reasons and (local_modules or names or is_new):
+            has_pending_call = holders and any(
+                type(item).__name__ == "_WorkItem" for item in job.objects.values()
+            )
+            if not reasons and (local_modules or names or is_new or has_pending_call):
                 reasons.append(f"left {job.description} running")
         return reasons
 

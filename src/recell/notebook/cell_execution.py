@@ -39,6 +39,7 @@ from recell.notebook.records import (
     ReadKind,
     get_owner_module,
 )
+from recell.notebook.replaced_variables import find_reading_packages
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder, get_library_setting
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupScope
@@ -85,6 +86,7 @@ class CellExecution:
         runtime.modules.reloaded_names.clear()
         self.tracker = AccessTracker(runtime.variables)
         self._setup = SetupRecorder(runtime.variables, runtime.libraries, self.tracker, source.digest)
+        runtime.on_assignment = self._setup.record_assignment
         runtime.libraries.start_listening(self._setup)
         runtime.lazy_arrays.begin_cell()
         self.tracker.read_variables(runtime.background_work.exposed_names)
@@ -105,6 +107,8 @@ class CellExecution:
         self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
         if "get_ipython" in self.tracker.reads:
             self._runtime.libraries.watch_modules(["IPython"])
+        if not {"__import__", "import_module"}.isdisjoint(self.tracker.reads | self.tracker.attributes):
+            self._runtime.libraries.watch_modules(["sys"])
         self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
 
     def has_accessed_state(self) -> bool:
@@ -174,6 +178,7 @@ class CellExecution:
             modules.update(*(variable.modules for variable in group.variables.values()))
         environment = get_environment(modules)
         self._capture_library_state(modules, read_names, variables)
+        replaced_variables = self._capture_replaced_variables(view)
         self._read_warning_settings(messages, modules)
         record.settings = self._capture_settings({*environment, *modules}, imported_modules)
         record.volatile_reasons += [
@@ -195,7 +200,11 @@ class CellExecution:
         observations = runtime.library_caches.inherit_observations(
             self._find_library_usage(modules).packages.union(map(get_package, modules)), observations, view
         )
-        trace.observations = [*observations, *self._observe_process(modules, outputs, view)]
+        trace.observations = [
+            *observations,
+            *replaced_variables,
+            *self._observe_process(modules, outputs, view),
+        ]
         record.settings |= self._setup.add_inputs(observations)
         record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
         return CellCapture(
@@ -213,6 +222,17 @@ class CellExecution:
             self.tracker.read_variables(names)
             self.tracker.writes |= names
         return reasons
+
+    def _capture_replaced_variables(self, view: View) -> list[Observation]:
+        """Make the values that the cell replaced part of the state of the libraries that read them."""
+        observations, inputs = set(), LibraryInputs(view)
+        for variable in self._setup.replaced_variables:
+            self._reads.add(Read(ReadKind.IMPORT))
+            if packages := set(find_reading_packages(variable, inputs)):
+                self._setup.extend_library_digests(packages, variable.name.encode(), variable.state)
+                state = get_variable_state(variable.name, view.environ)
+                observations.add(Observation(ObservationKind.ENVIRONMENT_VARIABLE, variable.name, state))
+        return list(observations)
 
     def _read_warning_settings(self, messages: list[Message], modules: set[str]) -> None:
         """Ignoring warnings cannot affect a cell that showed none while none were ignored or raised."""

@@ -64,6 +64,10 @@ def _resolve_read(state: State, read: Read) -> Dependency:
         case ReadKind.SETTING:
             value = state.settings.get(read.name)
             return Dependency(read, hash_parts(value) if value else b"")
+        case ReadKind.IMPORT if not read.name:
+            return Dependency(
+                read, hash_parts(*sorted({item.module.encode() for item in state.setup} - {b""}))
+            )
         case ReadKind.IMPORT:
             return Dependency(
                 read, _PRESENT if any(item.module == read.name for item in state.setup) else b""
@@ -97,6 +101,8 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
             return f"other variables of {name} are in memory"
         case ReadKind.SETTING:
             return f"{name} changed"
+        case ReadKind.IMPORT if not name:
+            return "the imports before its environment variables changed"
         case ReadKind.IMPORT:
             return f"import of {name} {'added' if present.state else 'removed'}"
         case ReadKind.LOCAL_MODULE:

@@ -27,7 +27,7 @@ from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatc
 from recell.tracing.scope import suspend_tracing
 
 # These reach any package by its name.
-_REFLECTIVE_PACKAGES = frozenset({"importlib", "sys", "unittest"})
+_REFLECTIVE_PACKAGES = frozenset({"sys", "unittest"})
 _WATCH_PACKAGE = "recell.tracing.library_state"
 _IMPORT_MACHINERY = (
     *("_frozen_importlib", "contextlib", "importlib"),

@@ -8,9 +8,10 @@ import json
 import os
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from recell.formats.digest import hash_parts
+from recell.tracing.environment_variables import is_session_variable
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
@@ -35,6 +36,16 @@ def may_contain_secret(data: bytes) -> bool:
     return any(
         len(value) >= _MIN_SECRET_LENGTH and os.fsencode(value) in data and _SECRET.search(name)
         for name, value in os.environ.items()
+    )
+
+
+def encode_variables(names: Iterable[str]) -> tuple[tuple[str, bytes], ...]:
+    """Return the settings for the present values of the environment variables `names`, except secrets."""
+    values = ((name, os.environ.get(name)) for name in names)
+    return tuple(
+        (_ENVIRONMENT_PREFIX + name, _encode_variable(value))
+        for name, value in values
+        if not _SECRET.search(f"{name}={value}")
     )
 
 
@@ -73,6 +84,22 @@ class ProcessSettings:
             self._applied, sys.path[:] = applied, path
             for name, _ in environ.items() ^ os.environ.items():
                 self._apply_variable(name, _encode_variable(environ.get(name)))
+
+    @contextlib.contextmanager
+    def use_variables(self, settings: dict[str, bytes]) -> Iterator[bool]:
+        """Apply the environment variables in `settings` temporarily. Yield whether any differs."""
+        differences = {
+            name: settings.get(name, b"")
+            for name, _ in self._applied.items() ^ settings.items()
+            if name.startswith(_ENVIRONMENT_PREFIX)
+            and not (_SECRET.search(name) or is_session_variable(name.removeprefix(_ENVIRONMENT_PREFIX)))
+        }
+        applied = self._applied
+        self.apply_settings(applied | differences)
+        try:
+            yield bool(differences)
+        finally:
+            self.apply_settings(applied)
 
     def take_snapshot(self) -> None:
         self._snapshot = (os.getcwd(), list(sys.path), dict(os.environ))

@@ -71,7 +71,7 @@ class ReadKind(enum.IntEnum):
     NAMES = 5  # The set of bound names, or of the external variables of the module `name`.
     SETTING = 6  # The process setting `name`.
     LOCAL_MODULE = 7  # The source of the local module `name`. A space and a search path may follow.
-    IMPORT = 8  # Whether an earlier cell imported the module `name`.
+    IMPORT = 8  # Whether an earlier cell imported the module `name`. Without one, all imports.
     HOLDERS = 9  # The set of variables that reference the class `name`.
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
     CACHED_ARRAYS = 11  # Which lazily opened arrays of the variable `name` are in memory.
@@ -94,6 +94,7 @@ class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
     """A change to the process, as one of four ways to restore it.
 
     - An import has a `module`. If it has `accessors`, a library performed it, and it waits for their use.
+      `environment` has the settings of the environment variables that its cell had assigned by then.
     - A configuration `statement` has the packed variables that it uses in `arguments`.
     - A patch has only `arguments`: the new values of library state (see library_patches.py).
     - A replay, which executes the whole cell again, has a random `replay_id`.
@@ -110,6 +111,7 @@ class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
     packages: tuple[str, ...] = ()
     replay_id: bytes = b""
     accessors: tuple[str, ...] = ()
+    environment: tuple[tuple[str, bytes], ...] = ()
 
 
 class Message(msgspec.Struct, array_like=True):

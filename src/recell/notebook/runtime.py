@@ -37,9 +37,10 @@ from recell.notebook.shell_settings import read_shell_settings
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.value_description import hash_live_values
+from recell.tracing.environment_variables import is_session_variable
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.library_caches import LibraryCaches
-from recell.tracing.scope import suspend_tracing
+from recell.tracing.scope import is_recording, suspend_tracing
 
 _AUDITED_EVENTS = frozenset({"exec", "pickle.find_class", "sys._getframe", "os.putenv", "os.unsetenv"})
 _ENVIRON_MODULES = frozenset({__name__, "os"})
@@ -56,6 +57,7 @@ class Runtime:
 
     An earlier cell is executed again inside the context `guard_rebuild(origin, cause)`.
     `assigned_environment` has the environment variables that a cell set, and whether its own code did.
+    `on_assignment` is called before it sets one that libraries may depend on.
     """
 
     def __init__(
@@ -75,6 +77,7 @@ class Runtime:
         self.library_options = LibraryOptions(shell.namespace.globals)
         self.random_states = create_random_states()
         self.assigned_environment: dict[str, bool] = {}
+        self.on_assignment: Callable[[str], None] = lambda name: None
         self._guard_rebuild = guard_rebuild
         self.lazy_arrays = LazyArrayMonitor()
         self.background_work = BackgroundWork()
@@ -82,7 +85,12 @@ class Runtime:
         self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))
         self.library_caches = LibraryCaches(self.libraries.watch)
         self._player = SetupPlayer(
-            self.libraries, self.imports, shell.namespace.globals, self._repeat_statement, self._replay_setup
+            self.libraries,
+            self.imports,
+            process_settings,
+            shell.namespace.globals,
+            self._repeat_statement,
+            self._replay_setup,
         )
         self._replayed_values: dict[Origin, dict[str, Any]] = {}
         set_variable_resolver(self._resolve_variable)
@@ -232,6 +240,13 @@ class Runtime:
         self.shell.namespace.listener.handle_read(name)
         return self.shell.namespace.get(name)
 
+    def _handle_assignment(self, name: str) -> None:
+        self.assigned_environment[name] = is_user_call(_ENVIRON_MODULES)
+        if is_recording() and not is_session_variable(name):
+            with suspend_tracing():
+                self.imports.complete_imports(action.module for action in self.variables.state.setup)
+            self.on_assignment(name)
+
     def _install_hooks(self) -> None:
         namespace, audited_events = self.shell.namespace, _AUDITED_EVENTS
 
@@ -244,9 +259,7 @@ class Runtime:
                 self.modules.record_dynamic_import(arguments[0])
             elif event != "exec":
                 if not is_library_import():
-                    self.assigned_environment[arguments[0].decode(errors="replace")] = is_user_call(
-                        _ENVIRON_MODULES
-                    )
+                    self._handle_assignment(arguments[0].decode(errors="replace"))
             elif isinstance(arguments[0], CodeType):
                 caller = str(dict.get(sys._getframe(1).f_globals, "__name__"))
                 if caller not in _CODE_GENERATORS and not is_library_import():

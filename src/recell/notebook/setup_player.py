@@ -9,6 +9,7 @@ from recell.notebook.accessors import import_on_access
 from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.library_patches import apply_patch
 from recell.notebook.library_tracker import EpochListener, LibraryTracker
+from recell.notebook.process_settings import ProcessSettings
 from recell.notebook.records import SetupAction
 from recell.notebook.state import Origin, State
 from recell.tracing.library_state.packages import get_package, is_audited
@@ -26,12 +27,14 @@ class SetupPlayer:
         self,
         libraries: LibraryTracker,
         imports: DeferredImports,
+        process_settings: ProcessSettings,
         namespace: dict[str, Any],
         repeat_statement: Callable[[SetupAction], None],
         replay_cell: Callable[[Origin, str], None],
     ) -> None:
         self._libraries, self._imports, self._namespace = libraries, imports, namespace
         self._repeat_statement, self._replay_cell = repeat_statement, replay_cell
+        self._process_settings = process_settings
         self._applied: tuple[SetupAction, ...] = ()
         self._deferred = collections.deque[tuple[SetupAction, Origin]]()
         self._is_replaying = False
@@ -81,7 +84,11 @@ class SetupPlayer:
         if action.module:
             if action.module not in sys.modules and not is_audited(get_package(action.module)):
                 self.complete_replays()
-            self._imports.add_import(action.module)
+            # A library may keep what it reads at import, so the import needs the variables of its own time.
+            settings = origin.state.settings | dict(action.environment)
+            with self._process_settings.use_variables(settings) as is_different:
+                self._imports.add_import(action.module)
+                self._imports.complete_imports([action.module] if is_different else [])
             return
         self._libraries.watch_modules(action.packages)
         if action.replay_id:

@@ -19,8 +19,9 @@ from recell.notebook.library_tracker import LibraryTracker
 from recell.notebook.live_variables import LiveVariables
 from recell.notebook.local_modules import hash_local_module, parse_local_module
 from recell.notebook.packed_values import pack_values
-from recell.notebook.process_settings import may_contain_secret
+from recell.notebook.process_settings import encode_variables, may_contain_secret
 from recell.notebook.records import SetupAction
+from recell.notebook.replaced_variables import ReplacedVariable, describe_replacement
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupClassifier, SetupScope
 from recell.tracing.library_state.packages import (
     ENGINE_PACKAGES,
@@ -62,6 +63,7 @@ class SetupRecorder:
         self.actions: list[SetupAction] = []
         self.settings: dict[str, bytes] = {}
         self.statements: list[ast.stmt] = []
+        self.replaced_variables: dict[ReplacedVariable, None] = {}
         self.holder_keys: set[str] = set()
         self.volatile_reasons: list[str] = []
         self._variables = variables
@@ -82,8 +84,15 @@ class SetupRecorder:
     def record_imports(self, module_names: Iterable[str]) -> None:
         """Add those of `module_names` that are imported by now."""
         for name in module_names:
-            if name in sys.modules and name != "__main__" and SetupAction(name) not in self.actions:
-                self.actions.append(SetupAction(name))
+            is_recorded = any(action.module == name and not action.accessors for action in self.actions)
+            if name in sys.modules and name != "__main__" and not is_recorded:
+                assigned_names = sorted({variable.name for variable in self.replaced_variables})
+                self.actions.append(SetupAction(name, environment=encode_variables(assigned_names)))
+
+    def record_assignment(self, name: str) -> None:
+        """Is called before the cell sets or deletes the environment variable `name`."""
+        imports = (action.module for action in (*self._variables.state.setup, *self.actions))
+        self.replaced_variables[describe_replacement(name, imports)] = None
 
     def record_accessors(self, module_name: str, accessors: list[str]) -> None:
         self.actions.append(SetupAction(module_name, accessors=tuple(sorted(accessors))))
@@ -154,7 +163,7 @@ class SetupRecorder:
             self._replayed_packages.update(packages)
         else:
             self.actions.append(SetupAction("", "", *patch, self._epoch, packages))
-        self._extend_library_digests(packages, patch.packed if patch else os.urandom(DIGEST_SIZE))
+        self.extend_library_digests(packages, patch.packed if patch else os.urandom(DIGEST_SIZE))
 
     def commit_import(self, module_name: str, changes: list[Change]) -> None:
         if is_local_module(module_name):
@@ -177,7 +186,7 @@ class SetupRecorder:
             for package in called_packages
             if self._libraries.watch.is_opaque(package) or is_opaque(package)
         } | (called_modules & {"ctypes"})
-        self._extend_library_digests(opaque_packages, os.urandom(DIGEST_SIZE))
+        self.extend_library_digests(opaque_packages, os.urandom(DIGEST_SIZE))
         if has_unsaved_values:  # A patch would hold copies of what they share with a library.
             patched_packages = (item.packages for item in self.actions if not item.statement)
             self._replayed_packages |= called_packages & set().union(*patched_packages)
@@ -217,7 +226,7 @@ class SetupRecorder:
                 identity = (patch.packed,)
             else:
                 self._input_dependent_settings.update(map(get_library_setting, packages))
-        self._extend_library_digests(packages, *identity)
+        self.extend_library_digests(packages, *identity)
         self._commit_to_history(changes, epoch)
 
     def _commit_to_history(self, changes: list[Change], epoch: bytes) -> None:
@@ -225,7 +234,7 @@ class SetupRecorder:
         history.commit_changes(changes, epoch)
         self.holder_keys.update(map(get_holder_key, history.list_enclosing_addresses(changes)))
 
-    def _extend_library_digests(self, packages: Iterable[str], *parts: bytes) -> None:
+    def extend_library_digests(self, packages: Iterable[str], *parts: bytes) -> None:
         for setting in set(map(get_library_setting, packages)):
             self._extend_digest(setting, *parts)
 

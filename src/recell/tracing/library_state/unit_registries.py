@@ -33,14 +33,15 @@ def _list_settings(registry: Any) -> Items:
     names = [name for group in registry._units_casei.values() for name in group]
     return {
         **{name: value for name, value in fields.items() if type(value) in _PLAIN_TYPES},
-        "units": tuple(
-            (name, getattr(units[name].converter, "scale", None), hash(units[name].reference))
-            for name in names
-        ),
+        "units": hash(tuple(map(_describe_unit, names, map(units.get, names)))),
         "names": (*registry._prefixes, *registry._dimensions, *registry._contexts),
         "active contexts": tuple(context.name for context in registry._active_ctx.contexts),
         "preprocessor count": len(registry.preprocessors),
     }
+
+
+def _describe_unit(name: str, definition: Any) -> tuple[object, ...]:
+    return name, definition.reference, *vars(definition.converter).values()
 
 
 UNIT_REGISTRY = Accessor(_read_registry, is_computed=True)

@@ -146,6 +146,7 @@ class TaskRecord(msgspec.Struct, array_like=True, gc=False):
 
 class Started(_Message):
     process_id: int
+    loaded_modules: frozenset[str]
 
 
 class BatchFinished(_Message):

@@ -7,7 +7,12 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 # Serializing an instance adds the first to its class, and a warning adds the second to its module.
-_CACHE_NAMES = ("__slotnames__", "__warningregistry__")
+_CACHE_NAMES = (
+    "__slotnames__",
+    "__warningregistry__",
+    "__pc",
+    "__pac",
+)  # The last are pyarrow's lazy imports.
 # `ma_version_tag` of PEP 509 follows the object header and `ma_used`. Python 3.14 removed it.
 _VERSION_OFFSET = object.__basicsize__ + ctypes.sizeof(ctypes.c_ssize_t)
 

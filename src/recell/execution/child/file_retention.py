@@ -10,6 +10,7 @@ import os
 import stat
 import sys
 from collections.abc import Set
+from typing import Any
 
 from recell.execution.child.channel import CONTENT_FILE_SUFFIX
 from recell.formats.trace import ObservationKind
@@ -24,7 +25,7 @@ NON_CACHING_PACKAGES = frozenset(
     pathlib pickle posix posixpath random re shutil statistics string struct subprocess tarfile tempfile
     textwrap time tomllib types typing uuid warnings zipfile zlib importlib mmap
     bottleneck cftime cytoolz dask h5netcdf h5py netCDF4 numcodecs numpy pandas pyarrow recell scipy tlz toolz
-    xarray zarr msgspec
+    xarray zarr msgspec dateutil fsspec
     """.split()  # noqa: SIM905
 )
 # pandas, Zarr and Dask open paths through fsspec, which caches its archive and reference file systems.
@@ -63,12 +64,19 @@ def _is_mapped_input(descriptor: int) -> bool:
     return sys.platform == "linux" and os.readlink(f"/dev/fd/{descriptor}").endswith(CONTENT_FILE_SUFFIX)
 
 
+def _has_caching_instance(cls: Any) -> bool:
+    """Return whether fsspec keeps an instance of `cls` or a subclass, other than the local file system."""
+    is_local = cls.__module__ == "fsspec.implementations.local"
+    return bool(cls._cache and not is_local) or any(map(_has_caching_instance, cls.__subclasses__()))
+
+
 def release_files(log: AccessLog, modules: Set[str], initial_files: OpenFiles) -> bool:
     """Close the cached handles of a task that used `modules`. Return whether no file data can remain."""
     if not NON_CACHING_PACKAGES.issuperset(name.partition(".")[0] for name in modules if name in sys.modules):
         return False
-    if (fsspec := sys.modules.get("fsspec")) and not _NON_CACHING_FSSPEC_PROTOCOLS.issuperset(
-        fsspec.registry
+    if (fsspec := sys.modules.get("fsspec")) and (
+        not _NON_CACHING_FSSPEC_PROTOCOLS.issuperset(fsspec.registry)
+        or _has_caching_instance(fsspec.AbstractFileSystem)
     ):
         return False
     if log.connections or any(note.kind in (NoteKind.URL, NoteKind.URL_LISTING) for note in log.notes):
@@ -79,7 +87,8 @@ def release_files(log: AccessLog, modules: Set[str], initial_files: OpenFiles) -
         return False
     if file_manager := sys.modules.get("xarray.backends.file_manager"):
         # Closing a file that the task left open for writing would change an output that is being saved.
-        if file_manager.FILE_CACHE and (log.writes or log.opened_for_update):
+        modes = {key[2] for key in list(file_manager.FILE_CACHE)}
+        if modes - {"r"} and (log.writes or log.opened_for_update):
             return False
         while file_manager.FILE_CACHE:
             file_manager.FILE_CACHE.popitem()[1].close()

@@ -77,7 +77,7 @@ class TaskLoop:
         set_process_store_factory(lambda: self._store)
 
     def serve_batches(self) -> None:
-        self._store.send_message(channel.Started(os.getpid()))
+        self._store.send_message(channel.Started(os.getpid(), frozenset(sys.modules)))
         while self._is_reusable:
             batch = _BATCH_DECODER.decode(channel.receive_message(self._connection))
             self._contents = batch.contents

@@ -70,7 +70,7 @@ class ProcessPool:
         while self._idle:
             process = next((idle for idle in self._idle if idle.group_id == group_id), self._idle[0])
             self._idle.remove(process)
-            if process.is_reusable and required <= process.preloaded_modules:
+            if process.is_reusable and required - process.loaded_modules <= process.preloaded_modules:
                 return process
             process.close()
         return self._fork_process()

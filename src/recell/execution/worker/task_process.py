@@ -42,6 +42,7 @@ class TaskProcess:
 
     def __init__(self, fork_client: ForkClient) -> None:
         self.preloaded_modules = fork_client.modules
+        self.loaded_modules: frozenset[str] = frozenset()
         self.imported_modules: list[str] = []
         self.setup_duration = 0.0
         self.outdated_variables: list[str] = []
@@ -161,7 +162,7 @@ class TaskProcess:
 
     async def _handle_message(self, message: channel.ProcessMessage) -> None:
         if isinstance(message, channel.Started):
-            self._process_id = message.process_id
+            self._process_id, self.loaded_modules = message.process_id, message.loaded_modules
             self._set_idle()
         elif isinstance(message, channel.BatchFinished):
             self.is_reusable &= not message.is_exiting

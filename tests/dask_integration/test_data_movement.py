@@ -113,3 +113,16 @@ def test_chain_of_user_functions_runs_on_one_worker(create_cluster, tmp_path):
     print(len(set(pair.compute()[1])))
     """
     assert run_script(project, source)[0] == "1"
+
+
+@pytest.mark.parametrize("uses_flox", [False, True])
+def test_grouped_and_weighted_reductions_save_under_a_tenth_of_their_input(session, source, uses_flox):
+    if uses_flox:
+        pytest.importorskip("flox")
+    array = xr.DataArray(da.from_zarr(source), {"dim_0": np.arange(SHAPE[0]) % 2}, ["dim_0", "lat", "lon"])
+    weights = xr.DataArray(np.linspace(0, 1, SHAPE[1]), dims="lat")
+    with xr.set_options(use_flox=uses_flox):
+        results = [array.groupby("dim_0").std(...), array.weighted(weights).mean(["lat", "lon"])]
+    for result in results:
+        assert measure_saved_size(session, result) < source.nbytes / 10
+        xr.testing.assert_identical(result.compute(), result.compute(scheduler="sync"))

@@ -92,9 +92,12 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
     Profile(Kind.INEXACT): {
         "dask": """_chunk_sum _cumsum_merge _gradient_kernel _nanargmax _nanargmin _nanmax_skip _nanmin_skip
             _sqrt arange arg_agg arg_chunk arg_combine chunk_max chunk_min linspace mean_agg moment_agg
-            nanarg_agg nannumel numel safe_sqrt""",
+            nanarg_agg nannumel numel safe_sqrt _prefixscan_combine _prefixscan_first""",
         "numpy": """amax amin argmax argmin conjugate cumsum deg2rad degrees fmax fmin max min nancumsum
             nanmax nanmin nanprod nansum prod rad2deg radians sum""",
+        "flox": """_aggregate _expand_dims _extract_result _finalize_scan _grouped_combine _simple_combine
+            _var_combine _zip _zip_index identity reindex_intermediates scan_binary_op var_chunk""",
+        "xarray": "_dtype_push _fill_with_last_one nanlast",
     },
     Profile(Kind.INEXACT, size_factor=3): {"dask": "mean_chunk mean_combine moment_chunk moment_combine"},
     Profile(Kind.INEXACT, 4): {
@@ -104,6 +107,9 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
             power remainder sin sinh tan tanh""",
     },
     Profile(Kind.INEXACT, 16): {"dask": "_block_hist"},
+    # xarray's `groupby` and `resample` use flox if it is installed. `_reduce_blockwise` may sort.
+    Profile(Kind.INEXACT, 8): {"flox": "chunk_argreduce chunk_reduce chunk_scan grouped_reduce"},
+    Profile(Kind.INEXACT, 24): {"flox": "_reduce_blockwise"},
     Profile(Kind.EXACT, 4, is_reader=True): {"dask": "decode file_to_blocks read_block_from_file"},
     # Dataframe steps count as inexact, so the input of a user function is saved, not parsed twice.
     Profile(Kind.INEXACT, 8, is_reader=True): {
@@ -157,7 +163,8 @@ def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
     for value in callables:
         package, type_name = get_package(type(value)), type(value).__name__
         if type(value) is functools.partial or (package in ("toolz", "cytoolz") and type_name == "curry"):
-            yield from iterate_function_names([value.func, *value.args, *value.keywords.values()])
+            for argument in (value.func, *value.args, *value.keywords.values()):
+                yield from iterate_function_names(argument if type(argument) is tuple else [argument])
         elif package in ("toolz", "cytoolz") and type_name == "Compose":
             yield from iterate_function_names([value.first, *value.funcs])
         elif (package, type_name) == ("dask", "methodcaller"):

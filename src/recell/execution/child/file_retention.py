@@ -25,7 +25,7 @@ NON_CACHING_PACKAGES = frozenset(
     pathlib pickle posix posixpath random re shutil statistics string struct subprocess tarfile tempfile
     textwrap time tomllib types typing uuid warnings zipfile zlib importlib mmap
     bottleneck cftime cytoolz dask h5netcdf h5py netCDF4 numcodecs numpy pandas pyarrow recell scipy tlz toolz
-    xarray zarr msgspec dateutil fsspec
+    xarray zarr msgspec dateutil fsspec flox numpy_groupies numbagg numba llvmlite
     """.split()  # noqa: SIM905
 )
 # pandas, Zarr and Dask open paths through fsspec, which caches its archive and reference file systems.

@@ -22,6 +22,7 @@ from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import TaskLoop
 from recell.formats.frame_stack import call_with_large_stack
+from recell.formats.memory import retain_freed_buffers
 from recell.tracing.library_state.packages import get_package
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
@@ -51,6 +52,7 @@ class ForkServer:
         # A batch system signals every process of a job, but a draining worker lets its tasks finish.
         signal.signal(signal.SIGTERM, _ignore_signal)
         signal.siginterrupt(signal.SIGTERM, False)
+        retain_freed_buffers()
         install_hooks()
         cache_library_states()
 

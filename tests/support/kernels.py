@@ -35,7 +35,7 @@ class Execution:
 
     @property
     def status_text(self) -> str:
-        return self.status_lines[-1]["data"]["text/plain"]
+        return self.status_lines[-1]["data"]["text/plain"] if self.status_lines else ""
 
 
 class Kernel:

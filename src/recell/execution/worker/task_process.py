@@ -16,11 +16,14 @@ from recell.execution.child.output import read_output
 from recell.execution.messages import Failure
 from recell.execution.protocol import MAX_LEASE_SIZE, GroupId, TaskFailure, TaskId
 from recell.execution.worker.fork_client import ForkClient
+from recell.rpc.background import BackgroundTasks
 
 _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
 _RECORD_DECODER = msgspec.msgpack.Decoder(channel.TaskRecord)
 _MAX_RETAINED_SPOOL_SIZE = 8 * 1024 * 1024
 _STREAM_BUFFER_SIZE = 8 * 1024 * 1024
+# A reader outlives the handle of a closed process, and the event loop references it only weakly.
+_reader_tasks = BackgroundTasks()
 
 
 class BatchListener(Protocol):
@@ -65,7 +68,7 @@ class TaskProcess:
         self._number, self._exit = fork_client.fork_process(descriptors)
         self._update_task = asyncio.create_task(self._serve_update_gate(updates))
         self._update_task.add_done_callback(lambda _: updates.close())
-        self._reader_task = asyncio.create_task(self._read_messages(connection))
+        _reader_tasks.start_task(self._read_messages(connection))
 
     def start_batch(self, group_id: GroupId, batch: channel.RunBatch, listener: BatchListener) -> None:
         """Requires an idle, reusable process whose records have all been read."""

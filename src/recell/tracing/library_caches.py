@@ -78,7 +78,9 @@ class LibraryCaches:
         return miss_count != previous_count and not is_audited(package)
 
     def _record_open(self, path: Any, frame: FrameType | None) -> None:
-        packages = self._packages_by_path.setdefault(os.path.normpath(make_absolute(path)), set())
+        if (path := os.path.normpath(make_absolute(path))).endswith(".dist-info/entry_points.txt"):
+            return  # A search for plugins opens hundreds of these, and is observed as a whole.
+        packages = self._packages_by_path.setdefault(path, set())
         while frame and is_library_code(frame.f_code):
             package = str(frame.f_globals.get("__name__")).partition(".")[0]
             if package not in _NON_CACHING_PACKAGES:

@@ -5,6 +5,7 @@ Unfiltered, every import would depend on the listing of the notebook's directory
 
 import contextlib
 import functools
+import io
 import os
 import posix
 import sys
@@ -15,7 +16,7 @@ from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.paths import NOTEBOOK_ROOT
 from recell.tracing.scope import add_note, is_recording, resume_tracing, state
-from recell.tracing.seccomp.untraced_status import get_untraced_status
+from recell.tracing.seccomp.syscalls import UNTRACED_DESCRIPTOR
 
 _IMPORT_MODULES = frozenset(
     {
@@ -29,6 +30,7 @@ def install_import_hooks() -> None:
     wrap_function("importlib.machinery", "FileFinder.find_spec", _find_module)
     wrap_function("importlib.machinery", "SourceFileLoader.get_code", _load_code)
     wrap_function("importlib.machinery", "SourceFileLoader.exec_module", _execute_module)
+    wrap_function("importlib.machinery", "SourceFileLoader.get_data", _read_module_file)
     wrap_function("zipimport", "zipimporter.__init__", call_untraced)
     for module_name in ("importlib.metadata", "importlib_metadata"):
         wrap_function(module_name, "FastPath.search", call_untraced)
@@ -43,7 +45,15 @@ def install_import_hooks() -> None:
 
 def _get_module_status(path: str) -> object:
     """A local module may be a staged file, which only the supervisor finds."""
-    return get_untraced_status(path) if f"{path}/".startswith(get_library_prefixes()) else posix.stat(path)
+    return posix.stat(path, dir_fd=None if _is_local(path) else UNTRACED_DESCRIPTOR)
+
+
+def _read_module_file(original: Function, loader: Any, path: str) -> Any:
+    """A library's bytecode is never an input, so reading it need not wait for the supervisor."""
+    if not str(path).endswith(".pyc") or _is_local(path):
+        return original(loader, path)
+    with io.FileIO(posix.open(path, os.O_RDONLY, dir_fd=UNTRACED_DESCRIPTOR)) as file:
+        return file.readall()
 
 
 def _find_module(original: Function, finder: Any, name: str, target: Any = None) -> Any:

@@ -55,6 +55,7 @@ def _get_variable(original: Function, environ: Any, key: Any) -> Any:
                 add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, name)
         if (
             name != "_"
+            and Note(NoteKind.VARIABLE, name) not in state.sent_notes
             and is_recording()
             and (is_user_call(_MAPPING_MODULES) or (is_setting and not is_library_import()))
         ):

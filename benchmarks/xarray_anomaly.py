@@ -2,7 +2,8 @@
 
 Each run is a new process and each repeat has new data. Times cover opening the files and computing; they
 exclude the start of either cluster and imports, in workers too. `notebook_edit` is instead the whole
-`recell run` command for the same analysis as a notebook. Every recell answer is compared with Dask's.
+`recell run` command for the same analysis as a notebook. `open_s` and `build_s` are xarray's own
+work, and `compute_s` is the scheduler's. Every recell answer is compared with Dask's.
 """
 
 import argparse
@@ -61,11 +62,14 @@ start = time.perf_counter()
 temperature = xr.open_mfdataset("*.nc").tas
 opened = time.perf_counter()
 {workload}
+built = time.perf_counter()
 values = result.values
 end = time.perf_counter()
 print(json.dumps(dict(
     total_s=end - start,
-    compute_s=end - opened,
+    open_s=opened - start,
+    build_s=built - opened,
+    compute_s=end - built,
     answer=hashlib.sha256(values.tobytes()).hexdigest(),
     task_count=len(dask.array.optimize(result.data.dask, result.data.__dask_keys__())),
 )))
@@ -139,7 +143,7 @@ def run_workload(name: str, scratch_directory: Path, arguments: argparse.Namespa
                 reports[tool] = json.loads(
                     run_timed([sys.executable, "-c", script], environment, data_directory)[1]
                 )
-                for field in ("total_s", "compute_s"):
+                for field in ("total_s", "open_s", "build_s", "compute_s"):
                     samples[phase][f"{tool}_{field}"].append(reports[tool][field])
             check_equal(f"{name} {phase}", reports["recell"]["answer"], reports["dask"]["answer"])
             samples[phase]["stored_fraction_per_copy"].append(

@@ -82,6 +82,8 @@ class ConstantTable:
         packages = _get_packages(findings.modules)
         if "partd" in packages:
             raise SerializationError("a disk-based shuffle needs one machine; select the 'tasks' method")
+        if "fsspec.implementations.memory" in findings.modules:
+            raise SerializationError("memory:// files exist only in this process")
         if not findings.unfamiliar_types <= self._verified_types:
             verify_loadable(encoder)
             self._verified_types |= findings.unfamiliar_types

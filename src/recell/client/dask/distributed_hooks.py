@@ -11,6 +11,7 @@ from typing import Any
 
 from recell.client.dask.attached_client import AttachedClient
 from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster
+from recell.client.dask.local_semantics import set_has_client
 from recell.client.dask.waiting import AsCompleted, find_futures, wait_for_futures
 from recell.client.session import get_session
 from recell.tracing.scope import mark_volatile
@@ -72,6 +73,7 @@ def _create_client(address: Any = None, *arguments: Any, **options: Any) -> Atta
     is_local = address is None or address == SCHEDULER_ADDRESS or isinstance(address, AttachedCluster)
     if is_local and not options.get("asynchronous"):
         get_session().notify("Client() is attached to the recell cluster; its worker options are ignored")
+        set_has_client(True)
         return AttachedClient()
     get_session().notify(
         "this Client uses another Dask scheduler, so cells that use it run every time. "

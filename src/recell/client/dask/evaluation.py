@@ -8,9 +8,10 @@ from dask.core import flatten
 from recell.client.dask.costs import Kind
 from recell.client.dask.futures import Future, load_persisted_block
 from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key, translate_graph
+from recell.client.dask.local_semantics import find_mutating_calls, has_client
 from recell.client.dask.local_steps import evaluate_nodes
 from recell.client.dask.submission import Submission, report_local_fallback
-from recell.client.refs import Ref
+from recell.client.refs import Ref, RefList
 from recell.formats.errors import SerializationError
 
 
@@ -24,9 +25,12 @@ def submit_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Ref | Any]:
 
 def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
     """Return the graph entry that stands for each of `keys` in a persisted collection."""
+    results = submit_keys(dask_graph, keys)
+    if not has_client():
+        RefList(result for result in results if isinstance(result, Ref)).get_contents()
     return [
         PersistedTask(key, load_persisted_block, Future(result, key)) if isinstance(result, Ref) else result
-        for key, result in zip(keys, submit_keys(dask_graph, keys), strict=True)
+        for key, result in zip(keys, results, strict=True)
     ]
 
 
@@ -39,19 +43,24 @@ def compute_keys(dask_graph: Any, keys: Any) -> Any:
     while True:
         submission = Submission(graph)
         try:
-            values = evaluate_nodes(graph, submission.results, graph.outputs)
-            return _nest_values(keys, map(values.__getitem__, graph.outputs))
+            local_nodes = [] if has_client() else find_mutating_calls(submission.list_opaque_calls())
+            if not local_nodes:
+                values = evaluate_nodes(graph, submission.results, graph.outputs)
+                return _nest_values(keys, map(values.__getitem__, graph.outputs))
+            report_local_fallback(
+                "a function that returns None may be meant to mutate this process's objects"
+            )
         except SerializationError as error:
             # A value that cannot leave its process, such as an open file, is produced and used here.
-            if not (failed_nodes := submission.find_unserializable_nodes()):
+            if not (local_nodes := submission.find_unserializable_nodes()):
                 submission.cancel_tasks()
                 raise
             report_local_fallback(error)
-            for node in failed_nodes:
-                node.kind = Kind.LOCAL
         except BaseException:
             submission.cancel_tasks()
             raise
+        for node in local_nodes:
+            node.kind = Kind.LOCAL
 
 
 def _nest_values(keys: Any, values: Iterator[Any]) -> Any:

@@ -18,7 +18,7 @@ class Scheduler:
         return compute_keys(dask_graph, keys)
 
     def persist(self, collections: Sequence[Any], **options: Any) -> tuple[Any, ...]:
-        """Start computing `collections`, and return at once equivalent ones that are backed by Refs."""
+        """Return `collections` backed by Refs: at once if a Client is open, or else once they are saved."""
         from dask.base import persist
 
         from recell.client.dask.evaluation import persist_keys

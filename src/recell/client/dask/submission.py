@@ -23,8 +23,8 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import SerializationError
 
 
-def report_local_fallback(error: Exception) -> None:
-    get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {error}")
+def report_local_fallback(reason: object) -> None:
+    get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {reason}")
 
 
 def _is_task_step(node: Node) -> bool:
@@ -63,6 +63,9 @@ class Submission:
 
     def cancel_tasks(self) -> None:
         RefList(self._refs.values()).cancel()
+
+    def list_opaque_calls(self) -> dict[Node, Ref]:
+        return {stage.root: self._refs[stage] for stage in self._stages if stage.root.kind is Kind.OPAQUE}
 
     def find_unserializable_nodes(self) -> list[Node]:
         """Wait for every task. Return the nodes with a result or an input that cannot be transferred."""

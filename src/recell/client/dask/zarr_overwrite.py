@@ -20,6 +20,7 @@ def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
         store = bound.get("store")
         root = store if isinstance(store, str | os.PathLike) else getattr(store, "root", None)
         if bound.get("mode") == "w" and root is not None:
+            _wait_for_dask_tasks()
             for source in _iterate_source_paths(dataset):
                 if source.is_relative_to(Path(root, (bound.get("group") or "").strip("/")).resolve()):
                     raise ValueError(
@@ -29,6 +30,16 @@ def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
         return to_zarr(dataset, *arguments, **options)
 
     return write_dataset
+
+
+def _wait_for_dask_tasks() -> None:
+    """The tasks of a persisted collection may still be reading the store."""
+    from recell.client.refs import RefList
+    from recell.client.session import get_session
+
+    for batch in list(get_session().evaluator.pending_batches):
+        if batch.name.startswith("dask:"):
+            RefList.from_column(batch).wait()
 
 
 def _iterate_source_paths(dataset: Any) -> Iterator[Path]:

@@ -48,6 +48,19 @@ def install_library_hooks() -> None:
     wrap_function("dask.bytes.core", "read_bytes", _read_with_paths)
     wrap_function("dask.bag.text", "file_to_blocks", _read_with_paths)
     wrap_permanently("numba.core.compiler", "compile_extra", _compile_with_numba)
+    for name in (
+        "_open",
+        "cat_file",
+        "cp_file",
+        "exists",
+        "info",
+        "ls",
+        "mkdir",
+        "pipe_file",
+        "rm",
+        "rm_file",
+    ):
+        wrap_function("fsspec.implementations.memory", f"MemoryFileSystem.{name}", _use_memory_file)
     wrap_function("subprocess", "Popen.__init__", _start_program)
     wrap_function(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
@@ -96,6 +109,11 @@ def _read_with_paths(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     """With `include_path`, the absolute paths that fsspec derives become part of the data."""
     if kwargs.get("include_path") or (args and args[0] is True):
         add_note(NoteKind.LOCATION)
+    return original(*args, **kwargs)
+
+
+def _use_memory_file(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    mark_volatile("used a memory:// file, which exists only in its process")
     return original(*args, **kwargs)
 
 

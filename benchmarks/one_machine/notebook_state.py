@@ -42,6 +42,7 @@ def build_cells(state_size: int) -> list[str]:
 
 def measure_notebook_state(root: Path, tools: list[str], state_size: int) -> Iterator[tuple[str, float]]:
     cells = build_cells(state_size)
+    _run_python(root, *cells)  # A virtual machine is slow to provide memory that it has never touched.
     plain_seconds, expected = _run_python(root, *cells, "print(answer)")
     if "recell" in tools:
         command = [*RECELL_COMMAND, "run", "state.ipynb", "--name", "benchmark/state"]

@@ -12,7 +12,7 @@ from recell.fingerprint.definitions import assign_token, resolve_token
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.function_caches import list_cache_entries, set_cache_entries
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module
-from recell.fingerprint.registry import Reduction, Reference, Sharing, register_reducer
+from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
 from recell.fingerprint.scopes import (
     capture_references,
     get_scope,
@@ -124,11 +124,7 @@ def _reduce_cached_function(wrapper: Any, encoder: Encoder) -> Reduction | Refer
     if reference := reduce_importable(wrapper, encoder):
         return reference
     function, parameters, entries = wrapper.__wrapped__, wrapper.cache_parameters(), []
-    if (
-        (namespace := encoder.context.namespace) is not None
-        and not encoder.is_building_class
-        and (entries := list_cache_entries(wrapper))
-    ):
+    if (namespace := encoder.context.namespace) is not None and (entries := list_cache_entries(wrapper)):
         values = (dict.get(namespace, name, wrapper) for name in analyze_code(function.__code__).global_names)
         if not function.__closure__ and all(
             item is wrapper or type(item) is types.ModuleType for item in values
@@ -142,9 +138,9 @@ def _reduce_cached_function(wrapper: Any, encoder: Encoder) -> Reduction | Refer
                 else entries
             )
     arguments = (function, parameters["maxsize"], parameters["typed"])
-    return Reduction(
-        create_cached_function, arguments, tuple(entries) or None, state_setter=set_cache_entries
-    )
+    if entries:  # They may hold instances of a class that is still being built.
+        encoder.defer_statement(id(wrapper), make_call(set_cache_entries, wrapper, tuple(entries)))
+    return Reduction(create_cached_function, arguments)
 
 
 def create_cached_function(function: Callable[..., Any], max_size: int | None, is_typed: bool) -> Any:

@@ -74,6 +74,8 @@ class AccessTracker:
 
     def handle_write(self, name: str) -> None:
         if name not in self.writes:
+            if name not in self.reads:
+                self._variables.release_value(name)
             self.writes.add(name)
             self._accessed.add(name)
         else:

@@ -78,7 +78,7 @@ class CellExecution:
         loaded_names, bound_names = source.predict_names()
         predicted_names = state.find_global_closure(loaded_names - bound_names, bound_names)
         state.wait_until_saved(predicted_names)
-        runtime.variables.load_variables(predicted_names)
+        runtime.variables.load_variables(predicted_names | state.list_library_classes())
         runtime.process_settings.take_snapshot()
         runtime.assigned_environment.clear()
         runtime.modules.record_initial_data()
@@ -109,6 +109,8 @@ class CellExecution:
             self._runtime.libraries.watch_modules(["IPython"])
         if not {"__import__", "import_module"}.isdisjoint(self.tracker.reads | self.tracker.attributes):
             self._runtime.libraries.watch_modules(["sys"])
+        if self._runtime.libraries.has_used_unaudited_package():
+            self.tracker.read_variables(self._state.list_library_classes())
         self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
 
     def has_accessed_state(self) -> bool:

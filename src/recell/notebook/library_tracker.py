@@ -91,6 +91,9 @@ class LibraryTracker:
         else:
             self.watch.add_packages()  # Another thread may have imported modules.
 
+    def has_used_unaudited_package(self) -> bool:
+        return not all(map(is_audited, self._used_packages))
+
     def find_reachable_packages(self, module_names: Iterable[str]) -> set[str]:
         """Return the packages of `module_names`, and the loaded ones that they use or reference."""
         reached, pending = set[str](), set(map(get_package, module_names))
@@ -123,10 +126,10 @@ class LibraryTracker:
     def stop_listening(self, commits_changes: bool) -> None:
         listener, packages = self._listener, self._used_packages
         self._listener, self._used_packages, self._module_count = None, set(), len(sys.modules)
-        if commits_changes and listener is not None:
+        if commits_changes and packages and listener is not None:
             is_confined = packages <= SELF_CONTAINED_PACKAGES and packages.isdisjoint(_REFLECTIVE_PACKAGES)
             with suspend_tracing():
-                listener.commit_changes(packages if is_confined else None)
+                listener.commit_changes({*packages, "IPython"} if is_confined else None)
 
     @contextlib.contextmanager
     def use_listener(self, listener: ChangeListener | None) -> Iterator[None]:
@@ -212,7 +215,9 @@ class LibraryTracker:
             return
         is_direct = importer == "recell" or is_user_module(importer)
         is_watched = is_direct or not is_audited(importer)
-        can_patch = package not in SELF_CONTAINED_PACKAGES and (is_direct or name == package)
+        can_patch = package not in SELF_CONTAINED_PACKAGES and (
+            is_direct or name == package or not is_audited(package)
+        )
         is_separate = can_patch or is_package or (is_direct and importer != "recell")
         if is_separate:
             self._commit_changes()

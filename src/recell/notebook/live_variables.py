@@ -102,6 +102,14 @@ class LiveVariables:
         for binding in bindings:
             self._values.pop(binding, None)
 
+    def release_value(self, name: str) -> None:
+        """Drop the earlier value of `name`, which a cell is replacing unread, so that it can be finalized."""
+        if (binding := self.state.bindings.get(name)) and name in (members := self._values.get(binding, {})):
+            if issubclass(type(members[name]), type):
+                return
+            del members[name]
+            self.indexes.add_variable(binding, name, [])
+
     def is_loaded(self, binding: Binding) -> bool:
         return binding in self._values
 

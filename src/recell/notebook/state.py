@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from recell.formats.digest import hash_parts
 from recell.notebook.records import CellRecord, Group, IndexLink, SetupAction, Variable, get_owner_module
+from recell.tracing.library_state.packages import is_audited
 
 
 @dataclass(eq=False)
@@ -119,6 +120,12 @@ class State:
         """Return the saved variables whose contents may include the attributes of the class `class_name`."""
         variables = self.get_variables().items()
         return sorted(name for name, item in variables if class_name in item.global_names and not item.error)
+
+    def list_library_classes(self) -> set[str]:
+        """Return the variables with a class that an unaudited library holds, and can use without its name."""
+        actions = (action for action in self.setup if not all(map(is_audited, action.packages)))
+        names = {name for action in actions for name in action.global_names}
+        return {name for name in names if (item := self.get_variable(name)) and name in item.global_names}
 
     def list_index_holders(self, name: str, position: int) -> list[tuple[str, int]]:
         """Return each variable and position that has the same index as `name` has at `position`."""

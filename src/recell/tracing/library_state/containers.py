@@ -23,6 +23,7 @@ ATTRIBUTES_KEY = "\0__dict__"
 _SEQUENCE_TYPES = (list, tuple, set, collections.deque)
 _FIELD_NAMES: dict[type, tuple[str, ...]] = {
     types.FunctionType: ("__defaults__", "__kwdefaults__", "__closure__", "__dict__", "__code__"),
+    types.BuiltinMethodType: ("__self__",),
     types.CellType: ("cell_contents",),
     types.MethodType: ("__self__", "__func__"),
 }

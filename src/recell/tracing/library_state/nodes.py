@@ -71,6 +71,7 @@ _SETTING_NAMES = {
 }
 
 _get_class_module = vars(type)["__module__"].__get__
+_get_class_bases = vars(type)["__mro__"].__get__
 _is_metaclass = vars(type)["__subclasscheck__"].__get__(type)
 
 
@@ -178,7 +179,10 @@ def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
     if parent.accessor is NAMESPACE and key in _BOOKKEEPING_NAMES:
         return None
     if cls is types.FunctionType:
-        return containers.FIELDS if find_defining_package(value) == parent.package else None
+        is_held = "<" in value.__qualname__ or find_defining_package(value) in (parent.package, "__main__")
+        return containers.FIELDS if is_held else None
+    if cls is types.BuiltinMethodType:
+        return containers.FIELDS if type(value.__self__) in (dict, list, set, collections.deque) else None
     if (cls is tuple and ATOM_TYPES.issuperset(map(type, value))) or (
         issubclass(cls, dict) and dict.__contains__(value, "__builtins__")
     ):
@@ -231,7 +235,7 @@ def _is_own_class(cls: type, package: str) -> bool:
     return (
         not cls.__flags__ & _IMMUTABLE_TYPE_FLAG
         and _get_class_package(cls) == package
-        and not issubclass(type(cls), enum.EnumType)
+        and enum.Flag not in _get_class_bases(cls)  # It caches combinations.
     )
 
 
@@ -246,9 +250,10 @@ def _get_class_package(cls: type) -> str:
 @functools.cache
 def _find_accessor(cls: type) -> Accessor | None:
     package = _get_class_package(cls)
-    if issubclass(cls, enum.Enum | types.ModuleType | BaseException):
+    if issubclass(cls, enum.Flag | types.ModuleType | BaseException):
         return None
-    if not is_audited(package) or package in ("builtins", "collections"):
+    is_searched = package == "__main__" or not is_audited(package)
+    if is_searched or package in ("builtins", "collections"):
         if issubclass(cls, dict):
             return containers.MAPPING
         if issubclass(cls, list | tuple | set | collections.deque):
@@ -256,7 +261,7 @@ def _find_accessor(cls: type) -> Accessor | None:
     for base in cls.__mro__:
         if accessor := _AUDITED_ACCESSORS.get(f"{_get_class_package(base)}.{base.__name__}"):
             return accessor
-    return _AUDITED_ACCESSORS.get(package) if is_audited(package) else containers.FIELDS
+    return containers.FIELDS if is_searched else _AUDITED_ACCESSORS.get(package)
 
 
 def _is_same(old: Any, new: Any) -> bool:

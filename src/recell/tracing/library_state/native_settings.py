@@ -24,7 +24,9 @@ def _pair_functions(**setter_names: str) -> _Settings:
 def _read_dask_options(dask: Any) -> Items:
     """Return the options that shape graphs. Importing a subpackage adds others."""
     options = {}
-    pending = [(name, dask.config.get(name, None)) for name in ("array", "dataframe", "optimization")]
+    pending = [
+        (name, dask.config.get(name, None)) for name in ("array", "dataframe", "optimization", "recell")
+    ]
     for name, value in pending:
         if isinstance(value, dict):
             pending += [(f"{name}.{key}", item) for key, item in value.items()]

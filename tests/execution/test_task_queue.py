@@ -152,6 +152,15 @@ def test_lookup_from_before_a_commit_does_not_queue_a_later_call(driver):
     assert driver.outcomes["bob"] == [Saved(0, [ENTRY])]
 
 
+def test_task_whose_entry_is_discarded_before_delivery_runs_again(driver):
+    driver.submit_calls("alice", [1, 2])
+    task_ids = driver.pull_tasks("worker", size=2)
+    results = [protocol.TaskResult(task_id, ENTRY) for task_id in task_ids]
+    driver.queue.complete_tasks("worker", protocol.create_completion(b"group", 1, results), [[], [ENTRY]])
+    assert driver.pull_tasks("worker") == task_ids[:1]
+    assert driver.outcomes["alice"] == [Saved(1, [ENTRY], True)]
+
+
 def test_failure_does_not_reach_a_call_with_another_view(driver):
     driver.submit_calls("alice", [1])
     [task_id] = driver.pull_tasks("worker")

@@ -205,7 +205,9 @@ class TaskQueue:
         worker = self.workers.get(peer)
         self.counters["saved_tasks_total"] += len(entry_lists)
         entries_by_id = dict(zip([result.task_id for result in completion.results], entry_lists, strict=True))
-        for tasks in self.table.select_tasks(entries_by_id):
+        if not all(entry_lists):  # An entry was discarded after its commit.
+            self.release_claims(peer, [task_id for task_id, entries in entries_by_id.items() if not entries])
+        for tasks in self.table.select_tasks(filter(entries_by_id.get, entries_by_id)):
             if tasks.claimant is not worker:
                 self._revoke_claims(tasks)
             self._delivery.deliver_entries(tasks, completion.group_id, entries_by_id)

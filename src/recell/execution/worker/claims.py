@@ -74,6 +74,7 @@ class Claims:
             if claim := self._claims.pop(task_id, None):
                 released.setdefault(claim.connection, []).append(task_id)
         for connection, ids in released.items():
+            self._regranted.difference_update(ids)
             connection.notify(protocol.RELEASE, ids)
 
     def move_claims(self) -> None:
@@ -137,7 +138,6 @@ class Claims:
             regranted = (
                 self._regranted.intersection(item.task_id for item in batch) if self._regranted else set()
             )
-            self._regranted -= regranted
             self.release_claims(sorted(regranted))
             for attempt in batch:
                 self._claims.pop(attempt.task_id, None)

@@ -142,7 +142,10 @@ class Executor:
         if cell is not None and cell.tasks.batches:
             summary = cell.tasks.summarize()
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
-            effects, task_tree = merge_effects(effects, summary.effects, cell.view), summary.tree
+            effects, task_tree = (
+                merge_effects(capture.trace, effects, summary.effects, cell.view),
+                summary.tree,
+            )
             record.volatile_reasons += summary.volatile_reasons
             add_task_options(record, capture.task_options, observations)
             record.task_count = cell.tasks.get_counts().submitted

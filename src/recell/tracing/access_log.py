@@ -55,6 +55,7 @@ class AccessLog(msgspec.Struct):
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
     `dual_paths` were named both as literals and relative to a root.
+    `new_paths` were created by a cell, and `temporary_trees` are those that it removed again from TMPDIR.
     `failure` is the error that prevented completing the log.
     """
 
@@ -71,6 +72,8 @@ class AccessLog(msgspec.Struct):
     opened_for_update: list[str] = []
     modified_in_place: list[str] = []
     volatile_reasons: list[str] = []
+    new_paths: list[str] = []
+    temporary_trees: list[str] = []
     staging_directory: str = ""
     failure: str = ""
 

@@ -13,10 +13,18 @@ from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.paths import PathMapper
 from recell.tracing.scope import is_recording, make_absolute
 
-# Packages that keep no data from a user's file, or whose caches have an adapter, or that only call back.
+# These keep no data from a user's file once its handle is closed.
+NON_CACHING_LIBRARIES = frozenset(
+    """
+    bottleneck cf_xarray cftime cytoolz dask flox gsw h5netcdf h5py llvmlite msgspec netCDF4 numba numbagg
+    numcodecs numexpr numpy numpy_groupies pandas pyarrow recell scipy shapely skimage sklearn statsmodels
+    tlz toolz xarray zarr
+    """.split()  # noqa: SIM905
+)
+# In the kernel, the caches of the others have an adapter, or the packages only call back.
 _NON_CACHING_PACKAGES = (sys.stdlib_module_names - {"gettext", "mimetypes", "zoneinfo"}) | {
-    *("numpy", "scipy", "pandas", "xarray", "dask", "zarr", "fsspec", "pyarrow", "h5py", "h5netcdf"),
-    *("netCDF4", "PIL", "matplotlib", "openpyxl", "joblib", "toolz", "tqdm", "IPython", "recell"),
+    *NON_CACHING_LIBRARIES,
+    *("fsspec", "PIL", "matplotlib", "openpyxl", "joblib", "tqdm", "IPython"),
 }
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.tracing.environment_variables import get_variable_state
+from recell.tracing.file_states import ABSENT
 from recell.tracing.identity import WORKING_DIRECTORY, observe_identity
 from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, unpack_observations
 from recell.tracing.path_origins import match_origin
@@ -16,7 +17,7 @@ from recell.tracing.scope import suspend_tracing
 
 
 def merge_observations(
-    trace: Trace, nested: Iterable[Observation], nested_effects: Iterable[FileEffect], view: View
+    trace: Trace, nested: Iterable[Observation], nested_effects: Sequence[FileEffect], view: View
 ) -> set[Observation]:
     """Return the observations of work that started under `view`, with the `nested` ones of its tasks.
 
@@ -51,17 +52,36 @@ def merge_observations(
         observations.add(item)
     if any(find_derived_subject(effect.path) for effect in nested_effects):
         observations.add(observe_location(view))
+    if trace.new_paths:
+        written_paths = {*(item.path for item in trace.writes), *(item.path for item in nested_effects)}
+        with suspend_tracing():
+            return {item for item in observations if not _is_own_output(item, trace, written_paths, mapper)}
     return observations
 
 
+def _is_own_output(item: Observation, trace: Trace, written_paths: set[str], mapper: PathMapper) -> bool:
+    """Return whether `item` is of a file that the work or its tasks created, and only then examined."""
+    path = strip_selector(item.subject)
+    if is_covered(path, trace.temporary_trees):
+        return True
+    return (
+        item.kind in (ObservationKind.FILE, ObservationKind.PROBE)
+        and item.state != ABSENT
+        and is_covered(path, trace.new_paths)
+        and (path in written_paths or not os.path.lexists(mapper.require_path(path)))
+    )
+
+
 def merge_effects(
-    effects: Sequence[FileEffect], nested: Sequence[FileEffect], view: View
+    trace: Trace, effects: Sequence[FileEffect], nested: Sequence[FileEffect], view: View
 ) -> list[FileEffect]:
     """Return a cell's `effects` and the `nested` ones of its finished tasks, in an order to replay.
 
     The two ran interleaved: a cell may empty a directory that its tasks then fill, or delete what they
     wrote. The files that exist now show which came last.
     """
+    if trace.temporary_trees:
+        nested = [effect for effect in nested if not is_covered(effect.path, trace.temporary_trees)]
     own_paths = {effect.path for effect in effects if effect.kind != EffectKind.DELETE}
     deleted_trees = {effect.path for effect in effects if effect.kind == EffectKind.DELETE}
     if not deleted_trees:

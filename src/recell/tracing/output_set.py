@@ -94,6 +94,11 @@ class OutputSet:
         tree = self._temporary_prefix + path.removeprefix(self._temporary_prefix).partition("/")[0]
         return tree if tree in self._outputs and self._outputs[tree].is_new else None
 
+    def list_new_paths(self) -> list[str]:
+        """Return the outputs that did not exist before, except those inside another such output."""
+        paths = {path for path, is_new in self._outputs.values() if is_new}
+        return [path for path in paths if os.path.dirname(path) not in paths]
+
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""
         return self._names.get(self.resolve_directory(directory), set()) if self._outputs else set()

@@ -18,6 +18,8 @@ from recell.tracing.programs import LOCATION_REFERENCE, MAX_SCRIPT_SIZE
 from recell.tracing.scope import state, suspend_tracing
 
 _CONFIGURATION_SUFFIXES = (".cfg", ".ini", ".json", ".py", ".toml", ".txt", ".yaml", ".yml")
+# These return the absolute path that a library made of a relative one.
+_PATH_QUERY = re.compile(r"""encoding(\[|\.get\()\s*["']source|\.filepath\(""")
 _PATH_START = re.compile(rb"/(?=[\w.@-]+/)")
 _PATH_END = re.compile(rb"""[\0-\x1f'"{%*?\[,;)]| [/|<>&-]|$""")
 
@@ -27,15 +29,22 @@ class SourcePaths:
 
     def __init__(self) -> None:
         self.literals: set[str] = set()
+        self.asks_for_paths = self.cell_asks_for_paths = False
         self._derives_paths = False
         self._has_read_script = False
 
     def add_source(self, source: str) -> None:
+        """Add the cell that is about to run."""
+        self.cell_asks_for_paths = _PATH_QUERY.search(source) is not None
+        self._add_text(source)
+
+    def _add_text(self, source: str) -> None:
         self.literals.update(find_literals(source.encode(errors="replace")))
+        self.asks_for_paths |= _PATH_QUERY.search(source) is not None
         self._derives_paths |= LOCATION_REFERENCE.search(source) is not None
 
     def add_file(self, path: str) -> None:
-        self.add_source(_read_text(path).decode(errors="replace"))
+        self._add_text(_read_text(path).decode(errors="replace"))
 
     def get_portable_roots(self, view: View) -> dict[str, str]:
         """Return the roots whose absolute paths are probably different ones in a copy of the notebook.
@@ -88,6 +97,12 @@ def mark_dual_paths(log: AccessLog, view: View, literals: Iterable[str]) -> None
             if path in log.derived_paths and os.path.isdir(path):
                 # A lazily opened store is saved under one of its two names, before its chunks are read.
                 log.notes.add(Note(NoteKind.LOCATION))
+
+
+def mark_exposed_paths(log: AccessLog) -> None:
+    """Note that the work may use the text of paths that libraries derived from the notebook's location."""
+    if NOTEBOOK_ROOT in log.anchors.values():
+        log.notes.add(Note(NoteKind.LOCATION))
 
 
 def _read_text(path: str) -> bytes:

@@ -23,6 +23,7 @@ from recell.tracing.output_set import OutputSet
 from recell.tracing.overlay import Overlay
 from recell.tracing.paths import (
     NOTEBOOK_ROOT,
+    is_covered,
     is_notebook_relative,
     is_utf8,
     iterate_ancestors,
@@ -34,6 +35,7 @@ from recell.tracing.update_gate import UpdateGate
 
 _PATH_NOTE_KINDS = (NoteKind.READ, NoteKind.PROBE, NoteKind.LINK, NoteKind.GLOB, NoteKind.ANCHOR)
 _DNS_PORT = 53
+_MAX_LINK_DEPTH = 8
 _INSTALLED_MODULE = re.compile(r"/(?:site|dist)-packages/(?!recell/)([A-Za-z]\w*)(?:/__init__)?\.py$")
 _SYSTEM_SOCKET = re.compile(
     r"/(nscd|nslcd|sss|uuidd|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$"
@@ -62,6 +64,7 @@ class Recorder:
         self._is_overwriting: dict[str, bool] = {}
         self._own_sockets: set[str] = set()
         self._ignore_depth = 0
+        self._has_made_symlinks = False
         self._absolute_paths: set[str] = set()
         self._relative_paths: set[str] = set()
         self._latest_literal = ""
@@ -129,6 +132,7 @@ class Recorder:
 
     def record_probe(self, path: str, is_overwriting: bool = False) -> None:
         """If `is_overwriting` for every probe of `path`, it is an input unless it becomes an output."""
+        path = self._follow_own_links(path)
         if not self.outputs.is_determined(path):
             self._is_overwriting[path] = is_overwriting and self._is_overwriting.get(path, True)
         # HDF5 examines the absolute form of the relative path that it opened, and of its parents.
@@ -148,6 +152,7 @@ class Recorder:
             self._add_input(ObservationKind.LINK, path, read_link(path))
 
     def record_read(self, path: str) -> None:
+        path = self._follow_own_links(path)
         self._add_literal_input(path)
         if self.has_read(path) or self.outputs.is_determined(path):
             return
@@ -173,6 +178,7 @@ class Recorder:
         self._inputs.pop((kind, path), None)
 
     def record_listing(self, path: str, pattern: str = "*") -> None:
+        path = self._follow_own_links(path)
         self._add_literal_input(path)
         if self._ignore_depth or (path, pattern) in self._listings or self.outputs.is_cleared(path):
             return
@@ -257,6 +263,7 @@ class Recorder:
         if source:
             self.record_read(source)
         self.record_probe(destination)
+        self._has_made_symlinks |= source is None
         if not os.path.lexists(self.outputs.locate(destination)):
             self.outputs.add_entry(destination)
 
@@ -319,6 +326,9 @@ class Recorder:
         log = self.log
         log.writes = self.outputs.list_writes()
         log.staging_directory = self.overlay.directory if self.outputs else ""
+        if not self.overlay.directory and not self._has_made_symlinks:
+            log.new_paths = self.outputs.list_new_paths()
+            log.temporary_trees = list(filter(self.outputs.is_temporary, log.new_paths))
         log.knows_location |= bool(log.commands)
         literal_paths = self._absolute_paths - self._relative_paths
         log.literal_paths = {path for path in literal_paths if path.startswith(self.policy.notebook_prefix)}
@@ -326,6 +336,8 @@ class Recorder:
         parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
         reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
         log.inputs = [item for item in reduced_inputs if item]
+        if trees := set(log.temporary_trees):  # Tasks may have written these files.
+            log.inputs = [item for item in log.inputs if not is_covered(item.subject, trees)]
         log.inputs += [
             item for (path, _), item in self._listings.items() if not self.outputs.is_temporary(path)
         ]
@@ -350,6 +362,20 @@ class Recorder:
         if fields_by_file.keys() - map(get_file_id, filter(None, statuses)):
             self.mark_volatile("read the status of a file that it did not examine itself")
         return observations
+
+    def _follow_own_links(self, path: str) -> str:
+        """Replace the symbolic links in `path` that the work made. They may not exist before its next run."""
+        for _ in range(_MAX_LINK_DEPTH * self._has_made_symlinks):
+            own_paths = filter(self.outputs.is_determined, (path, *iterate_ancestors(path)))
+            if not (
+                link := next((item for item in own_paths if os.path.islink(self.outputs.locate(item))), "")
+            ):
+                break
+            target = os.readlink(self.outputs.locate(link)) + path.removeprefix(link)
+            if not (target_path := self.normalize_path(target, os.path.dirname(link))):
+                break
+            path = target_path
+        return path
 
     def _add_literal_input(self, path: str) -> None:
         if path == self._latest_literal:

@@ -1,8 +1,9 @@
 """Turns an access log into observations: hashes the inputs, rechecks them and makes paths root-relative."""
 
+import contextlib
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -29,6 +30,7 @@ from recell.tracing.scope import suspend_tracing
 from recell.tracing.urls import get_url, is_immutable_peer
 from recell.tracing.validation import Validator
 
+_SEARCH_BLOCK_SIZE = 2**20
 _URL_KINDS = {NoteKind.URL: ObservationKind.URL, NoteKind.URL_LISTING: ObservationKind.URL_LISTING}
 
 
@@ -36,8 +38,8 @@ class Trace(msgspec.Struct):
     """What one cell or task read and wrote. The paths of `writes` are subjects.
 
     Work with `volatile_reasons` must not be indexed. `can_install_early` is false if installing the
-    writes would invalidate the observations, so that a waiter has to validate first. The last two
-    fields are those of AccessLog.
+    writes would invalidate the observations, so that a waiter has to validate first. The last four
+    fields are those of AccessLog, with subjects for the new paths and temporary trees.
     """
 
     observations: list[Observation] = []
@@ -46,6 +48,8 @@ class Trace(msgspec.Struct):
     can_install_early: bool = True
     knows_location: bool = False
     derived_paths: dict[str, str] = {}
+    new_paths: set[str] = set()
+    temporary_trees: set[str] = set()
 
 
 def resolve_trace(
@@ -61,6 +65,22 @@ def resolve_trace(
         return Trace()
     with suspend_tracing():
         return _Resolver(log, view, digests).resolve_log(outputs)
+
+
+def is_written(texts: Iterable[str], writes: Iterable[Write]) -> bool:
+    """Return whether a written file or the target of a new link contains one of `texts`."""
+    patterns = list(map(os.fsencode, texts))
+    for write in writes:
+        if write.kind is EffectKind.SYMLINK and any(item in os.fsencode(write.source) for item in patterns):
+            return True
+        if write.kind is EffectKind.WRITE:
+            with contextlib.suppress(OSError), open(write.source, "rb") as file:
+                data = b""
+                while block := file.read(_SEARCH_BLOCK_SIZE):
+                    data = data[-max(map(len, patterns)) :] + block
+                    if any(item in data for item in patterns):
+                        return True
+    return False
 
 
 def observe_location(view: View, root: str = NOTEBOOK_ROOT) -> Observation:
@@ -114,6 +134,8 @@ class _Resolver:
             can_install_early,
             log.knows_location,
             log.derived_paths,
+            {subject for path in log.new_paths for subject in (path, self._to_subject(path))},
+            set(map(self._to_subject, log.temporary_trees)),
         )
 
     def _resolve_contents(self) -> list[Observation]:
@@ -211,7 +233,7 @@ class _Resolver:
         if not names:
             return False
         location = re.compile(b"|".join(re.escape(os.fsencode(name)) for name in names))
-        return outputs is None or any(location.search(frame) for frame in outputs)
+        return outputs is None or any(map(location.search, outputs)) or is_written(names, self._log.writes)
 
     def _has_observed_outputs(self) -> bool:
         paths = {write.path for write in self._log.writes}

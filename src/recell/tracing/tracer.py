@@ -16,11 +16,12 @@ from recell.tracing.hooks.installation import install_installation_hooks
 from recell.tracing.hooks.libraries import install_library_hooks
 from recell.tracing.hooks.metadata import install_metadata_hooks
 from recell.tracing.hooks.network import install_network_hooks
+from recell.tracing.hooks.numba_compiler import install_numba_hooks
 from recell.tracing.hooks.path_functions import install_path_hooks
 from recell.tracing.hooks.signals import install_signal_hooks
 from recell.tracing.identity import WORKING_DIRECTORY
 from recell.tracing.open_handles import OpenHandles
-from recell.tracing.path_literals import mark_dual_paths, source_paths
+from recell.tracing.path_literals import mark_dual_paths, mark_exposed_paths, source_paths
 from recell.tracing.path_origins import apply_origins
 from recell.tracing.policy import PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
@@ -89,12 +90,17 @@ class Tracer:
     def __exit__(self, *exception_info: object) -> None:
         state.view = self.log = None
         log = self._backend.end_observation()
+        if source_paths.cell_asks_for_paths:  # An earlier cell may have opened the dataset.
+            log = log or AccessLog()
+            log.notes.add(Note(NoteKind.LOCATION))
         if log is not None or self._open_handles.handles or state.path_origins or state.has_module_location:
             log = log or AccessLog()
             self._open_handles.update_log(log)
             apply_origins(log)
             if self._view and not self._staging_prefix:
                 mark_dual_paths(log, self._view, source_paths.literals)
+                if source_paths.asks_for_paths:
+                    mark_exposed_paths(log)
             if (log.inputs or log.writes) and not self._staging_prefix:  # A task's fingerprint has it.
                 log.notes.add(Note(NoteKind.IDENTITY, WORKING_DIRECTORY))
             self.log = None if log == _EMPTY_LOG else log
@@ -127,6 +133,7 @@ def install_hooks() -> None:
     install_path_hooks()
     install_library_hooks()
     install_network_hooks()
+    install_numba_hooks()
     install_signal_hooks()
     install_metadata_hooks()
     install_identity_hooks()

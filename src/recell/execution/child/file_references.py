@@ -1,17 +1,21 @@
 """The inputs of a task that show only in its arguments and its result: where files are, and their status."""
 
+import functools
 import os
 import re
 from collections.abc import Iterable
+from types import CodeType
 
 from recell.execution.child.channel import TaskDetails
+from recell.fingerprint.code import decoded_code
+from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.locators import restored_roots
 from recell.formats.digest import Buffer
 from recell.formats.trace import View
 from recell.tracing.access_log import AccessLog
-from recell.tracing.path_literals import find_literals, mark_dual_paths
+from recell.tracing.path_literals import find_literals, mark_dual_paths, mark_exposed_paths
 from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper
-from recell.tracing.resolution import observe_location
+from recell.tracing.resolution import is_written, observe_location
 
 _STATUS_CLASS = re.compile(b"stat_result")
 
@@ -27,6 +31,8 @@ def observe_file_references(
         return
     texts = list(map(bytes, pickles))
     mark_dual_paths(log, view, (path for text in texts for path in find_literals(text)))
+    if asks_for_paths := any(map(_asks_for_paths, decoded_code.values())):
+        mark_exposed_paths(log)
     log.knows_location |= NOTEBOOK_ROOT in restored_roots
     while restored_roots:
         root = restored_roots.pop()
@@ -36,5 +42,14 @@ def observe_file_references(
         may_ascend = bool(outer_paths) and any(b".." in text for text in texts)
         has_left_root = may_ascend or any(path.startswith(directory) for path in outer_paths)
         outputs = (bytes(result), (details.stdout + details.stderr).encode(errors="replace"))
-        if has_left_root or any(os.fsencode(directory) in output for output in outputs):
+        is_exposed = asks_for_paths or any(os.fsencode(directory) in output for output in outputs)
+        if has_left_root or is_exposed or is_written([directory], log.writes):
             details.observations.append(observe_location(view, root))
+
+
+@functools.lru_cache(maxsize=1024)
+def _asks_for_paths(code: CodeType) -> bool:
+    return any(
+        "filepath" in item.co_names or ("encoding" in item.co_names and "source" in item.co_consts)
+        for item in iterate_code(code)
+    )

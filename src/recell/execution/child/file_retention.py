@@ -15,17 +15,18 @@ from typing import Any
 from recell.execution.child.channel import CONTENT_FILE_SUFFIX
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import AccessLog, NoteKind
+from recell.tracing.library_caches import NON_CACHING_LIBRARIES
 
-# Packages that keep no data from a user's file once its handle is closed.
-NON_CACHING_PACKAGES = frozenset(
+# Packages that keep no data from a user's file once its handle is closed. Loading unit
+# definitions counts as a change of state (library_changes.py).
+NON_CACHING_PACKAGES = NON_CACHING_LIBRARIES | frozenset(
     """
     __future__ _collections _functools _hashlib _io _operator _struct _thread abc array base64 bisect builtins
     bz2 calendar cmath collections contextlib copy copyreg csv dataclasses datetime decimal enum fnmatch
     fractions functools genericpath glob gzip hashlib heapq io itertools json lzma math numbers operator os
     pathlib pickle posix posixpath random re shutil statistics string struct subprocess tarfile tempfile
     textwrap time tomllib types typing uuid warnings zipfile zlib importlib mmap
-    bottleneck cftime cytoolz dask h5netcdf h5py netCDF4 numcodecs numpy pandas pyarrow recell scipy tlz toolz
-    xarray zarr msgspec dateutil fsspec flox numpy_groupies numbagg numba llvmlite
+    dateutil fsspec metpy pint xclim
     """.split()  # noqa: SIM905
 )
 # pandas, Zarr and Dask open paths through fsspec, which caches its archive and reference file systems.

@@ -10,7 +10,7 @@ from typing import Any
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
-from recell.fingerprint.modules import find_attribute, is_user_module
+from recell.fingerprint.modules import find_attribute
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -28,27 +28,20 @@ FrozenGlobals = dict[str, dict[str, Any]]
 _frozen_globals = weakref.WeakKeyDictionary[object, FrozenGlobals]()
 
 
-def compile_function(
-    original: Callable[..., Any],
-    typingctx: Any,
-    targetctx: Any,
-    func: Any,
-    args: Any,
-    *more: Any,
-    **options: Any,
+def compile_with_frozen_globals(
+    function: types.FunctionType, signature: str, compile_function: Callable[[types.FunctionType], Any]
 ) -> Any:
-    """Wrap `compile_extra`. Remember the globals of user code, or use those of a restored function."""
-    if type(func) is not types.FunctionType or not is_user_module(func.__module__):
-        return original(typingctx, targetctx, func, args, *more, **options)
-    scope, key = func.__globals__, repr(tuple(args))
-    values = {name: scope[name] for name in sorted(analyze_code(func.__code__).global_names) if name in scope}
-    if frozen := _frozen_globals.get(func, {}).get(key):
-        scope = {"__name__": func.__module__, **values, **frozen}
-        substitute = types.FunctionType(func.__code__, scope, None, func.__defaults__, func.__closure__)
-        return original(typingctx, targetctx, substitute, args, *more, **options)
-    result = original(typingctx, targetctx, func, args, *more, **options)
+    """Compile with the globals that `function` had when it was first compiled for `signature`."""
+    scope, code = function.__globals__, function.__code__
+    values = {name: scope[name] for name in sorted(analyze_code(code).global_names) if name in scope}
+    if frozen := _frozen_globals.get(function, {}).get(signature):
+        scope = {"__name__": function.__module__, **values, **frozen}
+        return compile_function(
+            types.FunctionType(code, scope, None, function.__defaults__, function.__closure__)
+        )
+    result = compile_function(function)
     if frozen := {name: copy.deepcopy(value) for name, value in values.items() if _is_constant(value)}:
-        _frozen_globals.setdefault(func, {})[key] = frozen
+        _frozen_globals.setdefault(function, {})[signature] = frozen
     return result
 
 

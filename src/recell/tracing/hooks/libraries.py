@@ -8,7 +8,7 @@ from recell.fingerprint.files import PortablePath
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.file_states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import
-from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.path_origins import find_origin
 from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
@@ -47,7 +47,6 @@ def install_library_hooks() -> None:
     wrap_function("xarray.backends.api", "_find_absolute_paths", _find_dataset_paths)
     wrap_function("dask.bytes.core", "read_bytes", _read_with_paths)
     wrap_function("dask.bag.text", "file_to_blocks", _read_with_paths)
-    wrap_permanently("numba.core.compiler", "compile_extra", _compile_with_numba)
     for name in (
         "_open",
         "cat_file",
@@ -65,12 +64,6 @@ def install_library_hooks() -> None:
     wrap_function(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
     )
-
-
-def _compile_with_numba(original: Function, /, *args: Any, **kwargs: Any) -> Any:
-    from recell.fingerprint.adapters.numba import compile_function
-
-    return compile_function(original, *args, **kwargs)
 
 
 def _call_ignoring_probes(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -29,6 +29,7 @@ from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import FileEffect, Observation, View
+from recell.tracing.error_modes import capture_error_modes
 from recell.tracing.file_digests import FileDigests, FileVersion, hash_files
 from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.scope import share_staged_writes, suspend_tracing
@@ -78,11 +79,11 @@ class Session:
     def get_view(self) -> View:
         """Return the present view. It is the same object for as long as nothing changes."""
         with suspend_tracing():
-            options = capture_options()
-            sources = (os.getcwd(), dict(vars(os.environ)["_data"]), get_task_context(), options)
+            options, modes = capture_options(), capture_error_modes()
+            sources = (os.getcwd(), dict(vars(os.environ)["_data"]), get_task_context(), options, modes)
         if sources == self._view_sources:
             return self._view
-        view = replace(capture_view(self.directory), options=options)
+        view = replace(capture_view(self.directory), options=options, error_modes=modes)
         if context := get_task_context():
             view = replace(context.view, working_directory=view.working_directory, environ=view.environ)
         if view != self._view:

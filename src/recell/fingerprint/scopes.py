@@ -31,6 +31,7 @@ from recell.fingerprint.modules import (
     replace_modules,
 )
 from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
+from recell.fingerprint.task_patches import find_colormaps, patch_class, register_colormap
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
 
@@ -87,6 +88,8 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     for statement in references.imports:
         _capture_import(statement, scope, encoder)
     _capture_accessors(references, encoder)
+    for name, colormap in find_colormaps(function).items():
+        encoder.defer_statement((register_colormap, name), make_call(register_colormap, name, colormap))
 
 
 def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] | None = None) -> Digest:
@@ -336,14 +339,17 @@ def _require_libraries(names: list[str], encoder: Encoder) -> None:
 
 
 def _capture_accessors(references: CodeReferences, encoder: Encoder) -> None:
-    """Cover xarray and pandas accessors such as `dataset.rio`, which no global leads to."""
+    """Cover accessors such as `dataset.rio` and patched methods, which no global leads to."""
     for owner in _ACCESSOR_OWNERS:
         attributes = getattr(find_attribute(*owner), "__dict__", {})
         for name in sorted(references.attribute_names.intersection(attributes)):
-            accessor = getattr(attributes[name], "_accessor", None)
-            if not isinstance(accessor, type) or accessor.__module__.partition(".")[0] == owner.module_name:
-                continue
-            if is_user_module(accessor.__module__):
-                encoder.defer_statement((owner, name), make_call(setattr, owner, name, attributes[name]))
-            else:
+            value = attributes[name]
+            accessor = getattr(value, "_accessor", None) or getattr(value, "fget", value)
+            if isinstance(accessor, type | types.FunctionType) and is_user_module(accessor.__module__):
+                encoder.defer_statement((owner, name), make_call(patch_class, owner, name, value))
+            elif (
+                isinstance(accessor, type)
+                and accessor is not value
+                and accessor.__module__.partition(".")[0] != owner.module_name
+            ):
                 _require_libraries([accessor.__module__], encoder)

@@ -20,6 +20,7 @@ from recell.fingerprint.locators import Locator
 from recell.fingerprint.modules import is_user_module, replace_modules
 from recell.fingerprint.objects import encode_value, verify_loadable
 from recell.fingerprint.registry import Reduction
+from recell.fingerprint.task_patches import revert_patches
 from recell.fingerprint.values import hash_value, set_constant_classes
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer, Digest, hash_parts
@@ -126,6 +127,7 @@ _displaced_modules: dict[str, types.ModuleType | None] = {}
 
 def load_function(frames: Sequence[Buffer]) -> LoadedFunction:
     """Load the frames of `FunctionSnapshot.payload`. This imports the libraries that it uses."""
+    revert_patches()
     return LoadedFunction(frames)
 
 

@@ -17,6 +17,13 @@ class PackedOptions(msgspec.Struct, array_like=True, frozen=True):
     data: bytes
 
 
+class ErrorModes(msgspec.Struct, array_like=True, frozen=True):
+    """The errors that numpy raises, and the (action, message, module) of RuntimeWarning filters."""
+
+    raised_errors: list[str]
+    warning_filters: list[tuple[str, str, str]]
+
+
 class View(msgspec.Struct, frozen=True):
     """How one client sees files and the environment. It is sent to workers and never stored.
 
@@ -33,6 +40,7 @@ class View(msgspec.Struct, frozen=True):
     environ: dict[str, str] = {}
     replaced_variables: dict[str, str | None] = {}
     options: dict[str, PackedOptions] = {}
+    error_modes: ErrorModes | None = None
 
 
 class ObservationKind(enum.IntEnum):

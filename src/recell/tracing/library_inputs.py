@@ -11,6 +11,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.binaries import find_library, list_shared_libraries, select_variables
 from recell.tracing.environment_variables import select_library_variables
+from recell.tracing.library_state.packages import is_audited
 from recell.tracing.package_variables import NATIVE_VARIABLES, select_source_variables
 from recell.tracing.paths import PathMapper
 from recell.tracing.programs import find_program
@@ -87,6 +88,9 @@ class LibraryInputs:
             return selected
         if subject.startswith((PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX)):
             names = [name for name in names if len(name) >= MIN_INSTALLED_VARIABLE_LENGTH]
+        if subject.startswith(PACKAGE_PREFIX) and is_audited(subject.removeprefix(PACKAGE_PREFIX)):
+            # GDAL and PROJ contain words such as PROJECT and GROUP, which logins set.
+            names = [name for name in names if "_" in name]
         paths = find_binaries(subject, self._view)
         paths += list_shared_libraries(paths, self._view.environ)
         return {name for path in paths for name in select_variables(path, names)}

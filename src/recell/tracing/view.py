@@ -56,7 +56,8 @@ def apply_view(view: View) -> None:
 def hash_settings(view: View) -> Digest:
     """Return the digest of the settings that work uses with no observable access."""
     values = (view.environ.get(name, "").encode() for name in IMPLICIT_VARIABLES)
-    return hash_parts(*values, os.fsencode(name_working_directory(view)))
+    modes = [repr(view.error_modes).encode()] if view.error_modes else []
+    return hash_parts(*values, *modes, os.fsencode(name_working_directory(view)))
 
 
 def _parse_roots(text: str, directory: str) -> dict[str, str]:

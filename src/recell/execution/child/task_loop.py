@@ -1,5 +1,6 @@
 """The main loop of a task process."""
 
+import functools
 import os
 import socket
 import sys
@@ -38,6 +39,7 @@ from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
 from recell.tracing.access_log import AccessLog
+from recell.tracing.error_modes import call_with_error_modes
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.seccomp.launcher import Supervisor
@@ -130,6 +132,8 @@ class TaskLoop:
                 if self._function is None:
                     self._function = load_function(self._get_frames(group.function))
                 function = self._function.prepare_call()
+                if group.view.error_modes:
+                    function = functools.partial(call_with_error_modes, group.view.error_modes, function)
                 values = list(map(self._load_argument, arguments))
                 for name, argument in group.shared_keywords.items():
                     keywords[name] = self._load_argument(argument)

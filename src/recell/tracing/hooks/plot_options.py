@@ -7,6 +7,7 @@ from typing import Any
 from recell.tracing.hooks.callers import is_library_import, list_calling_libraries
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.scope import is_recording
 
 # Activating a backend sets these, whenever the first figure is created.
 BACKEND_PARAMETERS = ("backend", "backend_fallback", "interactive")
@@ -32,7 +33,7 @@ class PlotOptionMonitor:
         self._has_forked = True
 
     def _access_option(self, original: Function, parameters: object, key: object, *args: Any) -> Any:
-        if not self._is_accessed and not (type(key) is str and key in BACKEND_PARAMETERS):
+        if not self._is_accessed and is_recording() and not (type(key) is str and key in BACKEND_PARAMETERS):
             self._is_accessed = not is_library_import() or not all(
                 is_audited(get_package(name)) for name in list_calling_libraries()
             )

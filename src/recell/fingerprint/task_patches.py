@@ -1,0 +1,52 @@
+"""What a client has added to a library and a task's code names: accessors, methods and colormaps."""
+
+import functools
+import sys
+import types
+from collections.abc import Callable
+from typing import Any
+
+from recell.fingerprint.code_analysis import iterate_code
+
+_reverters: dict[tuple[object, str], Callable[[], object]] = {}
+
+
+def patch_class(owner: type, name: str, value: object) -> None:
+    _reverters.setdefault(
+        (owner, name),
+        functools.partial(setattr, owner, name, vars(owner)[name])
+        if name in vars(owner)
+        else functools.partial(delattr, owner, name),
+    )
+    setattr(owner, name, value)
+
+
+def find_colormaps(function: types.FunctionType) -> dict[str, Any]:
+    """Return the added colormaps whose names are constants, defaults or globals of `function`."""
+    registry = vars(sys.modules.get("matplotlib.cm", sys)).get("_colormaps")
+    colormaps = getattr(registry, "_cmaps", {})
+    if len(colormaps) == len(builtin_names := getattr(registry, "_builtin_cmaps", ())):
+        return {}
+    codes = list(iterate_code(function.__code__))
+    items = [function.__defaults__, *(item for code in codes for item in (*code.co_consts, code.co_names))]
+    texts = {
+        text for item in items for text in (item if type(item) is tuple else [item]) if type(text) is str
+    }
+    if texts.isdisjoint(("cmap", "get_cmap", "set_cmap", "colormap", "colormaps")):
+        return {}
+    texts |= {value for name in texts if type(value := dict.get(function.__globals__, name)) is str}
+    return {name: colormaps[name] for name in sorted(texts.intersection(colormaps).difference(builtin_names))}
+
+
+def register_colormap(name: str, colormap: Any) -> None:
+    from matplotlib import colormaps
+
+    if name not in colormaps:
+        colormaps.register(colormap, name=name)
+        _reverters[register_colormap, name] = functools.partial(colormaps.unregister, name)
+
+
+def revert_patches() -> None:
+    """Is called in a task process before it loads another function."""
+    while _reverters:
+        _reverters.popitem()[1]()

@@ -7,6 +7,7 @@ from types import ModuleType
 from typing import Any
 
 from recell.tracing.import_hooks import call_after_import
+from recell.tracing.library_state.nodes import Placeholder
 from recell.tracing.library_state.packages import get_package
 from recell.tracing.library_state.watch import Change
 
@@ -52,7 +53,7 @@ def import_on_access(module_name: str, accessors: tuple[str, ...]) -> None:
         call_after_import(package_name, functools.partial(add_placeholder, class_name, name))
 
 
-class _PendingAccessor:
+class _PendingAccessor(Placeholder):
     def __init__(self, module_name: str, name: str) -> None:
         self._module_name, self._name = module_name, name
 

@@ -17,7 +17,7 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.unfiltered_thread import call_unfiltered
 
-_SELF_CONTAINED_PACKAGES = frozenset(
+_DEFERRED_PACKAGES = frozenset(
     {
         "cftime",
         "dask",
@@ -49,7 +49,7 @@ class DeferredImports:
     def add_import(self, module_name: str) -> None:
         package = module_name.partition(".")[0]
         self._pending.setdefault(package, []).append(module_name)
-        if package not in _SELF_CONTAINED_PACKAGES or package in self._used_packages:
+        if package not in _DEFERRED_PACKAGES or package in self._used_packages:
             self.complete_imports([package])
 
     def complete_imports(self, module_names: Iterable[str]) -> None:
@@ -63,7 +63,7 @@ class DeferredImports:
 
     def _import_module(self, package: str, module_name: str) -> None:
         with contextlib.nullcontext() if is_local_module(package) else self._run_import():
-            if package in _SELF_CONTAINED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
+            if package in _DEFERRED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
                 call_unfiltered(importlib.import_module, module_name)
             else:
                 importlib.import_module(module_name)

@@ -20,8 +20,7 @@ _ENVIRONMENT_PREFIX = "environment variable "
 _UNSET = b"-"
 _SECRET_TAG = b"#"
 _MIN_SECRET_LENGTH = 6
-_SECRET_WORDS = "key|token|secret|passw|credential|auth"
-_SECRET = re.compile(rf"(?i)^[^=]*({_SECRET_WORDS})|://[^/]*@")
+_SECRET = re.compile(r"(?i)^[^=]*(key|token|secret|passw|credential|auth)|://[^/]*@")
 
 
 def is_secret(name: str, value: bytes) -> bool:
@@ -31,7 +30,7 @@ def is_secret(name: str, value: bytes) -> bool:
 
 def may_contain_secret(data: bytes) -> bool:
     """Return whether `data` has a word such as "token", or the value of a secret environment variable."""
-    if re.search(rf"(?i){_SECRET_WORDS}|://[^/]*@".encode(), data):
+    if _SECRET.search(data.decode("latin-1").replace("=", " ")):
         return True
     return any(
         len(value) >= _MIN_SECRET_LENGTH and os.fsencode(value) in data and _SECRET.search(name)

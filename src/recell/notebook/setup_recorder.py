@@ -200,12 +200,11 @@ class SetupRecorder:
         replay = SetupAction(epoch=self._epoch, packages=tuple(sorted(packages)), replay_id=os.urandom(8))
         self.actions[count:] = [replay, *(action for action in self.actions[count:] if action.module)]
 
-    def add_inputs(self, observations: Iterable[Observation]) -> dict[str, bytes]:
-        """Return `settings`, given the `observations` of the cell."""
+    def add_inputs(self, observations: Iterable[Observation]) -> None:
+        """Let the cell's `observations` identify the setup that may have read them."""
         inputs = [item for item in observations if item.kind in _CONTENT_KINDS]
         for setting in self._input_dependent_settings:
             self._extend_digest(setting, compute_variant(inputs))
-        return self.settings
 
     def _find_library_settings(self, statement: ast.stmt, action: SetupAction) -> set[str]:
         """Return the settings of the libraries that `statement` configures, unless it may affect others."""

@@ -8,12 +8,17 @@ import contextlib
 import fcntl
 import os
 import shutil
+import stat
 import tempfile
 import weakref
 from typing import Any
 
 from recell.notebook.state import State
 from recell.tracing.scope import suspend_tracing
+
+# A record may name any path. The sticky bit, useless on a private directory, marks those that may be emptied.
+_MARKED_MODE = 0o1700
+_MODE_MASK = 0o1777
 
 # The directories that this process has locked, and those of them that no cell's record lists yet.
 _locked_paths: set[str] = set()
@@ -26,8 +31,8 @@ def claim_directory(path: str) -> bool:
     if os.path.dirname(os.path.normpath(path)) != tempfile.gettempdir():
         return False
     with contextlib.suppress(OSError):
-        os.mkdir(path, 0o700)
-    if not _lock_directory(path):
+        os.mkdir(path, _MARKED_MODE)
+    if not _lock_directory(path, is_new=False):
         return False
     _claimed_paths.add(path)
     atexit.register(shutil.rmtree, path, ignore_errors=True)
@@ -60,7 +65,7 @@ def register_directory_reducer() -> None:
         path = directory.name
         if os.path.dirname(path) != tempfile.gettempdir() or not getattr(directory, "_delete", True):
             raise TypeError("it was created with the argument dir or delete")
-        if path not in _locked_paths and _lock_directory(path):
+        if path not in _locked_paths and _lock_directory(path, is_new=True):
             _new_paths.append(path)
         encoder.findings.global_names.add(path)  # Marks the variables that hold it.
         return Reduction(restore_directory, (path, directory._ignore_cleanup_errors))
@@ -77,16 +82,19 @@ def restore_directory(path: str, ignores_cleanup_errors: bool) -> object:
     return directory
 
 
-def _lock_directory(path: str) -> bool:
-    """Lock `path` until this process exits, if it is a directory of this user."""
+def _lock_directory(path: str, is_new: bool) -> bool:
+    """Lock `path` until this process exits, if it is a directory of this user that `is_new` or marked."""
     try:
         with suspend_tracing():
             descriptor = os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW)
     except OSError:
         return False
     with contextlib.suppress(OSError):
-        if os.fstat(descriptor).st_uid == os.geteuid():
+        status = os.fstat(descriptor)
+        if status.st_uid == os.geteuid() and (is_new or status.st_mode & _MODE_MASK == _MARKED_MODE):
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            with suspend_tracing():
+                os.fchmod(descriptor, status.st_mode | stat.S_ISVTX)
             _locked_paths.add(path)
             return True
     os.close(descriptor)

@@ -75,6 +75,10 @@ _get_class_bases = vars(type)["__mro__"].__get__
 _is_metaclass = vars(type)["__subclasscheck__"].__get__(type)
 
 
+class Placeholder:
+    """The base of attributes that recell itself adds to a library, which are no state."""
+
+
 class Node:
     """A mutable `value` of `package`, with the `items` that it had at the last commit.
 
@@ -280,7 +284,7 @@ def _is_private(name: object) -> bool:
 
 def _is_state(namespace: Node, name: str, old: object, new: object) -> bool:
     """Return whether rebinding the attribute `name` from `old` to `new` can change what a library does."""
-    if name in _BOOKKEEPING_NAMES or (old is _MISSING and type(new).__name__ == "_PendingAccessor"):
+    if name in _BOOKKEEPING_NAMES or (old is _MISSING and issubclass(type(new), Placeholder)):
         return False
     if old is _MISSING and namespace.parent is None:
         is_lazy_import = "__getattr__" in namespace.items or type(namespace.value) is not types.ModuleType

@@ -1,0 +1,187 @@
+"""Capturing the modules that a cell used, and its dependencies on their state and on process settings."""
+
+import sys
+
+from recell.fingerprint.environment import get_environment
+from recell.fingerprint.modules import is_local_module
+from recell.formats.errors import SerializationError
+from recell.formats.trace import (
+    Observation,
+    ObservationKind,
+    View,
+)
+from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.accessors import find_accessor_modules
+from recell.notebook.background_work import BACKGROUND_WORK
+from recell.notebook.called_modules import find_called_modules
+from recell.notebook.library_options import NUMPY_ERROR_STATE
+from recell.notebook.live_variables import is_tracked_name
+from recell.notebook.local_modules import find_import_closure
+from recell.notebook.module_state import get_import_setting
+from recell.notebook.outputs import has_mime_type
+from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY
+from recell.notebook.records import (
+    Message,
+    Read,
+    ReadKind,
+)
+from recell.notebook.replaced_variables import find_reading_packages
+from recell.notebook.runtime import Runtime
+from recell.notebook.setup_recorder import SetupRecorder, get_library_setting
+from recell.notebook.setup_statements import PLOT_PACKAGES, SetupScope
+from recell.notebook.variable_capture import VariableChanges
+from recell.tracing.environment_variables import get_variable_state
+from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
+from recell.tracing.library_inputs import LibraryInputs
+from recell.tracing.library_state.packages import get_package, is_audited
+
+# Methods through which pandas and xarray use matplotlib without a variable that references it.
+_PLOT_ATTRIBUTES = frozenset({"plot", "hist", "boxplot", "savefig"})
+
+
+class CellLibraries:
+    """Adds those dependencies to `reads`.
+
+    `modules` are the modules that the cell could use, and `local_modules` those whose data it could change.
+    """
+
+    def __init__(
+        self, runtime: Runtime, tracker: AccessTracker, setup: SetupRecorder, reads: set[Read]
+    ) -> None:
+        self._runtime, self._state = runtime, runtime.variables.state
+        self._tracker, self._setup, self._reads = tracker, setup, reads
+        self._observed_imports: set[str] = set()
+        self._read_names = set(filter(is_tracked_name, tracker.reads))
+        self.modules, self._imported_modules = self._find_used_modules()
+        setup.record_local_modules(self._imported_modules)
+        self.local_modules = set(filter(is_local_module, self.modules | self._imported_modules))
+
+    def detect_plots(self, messages: list[Message]) -> bool:
+        """Return whether the cell, which produced `messages`, could use matplotlib."""
+        has_plotted = has_mime_type(messages, "image/") or _PLOT_ATTRIBUTES & self._tracker.attributes
+        if has_plotted and "matplotlib" in sys.modules:
+            self.modules.add("matplotlib")
+        return "matplotlib" in get_environment(self.modules)
+
+    def capture_settings(
+        self, source: str, messages: list[Message], changes: VariableChanges
+    ) -> dict[str, bytes]:
+        """Return the settings that the cell `source` changed, apart from those of its setup."""
+        for group in changes.groups:
+            self.modules.update(*(variable.modules for variable in group.variables.values()))
+        self._capture_library_state(changes)
+        self._read_warning_settings(source, messages)
+        return self._capture_process_settings(source, {*get_environment(self.modules), *self.modules})
+
+    def add_observations(self, observations: set[Observation], view: View) -> list[Observation]:
+        """Return the cell's traced `observations`, with the inputs that it used through its libraries."""
+        usage = self._find_library_usage(self.modules)
+        packages = usage.packages.union(map(get_package, self.modules))
+        observations = self._runtime.library_caches.inherit_observations(packages, observations, view)
+        self._setup.add_inputs(observations)
+        return [
+            *observations,
+            *self._capture_replaced_variables(view),
+            *LibraryInputs(view).observe_subjects(usage.subjects),
+        ]
+
+    def _find_used_modules(self) -> tuple[set[str], set[str]]:
+        """Return the modules that the cell could use, and the local modules that it could have imported."""
+        tracker = self._tracker
+        accessor_modules = find_accessor_modules(tracker.attributes)
+        accessor_packages = {name.partition(".")[0] for name in accessor_modules} - {"pandas", "xarray"}
+        for action in self._state.setup:
+            package, _, submodule = action.module.partition(".")
+            if package in accessor_packages or submodule.rpartition(".")[2] in tracker.attributes:
+                self._reads.add(Read(ReadKind.IMPORT, action.module))
+        imported = {*tracker.imports, *self._runtime.modules.loaded_names, *accessor_modules}
+        modules = set(imported)
+        for variable in filter(None, map(self._state.get_variable, self._read_names)):
+            modules.update(variable.modules)
+            if variable.has_notebook_code:
+                imported.update(variable.modules)
+        imported |= self._find_library_usage(modules).local_modules
+        closure = find_import_closure(imported)
+        search_path = self._runtime.process_settings.describe_search_path() if closure else ""
+        self._reads.update(Read(ReadKind.LOCAL_MODULE, f"{name} {search_path}".rstrip()) for name in closure)
+        return modules, closure
+
+    def _find_library_usage(self, modules: set[str]) -> Usage:
+        self._observed_imports.update(
+            name for importer, name in take_imports() if not importer.startswith("recell.")
+        )
+        subpackages = find_subpackages(modules, self._tracker.attributes)
+        return find_usage(frozenset(modules | subpackages | self._observed_imports))
+
+    def _capture_library_state(self, changes: VariableChanges) -> None:
+        """Depend on the state of the libraries that `modules` use, and complete the setup."""
+        packages = self._runtime.libraries.find_reachable_packages(
+            self._find_library_usage(self.modules).packages
+        )
+        self._reads.update(
+            Read(ReadKind.SETTING, get_library_setting(package)) for package in packages - PLOT_PACKAGES
+        )
+        variables = {name: item for name in self._read_names if (item := self._state.get_variable(name))}
+        variables.update(item for group in changes.groups for item in group.variables.items())
+        called_modules = self._observed_imports - self._tracker.imports
+        if "ctypes" in self.modules or not all(
+            map(is_audited, packages.union(map(get_package, self.modules)))
+        ):
+            called_modules |= find_called_modules(self._setup.statements, self._read_names, variables)
+        self._setup.complete_actions(
+            called_modules,
+            self._runtime.modules.is_opaque,
+            any(group.has_errors() for group in changes.groups),
+        )
+
+    def _read_warning_settings(self, source: str, messages: list[Message]) -> None:
+        """Ignoring warnings cannot affect a cell that showed none while none were ignored or raised."""
+        settings = (SetupScope.WARNINGS.value, NUMPY_ERROR_STATE)
+        if (
+            "warnings" in self.modules
+            or any(message.content.get("name") == "stderr" for message in messages)
+            or any(setting in self._state.settings for setting in settings)
+            or any("warnings" in action.packages for action in self._state.setup)
+            or source.lstrip().startswith("%%capture")
+        ):
+            self._reads.update(Read(ReadKind.SETTING, setting) for setting in settings)
+
+    def _capture_process_settings(self, source: str, libraries: set[str]) -> dict[str, bytes]:
+        runtime = self._runtime
+        settings = runtime.process_settings.capture_changes(source, runtime.assigned_environment)
+        read_settings = {BACKGROUND_WORK, WORKING_DIRECTORY, SetupScope.PROCESS.value}
+        if (
+            is_running := bool(runtime.background_work.descriptions)
+        ) or BACKGROUND_WORK in self._state.settings:
+            settings[BACKGROUND_WORK] = b"running" if is_running else b""
+        read_settings.update(runtime.library_options.list_used_settings(libraries, self._tracker.attributes))
+        cumulative_settings = {}
+        try:
+            cumulative_settings = runtime.library_options.capture_changes()
+        except SerializationError as error:
+            self._setup.record_unrestorable_change(f"set a library option that cannot be saved ({error})")
+        read_settings.update(cumulative_settings)
+        if "matplotlib" in libraries:
+            read_settings.add(SetupScope.PLOTS.value)
+        if MODULE_PATH in settings or ("sys" in libraries and "path" in self._tracker.attributes):
+            read_settings.add(MODULE_PATH)
+        for random_state in runtime.random_states:
+            changes, is_read = random_state.capture_changes()
+            settings |= changes
+            read_settings.update([random_state.setting] * is_read)
+        for name in self._imported_modules & runtime.modules.import_digests.keys():
+            read_settings.add(get_import_setting(name))
+            settings[get_import_setting(name)] = runtime.modules.import_digests[name]
+        self._reads.update(Read(ReadKind.SETTING, name) for name in read_settings)
+        return settings | cumulative_settings
+
+    def _capture_replaced_variables(self, view: View) -> list[Observation]:
+        """Make the values that the cell replaced part of the state of the libraries that read them."""
+        observations, inputs = set(), LibraryInputs(view)
+        for variable in self._setup.replaced_variables:
+            self._reads.add(Read(ReadKind.IMPORT))
+            if packages := set(find_reading_packages(variable, inputs)):
+                self._setup.extend_library_digests(packages, variable.name.encode(), variable.state)
+                state = get_variable_state(variable.name, view.environ)
+                observations.add(Observation(ObservationKind.ENVIRONMENT_VARIABLE, variable.name, state))
+        return list(observations)

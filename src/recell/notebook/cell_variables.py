@@ -1,0 +1,136 @@
+"""Capturing the variables that a cell changed, including the other holders of a shared object."""
+
+import sys
+from typing import Any
+
+from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
+from recell.notebook.lazy_arrays import get_cached_digest, is_array_cache
+from recell.notebook.live_variables import is_tracked_name
+from recell.notebook.records import (
+    CellRecord,
+    IndexLink,
+    Read,
+    ReadKind,
+    get_owner_module,
+)
+from recell.notebook.runtime import Runtime
+from recell.notebook.setup_recorder import SetupRecorder
+from recell.notebook.temporary_directories import take_new_directories
+from recell.notebook.variable_capture import VariableChanges, capture_variables
+
+
+class CellVariables:
+    """Adds the cell's dependencies on variables to `reads`."""
+
+    def __init__(
+        self, runtime: Runtime, tracker: AccessTracker, setup: SetupRecorder, reads: set[Read]
+    ) -> None:
+        self._runtime, self._state = runtime, runtime.variables.state
+        self._tracker, self._setup, self._reads = tracker, setup, reads
+
+    def capture_changes(
+        self, record: CellRecord, local_modules: set[str], uses_plots: bool
+    ) -> VariableChanges:
+        """Fill in the variables of `record`, for a cell that could use `local_modules`."""
+        tracker = self._tracker
+        tracker.read_variables(self._find_library_object_holders() - tracker.writes)
+        changes = self._capture_variables(local_modules, uses_plots)
+        if (
+            holders := (self._find_definition_holders(changes) | self._find_index_holders(changes))
+            - tracker.writes
+        ):
+            # Each holder was saved with a copy of what the cell changed.
+            tracker.read_variables(holders)
+            tracker.writes |= {name for name in holders if not get_owner_module(name)}
+            changes = self._capture_variables(local_modules, uses_plots)
+        source_names = [*sorted(tracker.reads), *sorted(changes.values.keys() - tracker.writes)]
+        indexes = self._runtime.variables.indexes.link_groups(
+            changes.groups, changes.indexes, self._state, source_names
+        )
+        record.cached_arrays = self._capture_array_caches(indexes, changes)
+        record.groups, record.deleted_names = changes.groups, changes.deleted_names
+        record.temporary_directories = take_new_directories()
+        record.inherited_names = [] if record.temporary_directories else changes.inherited_names
+        return changes
+
+    def _capture_variables(self, local_modules: set[str], uses_plots: bool) -> VariableChanges:
+        state, runtime, tracker = self._state, self._runtime, self._tracker
+        external_values = collect_external_values(local_modules)
+        owner_modules = {name for name in local_modules if name in sys.modules}
+        if uses_plots:
+            owner_modules.add(PYPLOT)
+            if get_open_figures() or OPEN_FIGURES in state.bindings:
+                external_values[OPEN_FIGURES] = get_open_figures()
+        read_names = set(filter(is_tracked_name, tracker.reads))
+        read_names |= {name for name in state.bindings if get_owner_module(name) in owner_modules}
+        changes = capture_variables(
+            runtime.variables, read_names, tracker.writes, external_values, runtime.modules.initial_digests
+        )
+        bound_names = sorted(read_names & state.bindings.keys())
+        self._reads.update(
+            (Read(ReadKind.VALUE, name) for name in read_names),
+            (Read(ReadKind.PRESENCE, name) for name in tracker.probes - read_names if is_tracked_name(name)),
+            (Read(ReadKind.NAMES, name) for name in [*owner_modules, *[""] * tracker.lists_names]),
+            (
+                Read(ReadKind.ALIASES, name)
+                for name in bound_names
+                if state.bindings[name] in changes.mutated_bindings
+            ),
+            [Read(ReadKind.SHARING, " ".join(bound_names))] * (len(bound_names) > 1),
+        )
+        return changes
+
+    def _capture_array_caches(
+        self, indexes: dict[IndexLink, Any], changes: VariableChanges
+    ) -> list[tuple[IndexLink, bytes]]:
+        """Return the caches among `indexes` that the cell left filled. Depend on them if they mattered."""
+        monitor = self._runtime.lazy_arrays
+        caches = {link: index for link, index in indexes.items() if is_array_cache(index)}
+        if earlier_names := {link.name for link in caches if link.is_earlier} & self._tracker.reads:
+            new_names = changes.values.keys() - changes.inherited_names
+            if shares_memory := monitor.is_memory_shared(changes.collect_object_ids(new_names)):
+                changes.inherited_names = []  # A saved dataset lacks that memory, so rebasing would lose it.
+            if shares_memory or not all(link.is_earlier for link in caches) or monitor.is_cell_dependent():
+                self._reads.update(Read(ReadKind.CACHED_ARRAYS, name) for name in earlier_names)
+        return [
+            (link, digest)
+            for link, cache in caches.items()
+            if (digest := get_cached_digest(cache)) and (monitor.is_requested(cache) or not link.is_earlier)
+        ]
+
+    def _find_library_object_holders(self) -> set[str]:
+        """Return the variables that hold an object that the cell changed through its library."""
+        return {name for key in self._setup.holder_keys for name in self._list_holders(key)}
+
+    def _find_index_holders(self, changes: VariableChanges) -> set[str]:
+        """Return the variables that hold an index that the cell changed."""
+        holders: set[str] = set()
+        held_ids = changes.collect_object_ids(changes.values.keys() - changes.inherited_names)
+        for name, position, _ in self._runtime.variables.indexes.find_changed_indexes(
+            self._state, self._tracker.reads | changes.values.keys(), held_ids
+        ):
+            self._reads.add(Read(ReadKind.INDEX_HOLDERS, f"{name} {position}"))
+            holders.update(holder for holder, _ in self._state.list_index_holders(name, position))
+        return holders
+
+    def _find_definition_holders(self, changes: VariableChanges) -> set[str]:
+        """Return the variables that may hold a class or function that the cell mutated."""
+        variables, namespace = self._state.get_variables(), self._runtime.variables.namespace
+        holders: set[str] = set()
+        for name in sorted(changes.mutated_names & variables.keys()):
+            value = self._runtime.variables.get_loaded_values()[name]
+            if not variables[name].is_definition:
+                continue
+            if isinstance(value, type) and (
+                value.__qualname__ == name or namespace.get(value.__qualname__) is value
+            ):
+                holders.update(self._list_holders(value.__qualname__))
+            else:
+                self._setup.record_unrestorable_change(f"set an attribute of {name}")
+                holders.update(other for other, item in variables.items() if item.has_notebook_code)
+        return holders
+
+    def _list_holders(self, key: str) -> list[str]:
+        self._reads.add(Read(ReadKind.HOLDERS, key))
+        return self._state.list_holders(key)

@@ -57,6 +57,7 @@ NEW_OBJECT = copyreg.__newobj__  # type: ignore[attr-defined]
 
 # Top-level module of a class -> the module under adapters/ that registers its reducers.
 _ADAPTED_PACKAGES = {
+    "cartopy",
     "cftime",
     "matplotlib",
     "numba",

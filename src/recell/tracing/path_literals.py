@@ -49,7 +49,7 @@ class SourcePaths:
     def get_portable_roots(self, view: View) -> dict[str, str]:
         """Return the roots whose absolute paths are probably different ones in a copy of the notebook.
 
-        A wrong guess about the notebook's directory costs a colleague a rerun, and never a right answer.
+        A wrong guess about the notebook's directory causes a rerun, but no wrong answer.
         """
         if not self._has_read_script:
             self._has_read_script = True

@@ -73,6 +73,12 @@ class Recorder:
 
     def normalize_path(self, path: str, working_directory: str = "") -> str | None:
         """Return the normalized absolute form of `path`, or None if it is not tracked."""
+        normalized = self._normalize_path(path, working_directory)
+        if normalized and self._has_made_symlinks:
+            return self._follow_own_links(normalized, follows_last=False)
+        return normalized
+
+    def _normalize_path(self, path: str, working_directory: str) -> str | None:
         is_relative = not path.startswith("/")
         if is_relative:
             path = f"{working_directory}/{path}"
@@ -363,16 +369,16 @@ class Recorder:
             self.mark_volatile("read the status of a file that it did not examine itself")
         return observations
 
-    def _follow_own_links(self, path: str) -> str:
+    def _follow_own_links(self, path: str, follows_last: bool = True) -> str:
         """Replace the symbolic links in `path` that the work made. They may not exist before its next run."""
         for _ in range(_MAX_LINK_DEPTH * self._has_made_symlinks):
-            own_paths = filter(self.outputs.is_determined, (path, *iterate_ancestors(path)))
+            own_paths = filter(self.outputs.is_determined, (*[path] * follows_last, *iterate_ancestors(path)))
             if not (
                 link := next((item for item in own_paths if os.path.islink(self.outputs.locate(item))), "")
             ):
                 break
             target = os.readlink(self.outputs.locate(link)) + path.removeprefix(link)
-            if not (target_path := self.normalize_path(target, os.path.dirname(link))):
+            if not (target_path := self._normalize_path(target, os.path.dirname(link))):
                 break
             path = target_path
         return path

@@ -5,7 +5,6 @@ used. Options that only affect display, warnings or caches stay in the client.
 """
 
 import contextlib
-import copy
 import functools
 import pickle
 import re
@@ -79,7 +78,7 @@ def capture_options() -> dict[str, PackedOptions]:
         if (storage := _find_storage(package)) is None:
             continue
         if package not in _captured or not _is_equal(_captured[package][0].items(), dict.items(storage)):
-            _captured[package] = (_copy_storage(storage), _pack_changes(package, storage))
+            _captured[package] = (copy_containers(storage), _pack_changes(package, storage))
         if packed := _captured[package][1]:
             options[package] = packed
     return options
@@ -119,20 +118,21 @@ class TaskOptions:
             store.set_option(sys.modules[store.module_name], key, (replaced | values)[key])
 
 
+def list_option_storages() -> dict[str, str]:
+    """Return the name of each library's dictionary of options, by the module that has it."""
+    return {store.module_name: store.attribute for store in _STORES.values()}
+
+
 def _find_storage(package: str) -> Options | None:
     store = _STORES[package]
     return getattr(sys.modules.get(store.module_name), store.attribute, None)
 
 
-def _copy_storage(storage: Options) -> Options:
-    return {
-        key: _copy_storage(value)
-        if isinstance(value, dict)
-        else copy.copy(value)
-        if type(value) is list
-        else value
-        for key, value in dict.items(storage)
-    }
+def copy_containers(value: Any) -> Any:
+    """Copy nested dictionaries and lists, without calling the methods of a subclass."""
+    if isinstance(value, dict):
+        return {key: copy_containers(item) for key, item in dict.items(value)}
+    return list(map(copy_containers, value)) if type(value) is list else value
 
 
 def _list_options(package: str, storage: Options, prefix: str = "") -> Options:

@@ -2,6 +2,7 @@
 
 import _thread
 import contextlib
+import operator
 import posix
 import sys
 import threading
@@ -17,15 +18,18 @@ from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.packages import get_package
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.untraced_status import get_untraced_status
+from recell.tracing.task_options import copy_containers, list_option_storages
+
+_read_context = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
+    **{module_name: operator.attrgetter(name) for module_name, name in list_option_storages().items()},
+    "flox.options": operator.attrgetter("OPTIONS"),
     "os": lambda os: [os.environ._data, _read_umask()],
-    "decimal": lambda decimal: (decimal.getcontext().prec, decimal.getcontext().rounding),
+    "decimal": lambda decimal: [_read_context(context := decimal.getcontext()), context.traps.copy()],
     "locale": lambda locale: locale.setlocale(locale.LC_ALL),
     "numpy": lambda numpy: [numpy.geterr(), numpy.get_printoptions()],
-    "pandas._config.config": lambda config: config._global_config,
-    "xarray.core.options": lambda options: options.OPTIONS,
     "dask.config": lambda config: config.config,
     "fsspec.implementations.memory": lambda memory: len(memory.MemoryFileSystem.store),
     "sklearn._config": lambda config: config.get_config(),
@@ -55,7 +59,7 @@ class ProcessState:
         with suspend_tracing():
             self._library_changes = LibraryChanges(libraries.direct_modules)
             self._readers = self._select_readers()
-            self._settings = _copy_containers(self._read_settings())
+            self._settings = copy_containers(self._read_settings())
         self._module_names = _SETTINGS_READERS.keys() & sys.modules.keys()
         self._module_count = len(sys.modules)
 
@@ -106,7 +110,7 @@ def read_library_options() -> dict[str, object]:
     names = (
         name for name in _SETTINGS_READERS if name not in sys.stdlib_module_names and name != "dask.config"
     )
-    return {name: _copy_containers(read(module)) for name, (read, module) in _find_readers(names).items()}
+    return {name: copy_containers(read(module)) for name, (read, module) in _find_readers(names).items()}
 
 
 def _find_readers(module_names: Iterable[str]) -> dict[str, tuple[Callable[[Any], object], object]]:
@@ -135,11 +139,3 @@ def _count_threads() -> int:
     return sum(
         not thread.name.startswith(("MainThread", "zarr_", "asyncio_")) for thread in threading.enumerate()
     )
-
-
-def _copy_containers(value: object) -> object:
-    if type(value) is dict:
-        return {key: _copy_containers(item) for key, item in value.items()}
-    if type(value) is list:
-        return [_copy_containers(item) for item in value]
-    return value

@@ -13,12 +13,21 @@ _SHARED_REGISTRIES = (
     Reference("xclim.core.units", "units"),
 )
 
+# The methods by which user code has changed a registry in this process.
+customizing_methods: set[str] = set()
+
 
 @register_reducer("pint.registry.ApplicationRegistry", "pint.registry.UnitRegistry")
 def _reduce_registry(registry: Any, encoder: Encoder) -> Reduction | Reference:
-    references = (item for item in _SHARED_REGISTRIES if find_attribute(*item) is registry)
     is_variable = encoder.context.namespace is not None
-    return (next(references, None) if is_variable else None) or reduce_by_protocol(registry)
+    # A worker has to import the module that defines the registry's additional units.
+    candidates = (
+        _SHARED_REGISTRIES if is_variable else (Reference("metpy.units", "units"), *_SHARED_REGISTRIES)
+    )
+    if customizing_methods and not is_variable:
+        raise TypeError(f"workers would lack the effect of {min(customizing_methods)}()")
+    references = (item for item in candidates if find_attribute(*item) is registry)
+    return next(references, None) or reduce_by_protocol(registry)
 
 
 @register_reducer("pint.util.SharedRegistryObject", subclasses=True)

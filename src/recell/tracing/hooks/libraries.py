@@ -7,8 +7,8 @@ from typing import Any
 from recell.fingerprint.files import PortablePath
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.file_states import get_signature, get_status
-from recell.tracing.hooks.callers import is_library_import
-from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.hooks.callers import is_library_import, is_user_call
+from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.path_origins import find_origin
 from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
@@ -60,10 +60,20 @@ def install_library_hooks() -> None:
         "rm_file",
     ):
         wrap_function("fsspec.implementations.memory", f"MemoryFileSystem.{name}", _use_memory_file)
+    for name in ("define", "load_definitions", "enable_contexts"):
+        wrap_permanently("pint.registry", f"UnitRegistry.{name}", _customize_registry)
     wrap_function("subprocess", "Popen.__init__", _start_program)
     wrap_function(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
     )
+
+
+def _customize_registry(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    if is_user_call(()):
+        from recell.fingerprint.adapters.pint import customizing_methods
+
+        customizing_methods.add(original.__name__)
+    return original(*args, **kwargs)
 
 
 def _call_ignoring_probes(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -2,13 +2,18 @@
 
 import asyncio
 import contextlib
+import os
+import shutil
 
 import pytest
 
 from recell.bundle import attachment
 from recell.bundle.reader import BundleReader
+from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_messages import ImportRecord
 from recell.cluster.coordinator import open_coordinator
+from recell.formats.content import make_stored_content
+from recell.formats.errors import ContentMissingError
 from tests.support.bundles import FILE_COUNT, build_cells, create_partner
 
 COMMAND = """
@@ -78,3 +83,18 @@ def test_attached_update_waits_for_its_attached_base(reader, author, create_clus
     path.write_bytes(intact)
     partner.run_command("import", "--wait")
     partner.run_command("fsck")
+
+
+def test_removed_attached_bundle_does_not_turn_unrelated_misses_into_errors(
+    reader, author, create_cluster, bundle_path
+):
+    cluster = create_cluster(stores=1, workers=1)
+    path = max(bundle_path.glob("packs/*"), key=lambda item: item.stat().st_size)
+    path.write_bytes(bytes(path.stat().st_size))  # Keeps the bundle attached.
+    create_partner(author, cluster).run_command("import", bundle_path, "--attach")
+    shutil.rmtree(bundle_path)
+    content = make_stored_content(os.urandom(32), 1000)
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        assert store.find_missing([content]) == [content]
+        with pytest.raises(ContentMissingError):
+            store.get([content])

@@ -7,6 +7,7 @@ import logging
 
 from recell.bundle import transfer
 from recell.bundle.attachment import Attachment, find_import
+from recell.bundle.errors import InvalidBundleError
 from recell.bundle.location import run_request
 from recell.bundle.packs import WrittenPack
 from recell.bundle.reader import BundleReader
@@ -108,8 +109,7 @@ class BundleService:
     async def _get_attached_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob | None]:
         if not (imports := await self._list_imports()):
             return [None] * len(digests)
-        readers = await self._open_attached(imports)
-        sizes = await _find_sizes(readers, digests)
+        readers, sizes = await _locate_blobs(await self._open_attached(imports), digests)
         digests = next(
             split_by_size(digests, lambda digest: sizes.get(digest, CHUNK_SIZE), _MAX_RESPONSE_SIZE), []
         )
@@ -120,7 +120,7 @@ class BundleService:
     async def _find_attached_blobs(self, digests: list[Digest], peer: Connection) -> list[bool]:
         if not (imports := await self._list_imports()):
             return [False] * len(digests)
-        sizes = await _find_sizes(await self._open_attached(imports), digests)
+        _, sizes = await _locate_blobs(await self._open_attached(imports), digests)
         return [digest in sizes for digest in digests]
 
     async def _list_imports(self) -> list[ImportRecord]:
@@ -170,7 +170,14 @@ async def _search_sources(sources: list[BlobSource], digests: list[Digest]) -> l
     return list(map(found.get, digests))
 
 
-async def _find_sizes(readers: list[BundleReader], digests: list[Digest]) -> dict[Digest, int]:
-    return {
-        row[1].digest: row[1].size for reader in readers for row in await reader.locate_blobs(digests) if row
-    }
+async def _locate_blobs(
+    readers: list[BundleReader], digests: list[Digest]
+) -> tuple[list[BundleReader], dict[Digest, int]]:
+    """Return the `readers` whose tables of contents are still intact, and the sizes that they list."""
+    intact_readers, sizes = [], dict[Digest, int]()
+    for reader in readers:
+        with contextlib.suppress(InvalidBundleError):
+            rows = filter(None, await reader.locate_blobs(digests))
+            sizes |= {record.digest: record.size for _, record in rows}
+            intact_readers.append(reader)
+    return intact_readers, sizes

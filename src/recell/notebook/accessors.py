@@ -6,32 +6,24 @@ import sys
 from types import ModuleType
 from typing import Any
 
+from recell.fingerprint.accessors import ACCESSOR_OWNERS, find_accessors
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.library_state.nodes import Placeholder
 from recell.tracing.library_state.packages import get_package
 from recell.tracing.library_state.watch import Change
 
-_OWNERS = {"pandas": ("DataFrame", "Series", "Index"), "xarray": ("DataArray", "Dataset", "DataTree")}
-
 
 def find_accessor_modules(attributes: set[str]) -> set[str]:
     """Return the modules that define the accessors in `attributes`."""
-    owners = [
-        getattr(sys.modules.get(package), name, object)
-        for package, names in _OWNERS.items()
-        for name in names
-    ]
-    descriptors = [vars(owner)[name] for owner in owners for name in attributes.intersection(vars(owner))]
-    accessors = [getattr(descriptor, "_accessor", None) for descriptor in descriptors]
-    return {accessor.__module__ for accessor in accessors if accessor is not None} - {"__main__"}
+    return {accessor.defining_module for accessor in find_accessors(attributes)} - {"__main__"}
 
 
 def list_registered_accessors(change: Change) -> list[str]:
     """Return `package.Class.name` for each accessor that `change` adds, or [] if it does anything else."""
     node, old_items, _, (removed_keys, items) = change
-    class_name = getattr(node.value, "__name__", "") if node.package in _OWNERS else ""
+    class_name = getattr(node.value, "__name__", "") if node.package in ACCESSOR_OWNERS else ""
     is_registration = (
-        class_name in _OWNERS.get(node.package, ())
+        class_name in ACCESSOR_OWNERS.get(node.package, ())
         and removed_keys == []
         and all(
             hasattr(value, "_accessor")

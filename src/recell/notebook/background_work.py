@@ -1,6 +1,7 @@
 """Threads and asyncio tasks that outlive their cell, and can change variables while later cells run."""
 
 import builtins
+import os
 import sys
 import threading
 from collections.abc import Iterator
@@ -10,12 +11,15 @@ from typing import Any
 
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.modules import is_local_module
+from recell.formats.content import NO_CONTENT
+from recell.formats.digest import DIGEST_SIZE
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.records import Variable
 from recell.notebook.state import State
 from recell.notebook.value_description import search_references
 from recell.notebook.variable_capture import VariableChanges
-from recell.tracing.library_state.packages import ENGINE_PACKAGES, get_package
+from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.library_state.packages import ENGINE_PACKAGES, get_package, is_audited
 
 # Every cell depends on this setting. No cell that started while it was set is reused.
 BACKGROUND_WORK = "background work"
@@ -32,6 +36,15 @@ class BackgroundJob:
     objects: dict[int, object] = field(default_factory=dict)
     global_names: set[str] = field(default_factory=set)
     modules: set[str] = field(default_factory=set)
+    # Whether it runs an unaudited library and, being no daemon, will end.
+    is_library_call: bool = False
+
+    def holds_any(self, objects: dict[int, object]) -> bool:
+        return not objects.keys().isdisjoint(self.objects)
+
+    def has_pending_call(self) -> bool:
+        """Return whether the job is an executor's thread that is not idle."""
+        return any(type(item).__name__ == "_WorkItem" for item in self.objects.values())
 
 
 class BackgroundWork:
@@ -46,22 +59,19 @@ class BackgroundWork:
         self.exposed_names: set[str] = set()
         self.local_modules: set[str] = set()
         self._known_descriptions: set[str] = set()
+        wrap_function("_thread", "start_new_thread", _start_visible_thread)
         self._engine_threads = set(threading.enumerate())
 
     def list_jobs(self) -> list[BackgroundJob]:
-        threads = [
-            thread
-            for thread in threading.enumerate()
-            if thread not in self._engine_threads and not thread.name.startswith(("recell-", "coordinator"))
-        ]
-        top_frames = sys._current_frames() if threads else {}
+        threads = {thread.ident: thread for thread in threading.enumerate()}
         candidates = [
-            (f"the thread {thread.name}", thread, list(_iterate_frames(top_frames.get(thread.ident or 0))))
-            for thread in threads
-        ] + [
             (f"the asyncio task {task.get_name()}", task.get_coro(), task.get_stack())
             for task in _list_tasks()
         ]
+        for thread_id, frame in sys._current_frames().items():
+            name = getattr(thread := threads.get(thread_id), "name", str(thread_id))
+            if thread not in self._engine_threads and not name.startswith(("recell-", "coordinator")):
+                candidates.append((f"the thread {name}", thread, list(_iterate_frames(frame))))
         return [
             _describe_job(description, root, frames)
             for description, root, frames in candidates
@@ -71,33 +81,40 @@ class BackgroundWork:
     def capture_jobs(self, jobs: list[BackgroundJob], changes: VariableChanges, state: State) -> list[str]:
         """Remember the `jobs` that can change a variable, and return why the cell is volatile, if it is."""
         reasons = [f"overlapped with {description}" for description in self.descriptions]
-        earlier_descriptions, self._known_descriptions = (
-            self._known_descriptions,
-            {job.description for job in jobs if "__main__" in job.modules},
-        )
         self.descriptions, self.exposed_names, self.local_modules = [], set(), set()
         variables = state.get_variables() if jobs else {}
         variables.update(item for group in changes.groups for item in group.variables.items())
         for job in jobs:
             holders = [
                 name
-                for name, objects in changes.objects.items()
-                if name in variables and not objects.keys().isdisjoint(job.objects)
+                for name in changes.objects.keys() & variables.keys()
+                if job.holds_any(changes.objects[name])
             ]
             # A value that cannot be saved counts as changed by every use anyway.
             names = {name for name in holders if not variables[name].error}
             names.update(_find_data_globals(job.global_names, variables))
-            if (local_modules := set(filter(is_local_module, job.modules))) or names:
+            local_modules = set(filter(is_local_module, job.modules))
+            if is_active := bool(names or local_modules or job.is_library_call):
                 self.descriptions.append(job.description)
                 self.exposed_names |= names
                 self.local_modules |= local_modules
-            is_new = "__main__" in job.modules and job.description not in earlier_descriptions
-            has_pending_call = holders and any(
-                type(item).__name__ == "_WorkItem" for item in job.objects.values()
-            )
-            if not reasons and (local_modules or names or is_new or has_pending_call):
+            is_new = "__main__" in job.modules and job.description not in self._known_descriptions
+            if not reasons and (is_active or is_new or (holders and job.has_pending_call())):
                 reasons.append(f"left {job.description} running")
+        self._known_descriptions = {job.description for job in jobs if "__main__" in job.modules}
+        _discard_contents(changes, {name for name in self.exposed_names if changes.objects.get(name)})
         return reasons
+
+
+def _discard_contents(changes: VariableChanges, names: set[str]) -> None:
+    """Leave the groups of `names` unsaved, because their memory may change during the upload."""
+    for group in changes.groups:
+        if not names.isdisjoint(group.variables):
+            others = {other.content for other in changes.groups if names.isdisjoint(other.variables)}
+            changes.trees = [tree for tree in changes.trees if tree.content in others]
+            group.content = NO_CONTENT
+            for variable in group.variables.values():
+                variable.error, variable.digest = "background work can change it", os.urandom(DIGEST_SIZE)
 
 
 def _find_data_globals(names: set[str], variables: dict[str, Variable]) -> Iterator[str]:
@@ -110,6 +127,19 @@ def _find_data_globals(names: set[str], variables: dict[str, Variable]) -> Itera
         closure += set(variable.global_names) - set(closure)
         if not (variable.error or variable.is_definition or variable.type_name in _CODE_TYPE_NAMES):
             yield name
+
+
+def _start_visible_thread(original: Function, function: Function, *arguments: Any) -> Any:
+    """Wait until the thread has a frame, as `threading` does."""
+    has_started = threading.Event()
+
+    def run_function(*call_arguments: Any, **keywords: Any) -> None:
+        has_started.set()
+        function(*call_arguments, **keywords)
+
+    thread_id = original(run_function, *arguments)
+    has_started.wait()
+    return thread_id
 
 
 def _list_tasks() -> set[Any]:
@@ -135,7 +165,7 @@ def _get_module_name(frame: FrameType) -> str:
 
 
 def _find_entry_package(frames: list[FrameType]) -> str:
-    packages = (get_package(_get_module_name(frame)) for frame in frames)
+    packages = (get_package(name) for name in map(_get_module_name, frames) if name != __name__)
     return next((package for package in packages if package not in sys.stdlib_module_names), "")
 
 
@@ -144,7 +174,11 @@ def _describe_job(description: str, root: object, frames: list[FrameType]) -> Ba
     objects, global_names, _ = search_references([root, *local_values])
     job = BackgroundJob(description, objects, global_names, set(map(_get_module_name, frames)))
     job.modules.update(
-        str(getattr(getattr(root, name, None), "__module__", "builtins")) for name in ("_target", "function")
+        str(getattr(getattr(root, name, None), "__module__", None) or "builtins")
+        for name in ("_target", "function")
+    )
+    job.is_library_call = isinstance(root, threading.Thread) and not (
+        root.daemon or all(is_audited(get_package(name)) for name in job.modules)
     )
     for frame in frames:
         if _get_module_name(frame) == "__main__":

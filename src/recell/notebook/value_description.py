@@ -85,7 +85,7 @@ def is_widget(value: object) -> bool:
 def _describe_together(values: list[object], namespace: dict[str, Any]) -> ValueDescription:
     try:
         serialized = serialize_group(values, namespace)
-    except SerializationError as error:
+    except (RuntimeError, SerializationError) as error:  # A thread may resize a container meanwhile.
         return _describe_unserializable(values[0], str(error))
     if (
         "ipywidgets" in sys.modules

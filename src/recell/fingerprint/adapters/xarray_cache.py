@@ -7,7 +7,8 @@ restores the cache separately (see notebook/lazy_arrays.py).
 from collections.abc import Callable
 from typing import Any
 
-from xarray.core.indexing import MemoryCachedArray, NumpyIndexingAdapter
+import numpy
+from xarray.core.indexing import ExplicitlyIndexed, MemoryCachedArray, NumpyIndexingAdapter
 
 from recell.fingerprint.adapters.array_memory import ArrayUse, find_memory_owner, make_layout_key
 from recell.fingerprint.encoder import Encoder
@@ -30,6 +31,15 @@ class CachedData(NumpyIndexingAdapter):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return NumpyIndexingAdapter, (self.array,)
+
+    def is_source_in_memory(self) -> bool:
+        """Return whether the source holds the array's memory, as it does for strings."""
+        source = self.source
+        while isinstance(source, ExplicitlyIndexed) and hasattr(source, "array"):
+            source = source.array
+        return isinstance(source, numpy.ndarray) and find_memory_owner(source) is find_memory_owner(
+            self.array
+        )
 
     def equals_source(self) -> bool:
         """Return whether neither the array nor the files behind `source` have changed."""
@@ -68,7 +78,7 @@ def hash_array(array: Any) -> bytes:
 def _reduce_cache(cache: Any, encoder: Encoder) -> Reduction:
     encoder.findings.indexes.append(cache)
     data = cache.array
-    if encoder.context.namespace is None:
+    if encoder.context.namespace is None or (type(data) is CachedData and data.is_source_in_memory()):
         # A task gets a copy, so its identity need not depend on what the kernel has read.
         data = data.source if type(data) in (CachedData, CachedSelection) and data.equals_source() else data
     elif type(data) is CachedData and data.equals_source():

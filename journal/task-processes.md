@@ -68,7 +68,7 @@ supervisor. A `statx` that the filter passes replaced it.
 
 Preloading was a second channel. A library that one group preloaded could patch numpy for every group, and libraries
 read the worker's environment variables at import instead of the client's. A process now refuses a group in either case,
-and the worker keeps up to four fork servers, keyed by those variables and libraries. Keying by the whole environment
+and the worker keeps up to eight fork servers, keyed by those variables and libraries. Keying by the whole environment
 would give every login its own server.
 
 ## Batches without losing results

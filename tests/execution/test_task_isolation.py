@@ -5,6 +5,7 @@ import zipfile
 
 import pytest
 
+from recell.execution.worker.process_pool import MAX_INACTIVE_FORK_SERVERS
 from tests.support.notebooks import Project
 
 
@@ -262,3 +263,26 @@ def test_process_is_reused_after_returning_an_instance_of_a_library_class(projec
         print(len({int(array[0]) for array in create_array.map(range(30)).result()}))
     """
     assert int(run_script(project, source)) < 15
+
+
+def test_busy_worker_stops_the_fork_servers_that_it_evicted(create_cluster, tmp_path):
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=1).cluster_file)
+    source = f"""
+        import h5py, psutil
+
+        get_server_id = recell.task(lambda index: h5py.__version__ and os.getppid())
+
+        @recell.task
+        def wait_for_evictions():
+            server_ids = set()
+            for index in range({MAX_INACTIVE_FORK_SERVERS + 2}):
+                os.environ["HDF5_PLUGIN_PATH"] = f"/absent/{{index}}"
+                server_ids.add(get_server_id.submit(index).result())
+            while all(map(psutil.pid_exists, server_ids)):
+                time.sleep(0.05)
+            return len(server_ids)
+
+        print(wait_for_evictions.submit().result(timeout=120))
+    """
+    assert int(run_script(project, source)) == MAX_INACTIVE_FORK_SERVERS + 2

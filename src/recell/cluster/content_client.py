@@ -28,7 +28,7 @@ BATCH_CHUNK_COUNT = BATCH_SIZE // CHUNK_SIZE
 # A smaller batch is cheaper to send than to ask about, and cheaper to hash here than in a thread.
 MIN_LARGE_BATCH_SIZE = 256 * 1024
 # Threads slow down the hashing of smaller blobs, because each one releases and reacquires the GIL.
-MIN_THREADED_BLOB_SIZE = 32 * 1024
+MIN_THREADED_MEAN_BLOB_SIZE = 32 * 1024
 
 T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
@@ -193,7 +193,7 @@ def _read_leaf(root: Node) -> list[Buffer]:
 
 
 def _needs_thread(size: int, blob_count: int) -> bool:
-    return size >= max(MIN_LARGE_BATCH_SIZE, blob_count * MIN_THREADED_BLOB_SIZE)
+    return size >= max(MIN_LARGE_BATCH_SIZE, blob_count * MIN_THREADED_MEAN_BLOB_SIZE)
 
 
 def _create_missing_error(digests: list[Digest]) -> ContentMissingError:

@@ -22,7 +22,7 @@ from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import (
     ProcessState,
 )
-from recell.execution.child.random_state import RandomState
+from recell.execution.child.random_use import RandomUseDetector
 from recell.execution.child.worker_store import WorkerStore, load_frames
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import TaskContext, set_task_context
@@ -75,7 +75,7 @@ class TaskLoop:
         self._is_reusable = True
         self._outdated_variables: list[str] = []
         self._foreign_patches: list[str] = []
-        self._random_state = RandomState()
+        self._random_use = RandomUseDetector()
         set_process_store_factory(lambda: self._store)
 
     def serve_batches(self) -> None:
@@ -168,7 +168,7 @@ class TaskLoop:
             )
         if details != _NO_DETAILS:
             record.details = details
-        if self._random_state.detect_use():
+        if self._random_use.detect_use():
             record.flags |= NONDETERMINISTIC
         self._state.restore_warning_filters()
         if context.finalizers or self._state.has_changed():

@@ -28,12 +28,14 @@ THREAD_VARIABLES = (
 class ForkClient:
     """Starts a fork server. Requests never block the event loop, and take effect in order.
 
-    `modules` are those that processes forked from now on have already imported.
+    `modules` are those that processes forked from now on have already imported. `use_count` is positive while
+    results of its processes may be unsaved: their staged files disappear with the server.
     """
 
     def __init__(self, supervisor_count: int, scratch_directory: str, environ: dict[str, str]) -> None:
         self.modules: set[str] = set()
         self.is_running = True
+        self.use_count = 0
         self._loop = asyncio.get_running_loop()
         self._process_numbers = itertools.count()
         self._exits: dict[int, asyncio.Future[channel.Exited]] = {}
@@ -67,8 +69,8 @@ class ForkClient:
             self._send_request(channel.Kill(process_number))
 
     def kill_if_idle(self) -> None:
-        """Kill the fork server if it has no task process. Unlike `close`, keep the scratch directory."""
-        if not self._exits:
+        """Kill the fork server if nothing uses it. Unlike `close`, keep the scratch directory."""
+        if not self._exits and not self.use_count:
             self.process.kill()
 
     def close(self) -> None:

@@ -7,6 +7,7 @@ import msgspec
 from recell.execution.child import channel
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, Attempt, Lease, MissingInput, TaskId
 from recell.execution.worker.claims import Claims
+from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import list_stored_contents
 from recell.execution.worker.process_pool import ProcessPool
@@ -48,6 +49,8 @@ class LeaseRun:
         self._report = Report(lease.group_id, resources.store.client.gc_epoch)
         self._process: TaskProcess | None = None
         self._finished_count = 0
+        self._fork_clients: list[ForkClient] = []
+        self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
 
     async def run_tasks(self, queue: Connection) -> None:
@@ -68,6 +71,8 @@ class LeaseRun:
             resources.claims.release_claims(self._take_tasks(len(lease.calls)))
             resources.slots.remove_lease(self)
             self._send_report()
+            reports = asyncio.gather(*self._report_tasks, return_exceptions=True)
+            reports.add_done_callback(lambda _: self._release_fork_servers())
 
     def revoke_tasks(self, task_ids: set[TaskId]) -> None:
         """Give up `task_ids`, killing the task process if it is running one of them."""
@@ -117,6 +122,8 @@ class LeaseRun:
         start_time = None
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
             process = processes.acquire_process(group.id, group.definition)
+            process.fork_client.use_count += 1
+            self._fork_clients.append(process.fork_client)
             try:
                 await process.idle
                 start_time = start_time or self._loop.time()
@@ -202,7 +209,11 @@ class LeaseRun:
         report = self._report
         if report.records or report.attempts:
             self._report = Report(report.group_id, report.gc_epoch, report.group, report.uploads)
-            self._resources.reporter.start_report(report)
+            self._report_tasks.append(self._resources.reporter.start_report(report))
+
+    def _release_fork_servers(self) -> None:
+        for fork_client in self._fork_clients:
+            fork_client.use_count -= 1
 
     def _list_shared_contents(self) -> list[Content]:
         definition = self._group.definition

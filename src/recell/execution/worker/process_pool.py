@@ -11,7 +11,7 @@ from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.task_process import TaskProcess
 from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES, get_package
 
-MAX_INACTIVE_FORK_SERVERS = 3
+MAX_INACTIVE_FORK_SERVERS = 7
 
 
 class _ServerKey(NamedTuple):
@@ -82,11 +82,17 @@ class ProcessPool:
         process.close()
         self._variable_names.update(process.outdated_variables)
         self._patching_packages.update(process.foreign_patches)
+        is_current = process.fork_client is self._fork_client
         if process.foreign_patches and process.fork_client not in self._replaced:
             self.replace_fork_server()
-        self.preload_modules(
-            [name for name in process.imported_modules if get_package(name) not in self._patching_packages]
-        )
+        names = [
+            name for name in process.imported_modules if get_package(name) not in self._patching_packages
+        ]
+        if not is_current:
+            if self._can_preload and process.fork_client in self._inactive.values():
+                process.fork_client.preload_modules(names)
+            return
+        self.preload_modules(names)
         for outdated in [
             idle for idle in self._idle if idle.preloaded_modules is not self._fork_client.modules
         ]:
@@ -105,7 +111,6 @@ class ProcessPool:
         self._fork_client = self._start_fork_client()
 
     def remove_replaced_servers(self) -> None:
-        """This deletes the files that their tasks staged, so no result may be waiting to be saved."""
         self._replaced = [client for client in self._replaced if client.process.poll() is None]
         for client in self._replaced:
             client.kill_if_idle()
@@ -130,6 +135,7 @@ class ProcessPool:
         self._fork_client = self._inactive.pop(key) if key in self._inactive else self._start_fork_client()
         if len(self._inactive) > MAX_INACTIVE_FORK_SERVERS:
             self._replaced.append(self._inactive.pop(next(iter(self._inactive))))
+            self.remove_replaced_servers()
 
     def _start_fork_client(self) -> ForkClient:
         variables = {**self._environ, **dict(self._key.variables)}

@@ -65,10 +65,10 @@ class Reporter:
         self._on_change = on_change
         self._background = BackgroundTasks()
 
-    def start_report(self, report: Report) -> None:
+    def start_report(self, report: Report) -> asyncio.Task[None]:
         self.pending_count += 1
         self._counters["tasks_total"] += len(report.records) + len(report.attempts)
-        self._background.start_task(self._send_report(report))
+        return self._background.start_task(self._send_report(report))
 
     async def _send_report(self, report: Report) -> None:
         unreported = {*report.records, *(attempt.task_id for attempt in report.attempts)}

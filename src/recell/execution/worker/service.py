@@ -124,8 +124,7 @@ class Worker:
         while True:
             await asyncio.sleep(ENVIRONMENT_CHECK_INTERVAL)
             self._check_environment()
-            if not self._runs and not self._resources.reporter.pending_count:
-                self._resources.processes.remove_replaced_servers()
+            self._resources.processes.remove_replaced_servers()
 
     def _check_environment(self) -> None:
         if self._environment.detect_change():

@@ -7,7 +7,7 @@ import sys
 _PREDICTION_LENGTH = 128
 
 
-class RandomState:
+class RandomUseDetector:
     """Predicts the next numbers of each global generator. A task that uses one makes the prediction fail.
 
     Drawing a number is far cheaper than comparing a generator's state (journal/task-processes.md).

@@ -243,3 +243,22 @@ def test_results_are_unshared_and_in_order_however_they_are_read(project):
                 value += 1
         """,
     )
+
+
+def test_task_can_set_a_variable_for_its_nested_task(project):
+    source = """
+        import os
+
+        @recell.task
+        def read_variable():
+            COUNT("inner")
+            return os.environ["TEST_MEMBER"]
+
+        @recell.task
+        def set_variable():
+            os.environ["TEST_MEMBER"] = "r1"
+            return read_variable.submit().result()
+
+        print(set_variable.submit().result())
+        """
+    assert [run_script(project, source) for _ in range(2)] == [("r1", {"inner": 1}), ("r1", {})]

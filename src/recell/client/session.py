@@ -56,8 +56,8 @@ class Session:
         self.assumed_inputs: list[Observation] = []
         self.site_inputs: list[Observation] = []
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
-        self._view = capture_view(self.directory)
-        self._view_sources: tuple[object, ...] = ()
+        # One attribute, because any thread may replace the view and what it was computed from.
+        self._cached_view: tuple[View, tuple[object, ...]] = (capture_view(self.directory), ())
         self.store = BlockingStore(config)
         self.catalog = CatalogClient(self.store.client)
         self.digests = FileDigests(self.store, self._hash_remotely)
@@ -81,15 +81,15 @@ class Session:
         with suspend_tracing():
             options, modes = capture_options(), capture_error_modes()
             sources = (os.getcwd(), dict(vars(os.environ)["_data"]), get_task_context(), options, modes)
-        if sources == self._view_sources:
-            return self._view
+        cached_view, cached_sources = self._cached_view
+        if sources == cached_sources:
+            return cached_view
         view = replace(capture_view(self.directory), options=options, error_modes=modes)
         if context := get_task_context():
             view = replace(context.view, working_directory=view.working_directory, environ=view.environ)
-        if view != self._view:
-            self._view = view
-        self._view_sources = sources
-        return self._view
+        view = cached_view if view == cached_view else view
+        self._cached_view = (view, sources)
+        return view
 
     def create_validator(self, view: View | None = None) -> Validator:
         return Validator(view or self.get_view(), self.digests, self.assumed_inputs)
@@ -197,7 +197,7 @@ class Session:
 
     def _install_file_resolver(self) -> None:
         if get_task_context() is None:
-            set_file_resolver(ViewFileResolver(self._view, self.digests, self.assumed_inputs))
+            set_file_resolver(ViewFileResolver(self._cached_view[0], self.digests, self.assumed_inputs))
 
     def _record_nested_tasks(self, context: TaskContext) -> None:
         log = self._log = TaskLog(self)
@@ -208,6 +208,12 @@ class Session:
             context.observations += summary.observations
             context.effects += summary.effects
             context.volatile_reasons += summary.volatile_reasons
+            # No waiter could validate what the nested tasks observed of the task's own variables.
+            is_changed = any(
+                item.definition.group.view.environ != context.view.environ for item in log.batches
+            )
+            if is_changed and self.create_validator(context.view).find_changes(summary.observations):
+                context.volatile_reasons.append("set an environment variable that its nested tasks read")
 
         context.finalizers.append(merge_summary)
 

@@ -1,0 +1,77 @@
+# The cost of one task
+
+## Problem
+
+40,000 no-op tasks took 2.4 s, against 1.74 s at `baseline`. 40,000 tasks of 10 ms took longer than with joblib. Neither had
+been profiled. The benchmark now prints the CPU time of each kind of process, which showed the cause at once: on a loaded
+machine a no-op task cost 440 µs in its process and 290 µs in the tracing supervisor, against 80 µs in the stores.
+
+Figures are from a shared 32-core virtual machine at load averages of 15 to 55, unless they say idle. There, trust the ratios.
+
+## No-op tasks: round trips to the supervisor
+
+The benchmark's task opens an ignored log file. That cost three round trips, of which one is needed.
+
+| Version | Slot time per task in one process, best of 12 batches, µs |
+| --- | --- |
+| Before | 442 |
+| An open of an untracked path starts no recorder, so there is no log to collect | 109 |
+| Also no `getcwd` after each task, which the tracer intercepts, and the policy's answer is cached | 91 |
+
+## Tasks of 10 ms: cold caches
+
+The first guess was that 30 µs between two no-op tasks could not matter beside 10 ms. But the same code takes more than ten
+times as long after the process has computed for 10 ms. The time follows the code and memory touched, which suggests cold
+caches. Medians of 80 tasks, timed line by line, in µs:
+
+| Step | Before | After | Change |
+| --- | --- | --- | --- |
+| Comparing process state | 171 | 78 | A namespace is compared only if its dict's version tag has moved. |
+| Detecting random draws | 86 | 8 | One predicted number is drawn, instead of copying 625 words of state. Every task is now checked, not only slow ones. |
+| Serializing a 16 KiB `bytes` | 110 | 31 | It was encoded twice, the second time by a new `Encoder`. |
+| Hashing the result | 72 | 15 | The worker hashes results under 32 KiB, a lease at a time. Larger ones stay in the task process, or a worker with many slots would be the bottleneck. |
+| Writing the record | 55 | 35 | The spool keeps its pages, and the record is copied once less. |
+
+Two attempts failed. A copy of numpy's generator to compare with costs 700 µs to make, after every task that draws. And
+the first shortcut for long strings left out an opcode that the encoder writes, which would have given equal values two digests.
+
+A slot also idled for about 1.5 ms between leases of 0.1 s.
+
+| Option | Result |
+| --- | --- |
+| Leases of up to 0.4 s while one long map has the queue to itself | Kept. Idle time fell from 1.9% to 1.0% of slot time. A small edit that arrives meanwhile waits longer for a slot. |
+| Start the next lease before hashing the last one's results | Kept. From 1.0% to 0.6%. |
+| Queue the next batch in the running process | Not built. It needs two token pipes and spools per process, for the last 0.6%, and gains nothing on a one-core worker. |
+
+## Result
+
+Idle machine, three alternating runs, median (range). The newer commit also has other work on the queue and the store.
+
+| Workload | a35813a | 7038b6d |
+| --- | --- | --- |
+| No-op tasks | 2.71 s (2.66–2.95) | 0.93 s (0.91–0.94) |
+| Tasks of 10 ms, time above the 33.3 s bound | 6.12 s (5.85–6.30) | 2.34 s (2.12–2.38) |
+| The same unchanged, results fetched ([client-speed.md](client-speed.md)) | 2.33 s (2.31–2.66) | 1.55 s (1.41–1.64) |
+
+A bare loop exceeds the bound by 0.04 s. Of the 2.3 s, 1.05 s is CPU time of the task processes (310 µs per task, no step
+above a third), 0.5 s is the supervisor answering the benchmark's `open`, and about 0.2 s each are start-up and gaps between
+leases. The other 0.4 s is not accounted for. A supervisor that answers without even reading the path still takes 110 µs
+instead of 160. So a third of joblib's overhead, about 1.2 s, is out of reach with tracing and isolation in Python.
+
+## Real tasks
+
+CPU time by process kind for tasks that use files and xarray found larger losses than the benchmarks did.
+
+| Task | Before | After | Cause |
+| --- | --- | --- | --- |
+| Names `xarray.DataArray` and returns one: slot time | 35 ms | 1.7 ms | Serializing caches `__slotnames__` on the class. That counted as changed state, and cost a fork per task. |
+| `numpy.load`: CPU of the task and the supervisor | 1.4 ms | 1.2 ms | Listing `/dev/fd` is three intercepted calls. The descriptor count is checked first. |
+| Writes an 8 KB file: worker CPU | 11 to 12 ms | 1.6 to 1.9 ms | See below. |
+| First map of 16 netCDF tasks after the embedded cluster has exited, three alternating runs | 2.4 s (2.36–2.91) | 0.63 s (0.56–0.67) | The worker imported xarray after the client had. It now imports at start what its previous run needed. |
+
+For written files, the first guess was the fsync per file. Uploading small files with the lease's results gave 8 to 12 ms.
+The larger cost was dozens of threads that each released the GIL for every system call: with one thread per slot and a
+spare it was 2.1 to 2.4 ms. Removing the staging directories without `rmtree` gave the rest.
+
+A netCDF task of about 5 ms still spends 1.2 ms in the supervisor. The first task on a worker that has never run still
+waits for its imports, about 1.2 s of CPU time for xarray.

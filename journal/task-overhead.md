@@ -39,7 +39,7 @@ A slot also idled for about 1.5 ms between leases of 0.1 s.
 
 | Option | Result |
 | --- | --- |
-| Leases of up to 0.4 s while one long map has the queue to itself | Kept. Idle time fell from 1.9% to 1.0% of slot time. A small edit that arrives meanwhile waits longer for a slot. |
+| Leases of up to 0.4 s while one long map has the queue to itself | Kept. Idle time fell from 1.8% to 1.0% of slot time. A small edit that arrives meanwhile waits longer for a slot. |
 | Start the next lease before hashing the last one's results | Kept. From 1.0% to 0.6%. |
 | Queue the next batch in the running process | Not built. It needs two token pipes and spools per process, for the last 0.6%, and gains nothing on a one-core worker. |
 

@@ -56,6 +56,10 @@ A cell depends on that set only if it calls `_in_memory`, keeps a selection or c
 it read. The last needs two hashes of each array read, because `ds.t[:1].values[0] = 9` frees the selection before the write. After 64
 reads a cell stops hashing and depends on the set.
 
+The first version depended on all caches of a dataset at once, and did not rebase a value that shared cached memory. It passed with
+a plain dataset and was useless with an auxiliary coordinate: 10 of 12 common operations share or copy that coordinate's cache. The
+dependency is now per array, and rebasing hands the shared array to the present dataset.
+
 ## Function caches
 
 `functools` caches were assumed to be transparent. They are not if a result is mutated, or a global changes between calls. Wrapping the

@@ -5,7 +5,7 @@ from typing import Any
 
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
-from recell.notebook.lazy_arrays import get_cached_digest, is_array_cache
+from recell.notebook.lazy_arrays import get_cached_digest, identify_backend, is_array_cache
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.records import (
     CellRecord,
@@ -87,12 +87,19 @@ class CellVariables:
         """Return the caches among `indexes` that the cell left filled. Depend on them if they mattered."""
         monitor = self._runtime.lazy_arrays
         caches = {link: index for link, index in indexes.items() if is_array_cache(index)}
-        if earlier_names := {link.name for link in caches if link.is_earlier} & self._tracker.reads:
-            new_names = changes.values.keys() - changes.inherited_names
-            if shares_memory := monitor.is_memory_shared(changes.collect_object_ids(new_names)):
-                changes.inherited_names = []  # A saved dataset lacks that memory, so rebasing would lose it.
-            if shares_memory or not all(link.is_earlier for link in caches) or monitor.is_cell_dependent():
-                self._reads.update(Read(ReadKind.CACHED_ARRAYS, name) for name in earlier_names)
+        earlier = {link: cache for link, cache in caches.items() if link.is_earlier}
+        saved_ids = changes.collect_object_ids(
+            changes.values.keys() - changes.inherited_names if earlier else ()
+        )
+        relevant = monitor.find_relevant_backends(saved_ids, set(map(id, earlier.values())))
+        relevant.update(identify_backend(caches[link]) for link in caches.keys() - earlier.keys())
+        backends = {link: identify_backend(cache) for link, cache in earlier.items()}
+        is_traced = relevant <= set(backends.values())  # A copy does not show which cache it came from.
+        self._reads.update(
+            Read(ReadKind.ARRAY_CACHE, f"{link.name} {link.position}")
+            for link, backend_id in backends.items()
+            if link.name in self._tracker.reads and (backend_id in relevant or not is_traced)
+        )
         return [
             (link, digest)
             for link, cache in caches.items()

@@ -57,10 +57,9 @@ def _resolve_read(state: State, read: Read) -> Dependency:
         case ReadKind.INDEX_HOLDERS:
             name, position = read.name.rsplit(" ", 1)
             return Dependency(read, hash_parts(repr(state.list_index_holders(name, int(position))).encode()))
-        case ReadKind.CACHED_ARRAYS:
-            return Dependency(
-                read, b" ".join(b"%d" % item for item in state.list_cached_positions(read.name))
-            )
+        case ReadKind.ARRAY_CACHE:
+            name, position = read.name.rsplit(" ", 1)
+            return Dependency(read, _PRESENT if state.is_array_cached(name, int(position)) else b"")
         case ReadKind.SETTING:
             value = state.settings.get(read.name)
             return Dependency(read, hash_parts(value) if value else b"")
@@ -97,8 +96,8 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
             return f"the {'instances of' if name.isidentifier() else 'variables that hold'} {name} changed"
         case ReadKind.INDEX_HOLDERS:
             return f"the variables that share an index with {name.split()[0]} changed"
-        case ReadKind.CACHED_ARRAYS:
-            return f"other variables of {name} are in memory"
+        case ReadKind.ARRAY_CACHE:
+            return f"other variables of {name.split()[0]} are in memory"
         case ReadKind.SETTING:
             return f"{name} changed"
         case ReadKind.IMPORT if not name:

@@ -14,19 +14,41 @@ from recell.formats.errors import SerializationError
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.scope import suspend_tracing
 
-# A cell that reads more arrays depends on the caches, and its further reads are not hashed.
+# Further reads of a cell are not hashed, so the cell depends on their caches.
 MAX_OBSERVED_READS = 64
 
-_CACHE_DEPENDENT_METHODS = ("__setitem__", "_oindex_set", "_vindex_set", "transpose")
+_CACHE_DEPENDENT_METHODS = ("__setitem__", "_oindex_set", "_vindex_set", "async_get_duck_array", "transpose")
 
 
 def is_array_cache(value: object) -> bool:
     return type(value).__name__ == "MemoryCachedArray"
 
 
+def is_filled(cache: Any) -> bool:
+    return isinstance(cache.array, sys.modules["xarray.core.indexing"].NumpyIndexingAdapter)
+
+
 def get_cached_digest(cache: Any) -> bytes:
     """Return the digest that the data in `cache` had when it was read, or b"" if there is none."""
     return bytes(cache.array.digest) if type(cache.array).__name__ == "CachedData" else b""
+
+
+def fill_cache(cache: Any, array: Any = None) -> bytes:
+    """Fill `cache` on behalf of a restored cell, by default from its file. Return the digest of the data."""
+    from recell.fingerprint.adapters.xarray_cache import CachedData
+
+    cache.array = CachedData(cache.array.get_duck_array() if array is None else array, cache.array)
+    return get_cached_digest(cache)
+
+
+def identify_backend(cache: Any) -> int:
+    """Return the id of the object that reads the data of `cache`, and of every selection from it."""
+    wrapper_type, data = sys.modules["xarray.core.indexing"].ExplicitlyIndexed, cache.array
+    while isinstance(data, wrapper_type) and hasattr(data, "array"):
+        data = getattr(
+            data, {"CachedData": "source", "CachedSelection": "whole"}.get(type(data).__name__, "array")
+        )
+    return id(data)
 
 
 class LazyArrayMonitor:
@@ -39,65 +61,73 @@ class LazyArrayMonitor:
     def begin_cell(self) -> None:
         self._request = object()
         self._read_count = 0
-        self._is_dependent = False
+        self._inspected_backends: set[int] = set()
         # A write to such an array would have reached its dataset, had the dataset's cache been filled.
-        self._unverified_arrays: list[tuple[Any, bytes]] = []
-        self._memory_owners = weakref.WeakValueDictionary[int, Any]()
+        self._unverified_arrays: list[tuple[Any, bytes, int]] = []
+        # The ids of a memory owner, of the cache that has all of it or 0, and of their backend.
+        self._provided_memory = weakref.WeakValueDictionary[tuple[int, int, int], Any]()
 
     def is_requested(self, cache: Any) -> bool:
         """Return whether the cell asked for all data of the filled `cache`."""
         return cache.array.last_request is self._request
 
-    def fill_cache(self, cache: Any) -> bytes:
-        """Read the data of `cache` on behalf of a restored cell, and return its digest."""
-        from recell.fingerprint.adapters.xarray_cache import CachedData
+    def find_relevant_backends(
+        self, saved_ids: Container[int], earlier_cache_ids: Container[int]
+    ) -> set[int]:
+        """Return the backends for which it mattered to the cell whether their data was in memory.
 
-        cache.array = CachedData(cache.array.get_duck_array(), cache.array)
-        return get_cached_digest(cache)
-
-    def is_memory_shared(self, object_ids: Container[int]) -> bool:
-        """Return whether `object_ids` include the memory of an array that the cell got from a cache."""
-        return any(key in object_ids for key in self._memory_owners)
-
-    def is_cell_dependent(self) -> bool:
-        """Return whether the cell inspected a cache, or wrote to an array that came from one."""
-        self._verify_arrays(lambda array: True)
-        return self._is_dependent
+        The cell's new values hold the objects `saved_ids`. Keeping all data of an earlier cache does not
+        count, because asking for it fills the cache.
+        """
+        if earlier_cache_ids:
+            self._verify_arrays(lambda array: True)
+        self._unverified_arrays.clear()
+        return self._inspected_backends | {
+            backend_id
+            for owner_id, cache_id, backend_id in self._provided_memory
+            if owner_id in saved_ids and cache_id not in earlier_cache_ids
+        }
 
     def _verify_arrays(self, is_selected: Callable[[Any], bool]) -> None:
         arrays, self._unverified_arrays = self._unverified_arrays, []
         for item in arrays:
             if not is_selected(item[0]):
                 self._unverified_arrays.append(item)
-            elif not self._is_dependent:
+            elif item[2] not in self._inspected_backends:
                 from recell.fingerprint.adapters.xarray_cache import hash_array
 
-                self._is_dependent = hash_array(item[0]) != item[1]
+                if hash_array(item[0]) != item[1]:
+                    self._inspected_backends.add(item[2])
 
-    def _record_memory(self, array: Any) -> None:
-        array_type = sys.modules["numpy"].ndarray
-        while isinstance(array, array_type):
-            self._memory_owners[id(array)] = array
+    def _record_memory(self, cache: Any, is_whole: bool) -> None:
+        if not is_filled(cache):
+            return
+        from recell.fingerprint.adapters.array_memory import find_memory_owner
+
+        array = cache.array.array
+        while type(array.base) is type(array):
             array = array.base
+        self._provided_memory[id(find_memory_owner(array)), id(cache) * is_whole, identify_backend(cache)] = (
+            array
+        )
 
     def _read_data(self, original: Callable[[Any], Any], cache: Any) -> Any:
-        from recell.fingerprint.adapters.xarray_cache import CachedData
-
         source = cache.array
-        if type(source) is CachedData:
+        if get_cached_digest(cache):
             array, source.last_request = source.array, self._request
         elif is_filled(cache):
-            array = original(cache)
+            array = source.get_duck_array()
         else:
             self._verify_arrays(_is_unreferenced)
-            array = original(cache)
+            backend_id, array = identify_backend(cache), original(cache)
             self._read_count += 1
-            if self._read_count > MAX_OBSERVED_READS or not self._observe_read(cache, source):
-                self._is_dependent = True
-        self._record_memory(array)
+            if self._read_count > MAX_OBSERVED_READS or not self._observe_read(cache, source, backend_id):
+                self._inspected_backends.add(backend_id)
+                return array
+        self._record_memory(cache, is_whole=bool(get_cached_digest(cache)))
         return array
 
-    def _observe_read(self, cache: Any, source: object) -> bool:
+    def _observe_read(self, cache: Any, source: object, backend_id: int) -> bool:
         from recell.fingerprint.adapters.xarray_cache import CachedData
 
         try:
@@ -106,44 +136,38 @@ class LazyArrayMonitor:
         except (AttributeError, SerializationError, TypeError):  # Not an ndarray, or not from a named file.
             return False
         data.last_request = self._request
-        self._unverified_arrays.append((data.array, data.digest))
+        self._unverified_arrays.append((data.array, data.digest, backend_id))
         return True
 
     def _instrument_xarray(self, xarray: Any) -> None:
         cache_type = sys.modules["xarray.core.indexing"].MemoryCachedArray
 
-        def record_dependency(original: Callable[..., Any], *arguments: Any) -> Any:
-            self._is_dependent = True
-            return record_view(original, *arguments)
-
-        def record_view(original: Callable[..., Any], cache: Any, *arguments: Any) -> Any:
-            if is_filled(cache):
-                self._record_memory(cache.array.array)
+        def record_inspection(original: Callable[..., Any], cache: Any, *arguments: Any) -> Any:
+            self._inspected_backends.add(identify_backend(cache))
             return original(cache, *arguments)
 
         def select_part(original: Callable[..., Any], cache: Any, indexer: object) -> Any:
-            part, data = record_view(original, cache, indexer), cache.array
+            self._record_memory(cache, is_whole=False)
+            part, data = original(cache, indexer), cache.array
             if hasattr(type(data), "source") and is_filled(part):
                 from recell.fingerprint.adapters.xarray_cache import CachedSelection
 
-                whole = cache_type(data.source)
-                part.array = CachedSelection(part.array.array, lambda: original(whole, indexer).array)
+                part.array = CachedSelection(
+                    part.array.array, data.source, lambda whole: original(cache_type(whole), indexer).array
+                )
             return part
 
         def is_in_memory(variable: Any, original: Any = xarray.Variable._in_memory.fget) -> Any:
-            self._is_dependent |= type(variable._data) is cache_type
+            if type(variable._data) is cache_type:
+                self._inspected_backends.add(identify_backend(variable._data))
             return original(variable)
 
-        wrappers: dict[str, Any] = dict.fromkeys(_CACHE_DEPENDENT_METHODS, record_dependency)
-        wrappers |= {"async_get_duck_array": record_dependency, "get_duck_array": self._read_data}
+        wrappers: dict[str, Any] = dict.fromkeys(_CACHE_DEPENDENT_METHODS, record_inspection)
         wrappers |= dict.fromkeys(("__getitem__", "_oindex_get", "_vindex_get"), select_part)
+        wrappers["get_duck_array"] = self._read_data
         for name in wrappers.keys() & vars(cache_type).keys():
             setattr(cache_type, name, _wrap_method(getattr(cache_type, name), wrappers[name]))
         xarray.Variable._in_memory = property(is_in_memory)
-
-
-def is_filled(cache: Any) -> bool:
-    return isinstance(cache.array, sys.modules["xarray.core.indexing"].NumpyIndexingAdapter)
 
 
 def _is_unreferenced(array: Any) -> bool:

@@ -17,6 +17,7 @@ from recell.formats.content import ContentStore
 from recell.formats.merkle import build_tree
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.group_values import deserialize_group, serialize_group
+from recell.notebook.lazy_arrays import fill_cache, get_cached_digest, is_array_cache, is_filled
 from recell.notebook.live_variables import LiveVariables
 from recell.notebook.records import CellRecord, Group, IndexLink, ReadKind, get_owner_module
 from recell.notebook.value_description import describe_values
@@ -88,16 +89,30 @@ def _move_values(
 
     The copies are accepted only if their content and what they share are both unchanged.
     """
-    old_objects, new_objects = (serialize_group(bases, namespace).objects for bases in (old_bases, new_bases))
+    old, new = (serialize_group(bases, namespace) for bases in (old_bases, new_bases))
+    old_objects, new_objects = old.objects, new.objects
     try:
         pairs = list(zip(old_objects.values(), new_objects.values(), strict=True))
-        copies: dict[str, Any] = _copy_with_replacements(values, pairs)
+        copies: dict[str, Any] = _copy_with_replacements(
+            values, pairs + _pair_cached_arrays(old.indexes, new.indexes)
+        )
     except Exception:  # Pickling runs the code of arbitrary types.
         return None
     is_equivalent = _describe_sharing(values, old_objects, namespace) == _describe_sharing(
         copies, new_objects, namespace
     )
     return copies if is_equivalent else None
+
+
+def _pair_cached_arrays(old_indexes: list[Any], new_indexes: list[Any]) -> list[tuple[Any, Any]]:
+    """Return the arrays in corresponding caches of xarray. An empty new cache receives the old array."""
+    pairs = []
+    for old, new in zip(old_indexes, new_indexes, strict=True):
+        if is_array_cache(old) and get_cached_digest(old):
+            if not is_filled(new):
+                fill_cache(new, None if old.array.is_source_in_memory() else old.array.array)
+            pairs.append((old.array.array, new.array.array))
+    return pairs
 
 
 def _describe_sharing(

@@ -74,7 +74,7 @@ class ReadKind(enum.IntEnum):
     IMPORT = 8  # Whether an earlier cell imported the module `name`. Without one, all imports.
     HOLDERS = 9  # The set of variables that reference the class `name`.
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
-    CACHED_ARRAYS = 11  # Which lazily opened arrays of the variable `name` are in memory.
+    ARRAY_CACHE = 11  # Whether a lazily opened array is in memory. `name` is as for INDEX_HOLDERS.
 
 
 class Read(NamedTuple):

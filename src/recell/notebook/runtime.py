@@ -22,7 +22,7 @@ from recell.notebook.external_variables import (
     set_open_figures,
 )
 from recell.notebook.group_values import deserialize_group
-from recell.notebook.lazy_arrays import LazyArrayMonitor
+from recell.notebook.lazy_arrays import LazyArrayMonitor, fill_cache
 from recell.notebook.library_options import LibraryOptions
 from recell.notebook.library_tracker import LibraryTracker
 from recell.notebook.live_variables import LiveVariables
@@ -169,7 +169,7 @@ class Runtime:
     def fill_cache(self, cache: Any, origin: Origin, expected_digest: bytes) -> None:
         with suspend_tracing():
             with contextlib.suppress(OSError, RuntimeError, LookupError, SerializationError):
-                if self.lazy_arrays.fill_cache(cache) == expected_digest:
+                if fill_cache(cache) == expected_digest:
                     return
             with self._guard_rebuild(origin, "the data of a dataset"):
                 raise RebuildError(f"The file of a dataset has changed since cell {origin.index} read it")

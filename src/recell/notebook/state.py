@@ -142,12 +142,11 @@ class State:
             if key[0] in self.bindings and self.bindings[key[0]].get_index_token(*key) == token
         )
 
-    def list_cached_positions(self, name: str) -> list[int]:
-        """Return the positions of the filled array caches of the variable `name`."""
-        if (binding := self.bindings.get(name)) is None:
-            return []
-        positions = {token[2] for token in self.cached_arrays} | {key[1] for key in binding.linked_tokens}
-        return sorted(item for item in positions if binding.get_index_token(name, item) in self.cached_arrays)
+    def is_array_cached(self, name: str, position: int) -> bool:
+        return (
+            name in self.bindings
+            and self.bindings[name].get_index_token(name, position) in self.cached_arrays
+        )
 
     def hash_aliases(self, name: str) -> bytes:
         """Return the identity of the group of `name`, or b"" if it shares no object with another variable."""

@@ -47,20 +47,20 @@ class CachedData(NumpyIndexingAdapter):
 
 
 class CachedSelection(NumpyIndexingAdapter):
-    """Part of a cached array. `select_source` returns the same part of the lazy source."""
+    """Part of a cached array. `select_part(whole)` is the same part of its lazy source."""
 
-    __slots__ = ("select_source",)
+    __slots__ = ("select_part", "whole")
 
-    def __init__(self, array: Any, select_source: Callable[[], Any]) -> None:
+    def __init__(self, array: Any, whole: object, select_part: Callable[[Any], Any]) -> None:
         super().__init__(array)  # type: ignore[no-untyped-call]
-        self.select_source = select_source
+        self.whole, self.select_part = whole, select_part
 
     def __reduce__(self) -> tuple[Any, ...]:
         return NumpyIndexingAdapter, (self.array,)
 
     @property
     def source(self) -> Any:
-        return self.select_source()
+        return self.select_part(self.whole)
 
     def equals_source(self) -> bool:
         try:

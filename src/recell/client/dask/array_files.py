@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 from typing import Any
 
-from recell.client.dask.costs import get_package
+from recell.client.dask.costs import get_defining_package
 from recell.tracing.scope import suspend_tracing
 
 _SLOW_CODECS = re.compile("bz2|bzip2|gzip|lzma|szip|zlib", re.IGNORECASE)
@@ -16,7 +16,7 @@ def locate_array(array: Any) -> Path | None:
     array = _unwrap_array(array)
     if is_local_zarr_array(array):
         path: object = os.path.join(array.store.root, array.path)
-    elif get_package(type(array)) == "xarray":
+    elif get_defining_package(type(array)) == "xarray":
         path = getattr(getattr(array, "datastore", None), "_filename", None)
     else:
         return None
@@ -25,9 +25,9 @@ def locate_array(array: Any) -> Path | None:
 
 
 def is_local_zarr_array(value: Any) -> bool:
-    if (get_package(type(value)), type(value).__name__) != ("zarr", "Array"):
+    if (get_defining_package(type(value)), type(value).__name__) != ("zarr", "Array"):
         return False
-    return (get_package(type(value.store)), type(value.store).__name__) == ("zarr", "LocalStore")
+    return (get_defining_package(type(value.store)), type(value.store).__name__) == ("zarr", "LocalStore")
 
 
 def is_fast_to_decode(array: Any) -> bool:
@@ -47,6 +47,6 @@ def is_fast_to_decode(array: Any) -> bool:
 
 def _unwrap_array(array: Any) -> Any:
     """Remove xarray's indexing and decoding layers, down to a Zarr array or a netCDF backend array."""
-    while get_package(type(array)) == "xarray" and not hasattr(array, "datastore"):
+    while get_defining_package(type(array)) == "xarray" and not hasattr(array, "datastore"):
         array = array.get_array() if hasattr(array, "get_array") else getattr(array, "array", None)
     return array

@@ -147,21 +147,21 @@ _NUMPY_FUNCTION_TYPES = {
 _ARRAY_SOURCE_PACKAGES = frozenset({"h5netcdf", "h5py", "netCDF4", "numpy", "xarray", "zarr"})
 
 
-def get_package(value: Any) -> str:
+def get_defining_package(value: Any) -> str:
     """Return the top-level package that defines the function or class `value`."""
     return (getattr(value, "__module__", None) or "").partition(".")[0]
 
 
 def is_library_array(value: Any) -> bool:
     """Return whether indexing `value` only reads data."""
-    return get_package(type(value)) in _ARRAY_SOURCE_PACKAGES and getattr(value, "ndim", 0) != 0
+    return get_defining_package(type(value)) in _ARRAY_SOURCE_PACKAGES and getattr(value, "ndim", 0) != 0
 
 
 def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
     """Yield (package, name) for each callable in `values`, looking inside partials and compositions."""
     callables: Iterable[Any] = filter(callable, values)
     for value in callables:
-        package, type_name = get_package(type(value)), type(value).__name__
+        package, type_name = get_defining_package(type(value)), type(value).__name__
         if type(value) is functools.partial or (package in ("toolz", "cytoolz") and type_name == "curry"):
             for argument in (value.func, *value.args, *value.keywords.values()):
                 yield from iterate_function_names(argument if type(argument) is tuple else [argument])
@@ -174,11 +174,11 @@ def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
         elif (package, type_name) == ("dask", "ParquetFunctionWrapper"):
             yield package, type_name
         elif type(value) is types.MethodType and isinstance(value.__self__, type):
-            yield get_package(value.__self__), value.__name__
-        elif isinstance(value, type) and get_package(value) == "numpy":
+            yield get_defining_package(value.__self__), value.__name__
+        elif isinstance(value, type) and get_defining_package(value) == "numpy":
             continue  # A scalar type given as a dtype.
         elif isinstance(value, types.FunctionType | types.BuiltinFunctionType | type):
-            yield get_package(value), value.__name__
+            yield get_defining_package(value), value.__name__
         else:
             yield "", getattr(value, "__name__", type_name)
 

@@ -58,6 +58,13 @@ class Graph:
     outputs: list[Node]
 
 
+def list_read_constants(nodes: Iterable[Node]) -> list[Any]:
+    """Return the distinct objects that the READ steps among `nodes` use, which include their arrays."""
+    reads = [item for node in nodes if node.kind is Kind.READ for item in (node, *node.operands)]
+    constants = dict.fromkeys(constant for node in reads for constant in node.operation.constants)
+    return [constant.value for constant in constants]
+
+
 def evaluate_node(node: Node, *first_operands: Any) -> Any:
     """Return the value of `node`, whose operands after `first_operands` are literals."""
     constants = [constant.value for constant in node.operation.constants]

@@ -283,7 +283,7 @@ class _GraphSource:
             if (
                 isinstance(task, Task)
                 and "subscripts" in task.kwargs
-                and costs.get_package(task.func) == "dask"
+                and costs.get_defining_package(task.func) == "dask"
             ):
                 profile = costs.estimate_einsum_profile(task.kwargs["subscripts"])
             operation = self._operations[identity] = Operation(

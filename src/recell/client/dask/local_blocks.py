@@ -6,8 +6,7 @@ steps qualify, so the choice changes no value. See journal/dask-data-movement.md
 
 from recell.client.dask import costs
 from recell.client.dask.array_files import is_fast_to_decode, locate_array
-from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Node, collect_unsaved_nodes
+from recell.client.dask.graph import Node, collect_unsaved_nodes, list_read_constants
 
 
 def replace_cheap_blocks(needed: list[Node], is_streamed: bool) -> list[Node]:
@@ -30,9 +29,7 @@ def replace_cheap_blocks(needed: list[Node], is_streamed: bool) -> list[Node]:
 
 def _are_reads_fast(steps: list[Node]) -> bool:
     """The first array stands for all, because finding the compression of each would open its file."""
-    reads = [item for node in steps if node.kind is Kind.READ for item in (node, *node.operands)]
-    constants = dict.fromkeys(constant for node in reads for constant in node.operation.constants)
-    arrays = [constant.value for constant in constants if costs.is_library_array(constant.value)]
+    arrays = list(filter(costs.is_library_array, list_read_constants(steps)))
     return all(map(locate_array, arrays)) and all(map(is_fast_to_decode, arrays[:1]))
 
 

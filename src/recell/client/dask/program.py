@@ -10,7 +10,7 @@ from typing import Any, TypeAlias
 
 import msgspec
 
-from recell.client.dask.costs import get_package
+from recell.client.dask.costs import get_defining_package
 from recell.client.dask.expressions import compile_code
 from recell.client.dask.read_windows import ReadWindow, read_window
 from recell.client.failures import InputMismatchError
@@ -128,5 +128,5 @@ def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
 def _is_lazy_iterator(value: object) -> bool:
     """Return whether `value` is an unserializable iterator of the kind that bag partitions can be."""
     return isinstance(value, _LAZY_ITERATOR_TYPES) or (
-        isinstance(value, Iterator) and get_package(type(value)) in ("cytoolz", "dask")
+        isinstance(value, Iterator) and get_defining_package(type(value)) in ("cytoolz", "dask")
     )

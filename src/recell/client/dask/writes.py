@@ -16,7 +16,7 @@ import msgspec
 from recell.client.dask.array_files import is_local_zarr_array, locate_array
 from recell.client.dask.costs import Kind, Profile
 from recell.client.dask.expressions import CALL, OPERAND, compile_code, encode_literal
-from recell.client.dask.graph import Constant, Graph, Node, Operation, evaluate_node
+from recell.client.dask.graph import Constant, Graph, Node, Operation, evaluate_node, list_read_constants
 from recell.tracing.scope import ignore_reads, suspend_tracing
 
 _RETURN_OPERAND = Operation(msgspec.msgpack.encode([OPERAND, 0]), (), Profile(Kind.LOCAL), is_data=False)
@@ -36,9 +36,7 @@ def find_independent_writes(graph: Graph) -> list[Write] | None:
     nodes = [node for node in graph.nodes if node.operation.profile.kind is Kind.LOCAL]
     if not nodes:
         return []
-    reads = [item for node in graph.nodes if node.kind is Kind.READ for item in (node, *node.operands)]
-    sources = {constant for node in reads for constant in node.operation.constants}
-    read_paths = {None, *(locate_array(constant.value) for constant in sources)}
+    read_paths = {None, *map(locate_array, list_read_constants(graph.nodes))}
     target_paths: dict[int, Path | None] = {}
     writes = []
     for node in nodes:

@@ -5,8 +5,9 @@ import pytest
 from recell.fingerprint.snapshot import snapshot_function
 
 SOURCE = """
-import pandas
-@pandas.api.extensions.register_{kind}_accessor("region_of_{kind}")
+from pandas.api.extensions import *
+from xarray import register_datatree_accessor
+@register_{kind}_accessor("region_of_{kind}")
 class Region:
     def __init__(self, owner): pass
     def get_code(self): return {code}
@@ -15,8 +16,8 @@ def run(value): return value.region_of_{kind}.get_code()
 
 
 @pytest.mark.filterwarnings("ignore:registration of accessor")
-@pytest.mark.parametrize("kind", ["dataframe", "index", "series"])
-def test_edited_pandas_accessor_changes_the_identity(kind):
+@pytest.mark.parametrize("kind", ["dataframe", "index", "series", "datatree"])
+def test_edited_accessor_changes_the_identity(kind):
     identities = set()
     for code in (1, 2):
         namespace = {"__name__": "__main__"}

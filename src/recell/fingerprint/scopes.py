@@ -15,6 +15,7 @@ from typing import Any
 
 import msgspec
 
+from recell.fingerprint.accessors import ACCESSOR_OWNERS
 from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.fingerprint.code_analysis import AttributePath, CodeReferences, Import, analyze_code
 from recell.fingerprint.context import EncodingContext, get_decoding_context
@@ -37,13 +38,7 @@ from recell.formats.errors import SerializationError
 
 _SHELL_NAMES = re.compile(r"In|Out|exit|quit|get_ipython|_+|_i+|_i?\d+|_[iod]h|_exit_code")
 _IMPORT_SYSTEM_NAMES = re.compile(r"__(builtins?|cached|file|loader|name|path|spec|warningregistry)__")
-_ACCESSOR_OWNERS = [
-    Reference("pandas", "DataFrame"),
-    Reference("pandas", "Index"),
-    Reference("pandas", "Series"),
-    Reference("xarray", "DataArray"),
-    Reference("xarray", "Dataset"),
-]
+_ACCESSOR_OWNERS = [Reference(package, name) for package, names in ACCESSOR_OWNERS.items() for name in names]
 _MISSING = object()
 
 

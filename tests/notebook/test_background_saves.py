@@ -56,3 +56,15 @@ print(a[0])"""
     assert first.texts == second.texts
     assert first.texts[1] == first.texts[3]
     assert first.report["checkpoint"] == second.report["checkpoint"]
+
+
+def test_inputs_that_a_later_cell_changes_during_the_upload_select_no_other_result(cluster, tmp_path):
+    project = Project(tmp_path)
+    for scenario in (1, 2):
+        cells = [
+            f"import os, numpy as np\nos.environ['SCENARIO'] = '{scenario}'",
+            "field = np.random.default_rng(0).random(4_000_000) + int(os.environ['SCENARIO'])",
+            "os.environ['SCENARIO'] = '1'",
+            "print(int(field[0]))",
+        ]
+        project.check(cells)

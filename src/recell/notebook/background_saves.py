@@ -53,7 +53,7 @@ class BackgroundSaves:
     def start_save(self, step: Step) -> None:
         cell, step.cell = step.cell, SavedCell(step.cell.record, step.cell.entry)
         size = _get_unsaved_size(cell)
-        future = self._threads.submit(self._engine.store_cell, cell)
+        future = self._threads.submit(self._engine.store_cell, cell, is_deferred=True)
         self._saves.append(_Save(step, size, future))
         step.origin.wait_until_saved = lambda group: future.exception()
 

@@ -99,8 +99,11 @@ class CellIndex:
             return self._match_read_sets(code, state, read_sets)
         return outcome
 
-    def publish_cell(self, record: CellRecord, entry: Entry) -> SavedCell:
-        """Index `entry`, whose contents and reads tree are saved. Return the winner of a race."""
+    def publish_cell(self, record: CellRecord, entry: Entry, is_deferred: bool = False) -> SavedCell:
+        """Index `entry`, whose contents and reads tree are saved. Return the winner of a race.
+
+        If `is_deferred`, later cells may have run, so only a rival that observed the same inputs can win.
+        """
         store, namespace = self._session.store, self._session.namespace
         reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
         reads_entry = Entry(reads_variant, build_reads_tree(record).content)
@@ -114,7 +117,8 @@ class CellIndex:
             )
         # A rival may have read other variables. Files that this execution wrote would falsify its inputs.
         state, read_sets = self._lookups.pop(record.code, (None, []))
-        state = None if entry.effects else state
+        can_validate = not (entry.effects or is_deferred)
+        state = state if can_validate else None
         if rival := self._find_rival(record.code, state, read_sets, reads_variant):
             return rival
         reads_entries, entries, *_ = store.publish(
@@ -131,13 +135,13 @@ class CellIndex:
             if winner == entry:
                 return SavedCell(record, entry, index_entries)
             try:
-                if winner.variant == entry.variant or not (entry.effects or self.find_changed_inputs(winner)):
+                if winner.variant == entry.variant or (can_validate and not self.find_changed_inputs(winner)):
                     self._require_current_tasks(winner)
                     return self._load_cell(*index_entries)
             except ContentMissingError:
                 self.discard_entries(index_entries[1:])
                 break
-        return self.publish_cell(record, entry)
+        return self.publish_cell(record, entry, is_deferred)
 
     def discard_cell(self, cell: SavedCell) -> None:
         fingerprint = compute_rebase_fingerprint(cell.record.code, cell.record.dependencies)

@@ -103,16 +103,17 @@ class Engine:
             remove_unused_directories(self.state)
         return self.steps[-1]
 
-    def store_cell(self, cell: SavedCell, can_adopt: bool = True) -> SavedCell:
+    def store_cell(self, cell: SavedCell, can_adopt: bool = True, is_deferred: bool = False) -> SavedCell:
         """Store the `unsaved_trees` of `cell`, which executed here, and index it unless it is volatile.
 
         If `can_adopt`, the result is another kernel's record if that kernel saved the same cell first.
+        `is_deferred` says that later cells may have changed files or the environment.
         """
         record, own = cell.record, SavedCell(cell.record, cell.entry)
         self.session.store.put_trees(cell.unsaved_trees)
         cell.unsaved_trees.clear()
         can_adopt &= not (record.has_widgets or record.temporary_directories)
-        winner = own if record.volatile_reasons else self.index.publish_cell(record, cell.entry)
+        winner = own if record.volatile_reasons else self.index.publish_cell(record, cell.entry, is_deferred)
         return winner if winner.record is record or can_adopt else own
 
     def list_saved_steps(self) -> list[Step]:

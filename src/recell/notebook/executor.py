@@ -176,7 +176,7 @@ class Executor:
         """Wait for the tasks of `cell`, and save it. Later cells may have used its values already."""
         cell.tasks.wait()
         retry_serialization(capture.variables, self._shell.namespace.globals)
-        return self._engine.store_cell(self.build_cell(capture, cell), can_adopt=False)
+        return self._engine.store_cell(self.build_cell(capture, cell), can_adopt=False, is_deferred=True)
 
     def abandon_cell(self, capture: CellCapture) -> SavedCell:
         """Return a cell for a `capture` that could not be stored. Its values count as unserializable."""

@@ -5,7 +5,6 @@ import functools
 import gc
 import os
 import re
-import sys
 import time
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -236,8 +235,8 @@ class NotebookRunner:
     def _commit_steps(self, is_final: bool = False) -> None:
         if (steps := self._engine.list_saved_steps()) or is_final:
             commit = self._writer.commit_steps(steps, self._file_name, self._notebook)
-        if is_final:
-            self.report.checkpoint = get_digest(commit.result()).hex()
+            if is_final:
+                self.report.checkpoint = get_digest(commit.result()).hex()
 
     def _handle_notice(self, text: str) -> None:
         if text not in self.report.notices:
@@ -249,7 +248,7 @@ class NotebookRunner:
         """Also creates `_shell`. The supervisor process starts up while their modules are imported."""
         from recell.tracing.seccomp.launcher import Supervisor
 
-        supervisor = Supervisor.start() if sys.platform == "linux" else None
+        supervisor = Supervisor.start_if_supported()
         with pause_cyclic_gc():
             from recell.notebook.executor import Executor
             from recell.notebook.headless_shell import HeadlessShell

@@ -83,7 +83,7 @@ class State:
         )
 
     def wait_until_saved(self, names: Iterable[str]) -> None:
-        """Wait for the tasks whose Refs the variables `names` hold."""
+        """Wait for the uploads of the variables `names`, and for the tasks whose Refs they hold."""
         for name in names:
             binding = self.bindings.get(name)
             if binding and (wait := binding.origin.wait_until_saved):

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -36,7 +35,7 @@ class RecellKernel(IPythonKernel):
         super().__init__(**options)  # type: ignore[no-untyped-call]
         self.shows_status = os.environ.get("RECELL_STATUS") != "off"
         self._directory = os.getcwd()
-        self._supervisor = Supervisor.start() if sys.platform == "linux" else None
+        self._supervisor = Supervisor.start_if_supported()
         self._pending_session = PendingSession(self._directory)
         self._interactive: InteractiveEngine | None = None
         self.shell.register_magic_function(RecellMagic(self).run_command, "line", "recell")

@@ -63,6 +63,10 @@ class Supervisor:
             )
         return cls(process, connection, staging_root)
 
+    @classmethod
+    def start_if_supported(cls) -> "Supervisor | None":
+        return cls.start() if sys.platform == "linux" else None
+
     def is_running(self) -> bool:
         """Return whether the supervisor is alive. It never writes to `connection`, so input means exit."""
         poller = select.poll()

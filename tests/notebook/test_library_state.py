@@ -20,7 +20,9 @@ def project(cluster, tmp_path):
 
 
 def test_checkpoint_has_the_value_that_a_library_mutated(project):
-    project.run(["import sensors\nlog = []", "sensors.hold(log)", "sensors.record(1)"])
+    cells = ["import sensors\nlog = []", "sensors.hold(log)", "sensors.record(1)"]
+    project.run(cells[:2])
+    project.run(cells)
     script = f"import recell; print(recell.load_checkpoint({project.name!r})['log'])"
     assert project.run_python("-c", script).stdout == "[1]\n"
 

@@ -34,15 +34,9 @@ class CellVariables:
     ) -> VariableChanges:
         """Fill in the variables of `record`, for a cell that could use `local_modules`."""
         tracker = self._tracker
-        tracker.read_variables(self._find_library_object_holders() - tracker.writes)
+        self._rewrite_holders(self._find_library_object_holders())
         changes = self._capture_variables(local_modules, uses_plots)
-        if (
-            holders := (self._find_definition_holders(changes) | self._find_index_holders(changes))
-            - tracker.writes
-        ):
-            # Each holder was saved with a copy of what the cell changed.
-            tracker.read_variables(holders)
-            tracker.writes |= {name for name in holders if not get_owner_module(name)}
+        if self._rewrite_holders(self._find_definition_holders(changes) | self._find_index_holders(changes)):
             changes = self._capture_variables(local_modules, uses_plots)
         source_names = [*sorted(tracker.reads), *sorted(changes.values.keys() - tracker.writes)]
         indexes = self._runtime.variables.indexes.link_groups(
@@ -53,6 +47,13 @@ class CellVariables:
         record.temporary_directories = take_new_directories()
         record.inherited_names = [] if record.temporary_directories else changes.inherited_names
         return changes
+
+    def _rewrite_holders(self, holders: set[str]) -> bool:
+        """Count `holders`, saved with a copy of a changed object, as written. Return whether any is new."""
+        holders = holders - self._tracker.writes
+        self._tracker.read_variables(holders)
+        self._tracker.writes |= {name for name in holders if not get_owner_module(name)}
+        return bool(holders)
 
     def _capture_variables(self, local_modules: set[str], uses_plots: bool) -> VariableChanges:
         state, runtime, tracker = self._state, self._runtime, self._tracker

@@ -5,7 +5,7 @@ import pytest
 from tests.support.notebooks import Project
 
 SCRIPT = """
-import importlib, operator, matplotlib as mpl, numpy as np, recell
+import decimal, importlib, logging, operator, matplotlib as mpl, numpy as np, recell
 from unittest import mock
 
 @recell.task
@@ -27,6 +27,8 @@ HAS_FILL_VALUE = "np.ma.array([1.0]).fill_value == -999"
         ("mock.patch('numpy.linalg.scale', 1, create=True).start()", HAS_ATTRIBUTE),
         ("operator.attrgetter('ma.core')(np).default_filler['f'] = -999.0", HAS_FILL_VALUE),
         ("mpl.cm.viridis.set_bad('red')", "mpl.cm.viridis.get_bad()[0] == 1"),
+        ("logging.getLogger().setLevel(10)", "logging.getLogger().level == 10"),
+        ("decimal.getcontext().Emax = 10", "decimal.getcontext().Emax == 10"),
     ],
 )
 def test_library_state_does_not_reach_later_tasks(cluster, tmp_path, statement, condition):

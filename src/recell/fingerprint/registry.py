@@ -66,6 +66,7 @@ _ADAPTED_PACKAGES = {
     "pint",
     "pyarrow",
     "scipy",
+    "sklearn",
     "xarray",
     "zarr",
 }

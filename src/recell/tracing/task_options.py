@@ -11,6 +11,7 @@ import re
 import sys
 import types
 from collections.abc import Callable, Mapping, Set
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from recell.formats.errors import SerializationError
@@ -26,10 +27,10 @@ _CLIENT_OPTION = re.compile(
 
 
 class _OptionStore(NamedTuple):
-    """The dictionary `attribute` of a module. Both functions take that module first."""
+    """Where a library keeps its options. Each function takes the module first."""
 
     module_name: str
-    attribute: str
+    read_storage: Callable[[Any], Options]
     read_defaults: Callable[[Any], Options]
     set_option: Callable[[Any, str, Any], object]
 
@@ -41,10 +42,21 @@ def _describe_plain_store(module_name: str) -> _OptionStore:
         scope: dict[str, Any] = {"__name__": module_name, "__package__": module.__package__}
         # The kernel would count the imports of code passed to `exec` as those of the cell.
         types.FunctionType(module.__loader__.get_code(module_name), scope)()
-        return dict(scope["OPTIONS"])
+        return resolve_variables(scope["OPTIONS"])
+
+    def resolve_variables(options: Options) -> Options:
+        if type(next(iter(options.values()), None)) is not ContextVar:
+            return options
+        return {key: variable.get(None) for key, variable in options.items()}
+
+    def set_option(module: Any, key: str, value: Any) -> None:
+        if type(module.OPTIONS[key]) is ContextVar:
+            module.OPTIONS[key].set(value)
+        else:
+            module.OPTIONS[key] = value
 
     return _OptionStore(
-        module_name, "OPTIONS", read_defaults, lambda module, key, value: module.OPTIONS.update({key: value})
+        module_name, lambda module: resolve_variables(module.OPTIONS), read_defaults, set_option
     )
 
 
@@ -52,13 +64,13 @@ _STORES = {
     "cf_xarray": _describe_plain_store("cf_xarray.options"),
     "matplotlib": _OptionStore(
         "matplotlib",
-        "rcParams",
+        lambda module: module.rcParams,
         lambda module: dict(dict.items(module.rcParamsDefault)),
         lambda module, key, value: dict.__setitem__(module.rcParams, key, value),
     ),
     "pandas": _OptionStore(
         "pandas._config.config",
-        "_global_config",
+        lambda config: config._global_config,
         lambda config: {key: option.defval for key, option in config._registered_options.items()},
         lambda config, key, value: config.set_option(key, value),
     ),
@@ -118,14 +130,19 @@ class TaskOptions:
             store.set_option(sys.modules[store.module_name], key, (replaced | values)[key])
 
 
-def list_option_storages() -> dict[str, str]:
-    """Return the name of each library's dictionary of options, by the module that has it."""
-    return {store.module_name: store.attribute for store in _STORES.values()}
+def list_option_readers() -> dict[str, Callable[[Any], Options]]:
+    """Return, by module name, the function that returns that module's options without copying them."""
+    return {store.module_name: store.read_storage for store in _STORES.values()}
 
 
 def _find_storage(package: str) -> Options | None:
     store = _STORES[package]
-    return getattr(sys.modules.get(store.module_name), store.attribute, None)
+    try:
+        return (
+            store.read_storage(sys.modules[store.module_name]) if store.module_name in sys.modules else None
+        )
+    except AttributeError:  # The module is still being imported, or this version keeps them elsewhere.
+        return None
 
 
 def copy_containers(value: Any) -> Any:

@@ -30,6 +30,8 @@ _REFLECTION_NAMES = frozenset(
 )
 # The methods that change an object of an audited package, which one of its functions may have returned.
 _MUTATING_METHODS = {
+    "h5py": {"get_config"},
+    "logging": {"setLevel", "addHandler", "removeHandler", "addFilter"},
     "matplotlib": {"set_bad", "set_over", "set_under", "set_extremes", "addfont", "get_named_colors_mapping"},
     "pint": {"define", "load_definitions", "add_context", "enable_contexts", "setup_matplotlib", "formatter"},
 }

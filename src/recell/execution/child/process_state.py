@@ -18,13 +18,13 @@ from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.packages import get_package
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.untraced_status import get_untraced_status
-from recell.tracing.task_options import copy_containers, list_option_storages
+from recell.tracing.task_options import copy_containers, list_option_readers
 
 _read_context = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
-    **{module_name: operator.attrgetter(name) for module_name, name in list_option_storages().items()},
+    **list_option_readers(),
     "flox.options": operator.attrgetter("OPTIONS"),
     "os": lambda os: [os.environ._data, _read_umask()],
     "decimal": lambda decimal: [_read_context(context := decimal.getcontext()), context.traps.copy()],

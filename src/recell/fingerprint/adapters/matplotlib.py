@@ -59,3 +59,15 @@ def set_figure_state(figure: Any, state: dict[str, Any]) -> None:
 def _reduce_path(path: Any, encoder: Encoder) -> Reduction:
     """All figures share the paths of markers."""
     return reduce_with_state(path, Unaliased(dict(vars(path))), Sharing.PRESERVED)
+
+
+@register_reducer("matplotlib.colors.LinearSegmentedColormap", "matplotlib.colors.ListedColormap")
+def _reduce_colormap(colormap: Any, encoder: Encoder) -> Reduction:
+    """The first use builds the lookup table, which counts only if it was edited afterwards."""
+    state = dict(vars(colormap))
+    if state.get("_isinit"):
+        (rebuilt := colormap.copy())._init()
+        if rebuilt._lut.tobytes() == state["_lut"].tobytes():
+            state["_isinit"] = False
+            del state["_lut"]
+    return reduce_with_state(colormap, dict(sorted(state.items())))

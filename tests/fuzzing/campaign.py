@@ -11,6 +11,7 @@ import os
 import shutil
 import sys
 import tempfile
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -100,7 +101,9 @@ def run_sequence(seed, edit_count):
                 body = [f"--- {index}\n{cell}" for index, cell in enumerate(cells, 1)][
                     len(program.preamble) :
                 ]
-                report = "\n".join([f"FAILED seed={seed} step={step} edit={kind}: {error!r}", *body])
+                report = "\n".join(
+                    [f"FAILED seed={seed} step={step} edit={kind}: {error!r}", traceback.format_exc(), *body]
+                )
                 print(report, file=sys.stderr)
                 return counts + collections.Counter(failures=1)
             for index in needless:

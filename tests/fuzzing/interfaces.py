@@ -40,6 +40,7 @@ def run_with_command(project, cells):
 
 
 def run_with_kernel(project, cells):
+    project.take_counts()
     with start_kernel(project.directory, project.environment) as kernel:
         executions = [
             kernel.collect_execution(kernel.send_cell(project.instrument_cell(cell))) for cell in cells

@@ -12,7 +12,7 @@ import pytest
 
 from recell.cluster.store_client import StoreClient
 from recell.formats.blob import create_node, encode_blob
-from recell.formats.errors import ClusterUnavailableError
+from recell.formats.errors import AuthenticationError, ClusterUnavailableError
 from recell.rpc import pool as pool_module
 from recell.rpc.errors import ConnectionLostError
 from recell.rpc.method import Method
@@ -112,3 +112,16 @@ async def test_relay_is_released_when_the_link_works_again(blocked_addresses, mo
         blocked_addresses.clear()
         await wait_until_closed(*relay.peers)
         assert not (await pool.get(address)).is_encrypted
+
+
+@run_async
+async def test_relay_does_not_bypass_a_revocation_that_only_the_server_knows(blocked_addresses):
+    async with start_server_and_relay() as (server, address, pool, _):
+        blocked_addresses.add(address)
+        await pool.call(address, GET_USER, None)
+        connection = await pool.get(address)
+        server.revoke_serials([peer.identity.serial for peer in server.peers])
+        await wait_until_closed(connection)
+        with pytest.raises((AuthenticationError, ConnectionLostError)):
+            await pool.call(address, GET_USER, None)
+        assert not server.peers

@@ -142,6 +142,6 @@ class SimulatedUser:
         for frames in trees:
             (table,) = decode_record(frames, list[TaskTable])
             await self.verify_contents(*table.results)
-            keys += table.iterate_keys()
+            keys += [make_key(EntryKind.TASK, fingerprint) for fingerprint in table.fingerprints]
         if with_entries and not all(await self.store.lookup(keys)):
             raise DataLost("an index entry is missing")

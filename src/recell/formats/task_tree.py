@@ -11,7 +11,6 @@ import msgspec
 
 from recell.formats.content import Content
 from recell.formats.digest import Digest
-from recell.formats.entry import SHARED_NAMESPACE, EntryKind, Key, make_key
 from recell.formats.records import decode_record
 
 # The size of the length that follows each MessagePack marker of bytes, strings and arrays.
@@ -31,10 +30,6 @@ class TaskTable(msgspec.Struct, array_like=True):
     def iterate_rows(self) -> Iterator[tuple[Digest, bytes, Content]]:
         """Yield the fingerprint, variant and result of each task."""
         return zip(self.fingerprints, self.variants, self.results, strict=True)
-
-    def iterate_keys(self, namespace: str = SHARED_NAMESPACE) -> Iterator[Key]:
-        """Yield the key of each task. Under an import, an entry is in its namespace or the shared one."""
-        return (make_key(EntryKind.TASK, fingerprint, namespace) for fingerprint in self.fingerprints)
 
 
 def iterate_column_items(stream: IO[bytes]) -> Iterator[tuple[str, bytes]]:

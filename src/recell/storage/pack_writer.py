@@ -34,11 +34,12 @@ class PackWriter:
         if is_new_file:
             self.close()
             self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
-        self._set_direct(sum(map(len, buffers)) >= MIN_DIRECT_WRITE_SIZE)
+        self._set_direct(is_large := sum(map(len, buffers)) >= MIN_DIRECT_WRITE_SIZE)
         for data in self._stage_buffers(buffers):
             self._write_data(data, offset)
             offset += len(data)
-        if sys.platform != "linux":
+        # On some older kernels, ext4 does not sync the file size of a direct O_DSYNC append.
+        if is_large or sys.platform != "linux":
             sync_file(self._descriptor)
         if is_new_file:
             sync_directory(os.path.dirname(path))

@@ -25,7 +25,7 @@ These were reasoned, not measured against a built alternative.
 
 ## What testing found
 
-tests/gc/test_guards.py runs 15 races twice: as implemented, and with one guard removed, when the race must lose data.
+tests/gc/test_guards.py runs 22 races twice: as implemented, and with one guard removed, when the race must lose data.
 The crash-point test does the same for compaction's fsync. tests/gc/test_random_faults.py runs users, exporters and a GC
 loop on the simulated cluster under crashes, partitions and replaced disks; 400 seeds pass.
 
@@ -45,11 +45,11 @@ Three store nodes on a shared 32-core VM with a load average of about 40, before
 | 100,000 | 7.7 s | 6.6 s | 5.9 s | 35 MiB | 74 kB |
 | 1,000,000 | 108 s | 79 s | 39 s | 189 MiB | 74 kB |
 
-Marks are bounded, but a cell's task tree is decoded whole, so memory grows with the largest cell. With results this
+Marks were bounded, but a cell's task tree was decoded whole, so memory grew with the largest cell. With results this
 small the index matters: at a million, live data took 1.38 times two copies on disk.
 
 `python -m benchmarks.gc_under_load` deletes half of a 1.3 GB store while four users edit and an export loops. It times
-the whole `recell run`, whose tasks take no measurable time. Scans pause for 1 ms after every 256 objects.
+the whole `recell run`, whose tasks take no measurable time. Scans paused for 1 ms after every 256 objects.
 
 | Same machine, 13 alternating rounds | Edits | Median | p99 |
 | --- | --- | --- | --- |
@@ -58,3 +58,30 @@ the whole `recell run`, whose tasks take no measurable time. Scans pause for 1 m
 
 Other work on the machine dominates that p99. Disk use after a cycle was 1.05 to 1.16 times two copies of the live bytes.
 A cycle slowed from 16–19 s to 49 s as the history grew to 2,000 runs, whose checkpoints were read one at a time.
+
+## Removing each guard from the source
+
+Three guards had no race: the coordinator snapshot before a confirmation, the refusal while a partition recovers, and a
+reader's second resolution. The first loses data only when stamps have overflowed into slots, which take the node's epoch.
+
+I then made 16 further removals in the source, one at a time, and ran the scripted tests nearest to each. Eleven passed
+unnoticed: a stamp that can fall, a suspension between check and delete (entries, blobs), roots read before the epoch
+rises, the barrier for an aborted cycle's deletions, deleting during recovery, confirming only a root, committing after
+an expiry without reconfirming, an idle kernel's pin, the stamp for a waiter that joined later, and removing a pack
+before the deletions in it are durable. Each now has a test, and all 16 removals fail one. No guard was wrong.
+
+## Pacing
+
+With a fixed pause of 1 ms, a GC step ran in most iterations of the event loop. Now the pause is four times the step
+while requests arrive. Idle machine, 1 GB, 12 editors and a looping export, three alternating runs:
+
+| | Median edit during GC over median without | Slowest edit during GC, s | Cycle, s |
+| --- | --- | --- | --- |
+| 1 ms | 1.18, 1.09, 1.03 | 2.67, 2.65, 2.73 of about 110 | 16, 16, 17 |
+| Paced | 1.08, 0.97, 1.08 | 3.04, 2.34, 2.54 of about 430 | 60, 57, 65 |
+
+The gain is within the noise here, because the export slowed both arms far more (storage-log.md), and the cycle takes
+four times as long. I kept it because nobody waits for a scheduled cycle, and an idle cluster is not paced.
+
+At 50 GB on 16 two-core store nodes, with results of 1 MB, 26 editors and a looping 25 GB export, a paced cycle took
+109 s. The p99 of an edit was 1.91 s (1,948 edits) against 1.96 s without GC (1,325), and the slowest 2.71 s against 2.09 s.

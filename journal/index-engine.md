@@ -41,3 +41,17 @@ which was not measured.
 - Turning readahead off did not change that figure. It stays off because the reads are random.
 - The slowest insert batch took 449–855 ms while a flush sorted all its keys in one call, and 69–365 ms after the sort
   was split into steps. The machine's load varied between those runs, so the size of the gain is uncertain.
+
+## 100 million entries on real machines
+
+32 two-core store nodes with two copies, 16 one-core workers. `benchmarks.index_fill` published 100 million entries in
+175 s from 8 client processes, with no failover. One node then had 1.6 GB of index.
+
+| Seconds, median and range | Nearly empty | 100 million entries |
+| --- | --- | --- |
+| Map of 40,000 new no-op tasks, 7 runs | 0.70 (0.52–0.84) | 0.56 (0.53–0.76) |
+| Map of 1,000,000, one run | 12.7 | 12.1 |
+| Lookup of 40,000 flushed entries, 5 runs | 0.17 (0.15–0.18) | 0.15 (0.12–0.16) |
+
+The size does not show per task: inserts into LMDB are off the path of a request, and one map does not saturate 32
+nodes. The index fitted in each node's 8 GiB. The order could not alternate, so the later runs were also warmer.

@@ -43,3 +43,32 @@ The prototype's TLS fell to 0.2 GB/s without raised glibc `MALLOC_*_THRESHOLD_` 
 `mallopt`. With the thresholds raised, this transport gave 1,780–2,740 MiB/s plain and 600–670 MiB/s encrypted, which is
 within the noise of the figures above. The likely reason is that it encrypts in 64 KiB slices, below the `mmap` threshold.
 The transport sets no allocator options.
+
+## Receiving in place
+
+The event loop copied each read into a new `bytes`, and the parser joined those. Now the kernel writes the rest of a
+large unencrypted frame straight into its final buffer. Store nodes also raise glibc's thresholds, because they hold
+several 4 MiB messages at once. Together (not measured apart; one run each on a loaded machine), store CPU per MiB
+written fell from 6.5 to 5.2 ms, and per 16 KiB blob from 148 to 125 µs.
+
+## A store node that only some clients reach
+
+The controller judges nodes by their links to each other. When one store node lost its links to a third of the
+workers, it stayed in the placement map and the p99 of a small edit rose from 1.6 to 14.8 s.
+
+| Option | Verdict |
+| --- | --- |
+| Clients report the node, and the controller evicts it | Not built. One badly connected client could evict every node, and each eviction copies that node's data. |
+| Nodes forward requests | Not built. Queues push messages and identify a worker by its connection, so every service would need a proxy and a delegated identity. |
+| A node forwards the bytes of a connection | Chosen. TLS stays end to end, and no service knows about it. |
+
+A ping cannot tell a dead link from a saturated node, or from a long upload ahead of it. The peer's kernel acknowledges
+packets in both of those cases, so the pool polls `TCP_INFO` for unanswered retransmissions. It waits for three polls,
+which is longer than a failover, so that a dead node does not send every worker to a relay. It closes the direct
+connection only when the relayed one has authenticated and the direct one is still silent.
+
+On 49 machines (32 stores, 16 workers), one store node was cut off from the client and five workers during 24 edits of
+200 tasks. One edit had an overhead of 1.98 s, and the eleven after it 0.21 to 0.28 s, as before the fault. One run.
+
+The first version had a timer for each connection. An idle worker with 64 connections then used 1.4% of a core. A pool
+now has one timer.

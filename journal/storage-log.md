@@ -57,3 +57,52 @@ alone. So rows are staged on the event loop, 1,024 at a time, and only the commi
   keys are sorted in bounded runs. With 4,096 writes per iteration on a loaded machine, three alternating runs gave a
   longest stall of 2.8–4.5 s before and 0.59–0.72 s after, and a peak of 2.4 million rows in memory before and 1.1–1.4
   million after. The two changes were not measured apart. Writers still get no backpressure from the flush.
+
+## Direct writes after all
+
+The first comparison had one writer. With three, as on a machine with three store nodes, the page cache costs
+throughput as well as CPU. One run, loaded machine, 384 MiB per writer:
+
+| Write size | Pages kept | Pages dropped | `O_DIRECT` |
+| --- | --- | --- | --- |
+| 256 KiB | 582 MiB/s, 1,212 µs of CPU per MiB | 552, 1,318 | 518, 926 |
+| 2 MiB | 576, 2,618 | 883, 742 | 1,224, 216 |
+| 16 MiB | 649, 2,722 | 1,106, 663 | 1,309, 151 |
+
+Groups of 2 MiB or more are now written directly, then synced. The cost is that reading them back waits for the disk: a
+16 KiB blob took 65 µs of store CPU instead of 39 µs from the cache. Smaller groups keep their pages.
+
+The same profile showed that a 4-byte prefix before a blob's body made BLAKE3 take 12.0 µs for 16 KiB, against 3.6 µs
+with those bytes as a suffix.
+
+## The cost of an index row
+
+At saturation a store node spent 31% of its time flushing, mostly in cache misses while it sorted and merged keys.
+Microseconds of CPU per row, 1.2 million rows, three runs with both variants side by side on a loaded machine:
+
+| Variant | Read, write and commit | Flush |
+| --- | --- | --- |
+| Sorted runs and a heap merge; each row in three structures | 3.39–3.46 | 5.32–5.91 |
+| Layers of dicts; keys in 256 buckets per kind, sorted when flushed | 3.33–3.36 | 3.39–3.86 |
+| Plus a cache of the last 16,384 rows read (kept) | 3.38–3.66 | 3.38–3.71 |
+| Plus the values in the buckets (dropped: it only moves the miss) | 4.07–4.14 | 2.79–3.26 |
+
+The cache costs 0.3 µs where no row is read twice, as here. It is there for recovery, which read each row up to four
+times; that gain was not measured apart.
+
+## An export stalled small requests
+
+While a 0.5 GB export of 16 KiB blobs looped, edits that take 0.6 s took up to 2.5 s. I first blamed the disk's discard
+of the deleted bundle; unlinking 512 MiB delayed an fsync by 11 ms at most. One 8 s run each, loaded machine:
+
+| Variant | Slowest lookup | Slowest edit |
+| --- | --- | --- |
+| No export | 0.02 s | 0.68 s |
+| Each read in one piece | 0.40 s | 2.5 s |
+| 64 blobs per iteration of the event loop | 0.29 s | 2.7 s |
+| 64 blobs per 12 iterations (two runs) | 0.15, 0.20 s | 1.8, 2.2 s |
+
+Steps alone gained little, because a request needs about a dozen iterations and waited for a step in each. Empty
+iterations cost microseconds. What remains is the GIL: a step with 13 ms of CPU lasted 50 ms while the export's threads
+ran, since every hash releases it. Verifying small exported blobs on the event loop instead gave 0.17 s and 1.6 s,
+which is within the noise, and was not kept. Exporting in a separate process would remove the contention.

@@ -23,7 +23,10 @@ Options = dict[str, Any]
 
 _CLIENT_OPTION = re.compile(
     r"display|styler|warn_|file_cache|mode\.(chained_assignment|performance_warnings)|backend|interactive"
+    r"|compute\.use_numexpr"
 )
+# Importing dask.dataframe sets this, so it would depend on what the client and the worker have loaded.
+_FIXED_OPTIONS: dict[str, Options] = {"pandas": {"compute.use_numexpr": False}}
 
 
 class _OptionStore(NamedTuple):
@@ -123,6 +126,7 @@ class TaskOptions:
             return
         store = _STORES[package]
         values = pickle.loads(self._options[package].data) if package in self._options else {}
+        values |= _FIXED_OPTIONS.get(package, {})
         replaced = self._replaced.pop(package, {})
         initial = _list_options(package, storage) | replaced if values else {}
         self._replaced[package] = {key: initial[key] for key in values.keys() & initial.keys()}

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from recell.fingerprint.code_analysis import analyze_code
+from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
 from recell.fingerprint.modules import find_attribute
@@ -25,6 +26,9 @@ from recell.fingerprint.values import hash_value
 # By argument types, the data globals that numba turned into constants when it compiled a function.
 FrozenGlobals = dict[str, dict[str, Any]]
 
+_SIGNATURE_FIELDS = ("sigs", "typesigs", "siglist")
+
+_uncompiled_states: dict[int, tuple[object, dict[str, Any]]] = {}
 _frozen_globals = weakref.WeakKeyDictionary[object, FrozenGlobals]()
 
 
@@ -94,7 +98,34 @@ def _get_python_function(state: dict[str, Any]) -> Any:
 def restore_compiled_function(cls: Any, state: dict[str, Any], frozen: FrozenGlobals) -> Any:
     if frozen:
         _frozen_globals[_get_python_function(state)] = frozen
-    return cls._rebuild(**state | ({"uuid": str(uuid.uuid4())} if "uuid" in state else {}))
+    # The function's globals are loaded after it, so its declared signatures are compiled last.
+    uncompiled = {"uuid": str(uuid.uuid4()), "can_compile": True, "frozen": False}
+    uncompiled |= {name: [] for name in _SIGNATURE_FIELDS}
+    function = cls._rebuild(**{name: uncompiled.get(name, value) for name, value in state.items()})
+    if any(map(state.get, _SIGNATURE_FIELDS)):
+        _uncompiled_states[id(function)] = (function, state)
+        get_decoding_context().finalizers.append(lambda: _compile_signatures(function, set()))
+    return function
+
+
+def _compile_signatures(function: Any, visited_ids: set[int]) -> None:
+    """Compile the restored functions that `function` calls, and then `function` if it is one."""
+    if id(function) in visited_ids or not type(function).__module__.startswith("numba."):
+        return
+    visited_ids.add(id(function))
+    _, state = _uncompiled_states.pop(id(function), (None, {}))
+    source: Any = _get_python_function(state) or getattr(state.get("dispatcher", function), "py_func", None)
+    for name in analyze_code(source.__code__).global_names if source else ():
+        _compile_signatures(dict.get(source.__globals__, name), visited_ids)
+    for signature in (item for name in _SIGNATURE_FIELDS for item in state.get(name, ())):
+        (function.compile if "sigs" in state else function.add)(signature)
+    if "typesigs" in state:
+        function.build_ufunc()
+    if state.get("frozen") or not state.get("can_compile", True):
+        function.disable_compile()
+
+
+register_reducer("numba.core.typing.templates.Signature")(reduce_immutable)
 
 
 @register_reducer("numba.core.types.abstract.Type", subclasses=True)

@@ -48,3 +48,51 @@ lowest package that has a user for it. The worker's store skipped its base class
 - `cluster/` has about 25 modules at its top level. The catalog's and the coordinator's could be subpackages, but error
   classes cross the wire by module path.
 - Replacing a pin does not check its owner, although removing one does.
+
+## Second review: after the speed work
+
+Another model that wrote none of the code read every change to `src/recell` since 054364c, and ran the tools again. The
+layer contract holds. The clone detector reported 22 pairs, 20 of them alike in shape only, and vulture found one dead method. The
+reading looked for gates that an optimization had weakened. Suspicions were tested on a local cluster where possible.
+
+### Defects, all fixed
+
+| Defect | Evidence | Cause and fix |
+| --- | --- | --- |
+| A cell got the value of an earlier run | Set `SCENARIO=2`, compute a large array from it, set `SCENARIO=1`: the array was that of a run with 1. A rewritten file did the same. | A background upload ends by publishing the cell, which validated older entries against the files and environment that later cells had left. A deferred cell now loses only to a rival with the same observations. |
+| State of one task reached the next | `decimal` traps and `Emax`, `h5py.get_config()` and the root logger's level: 4 of 26 settings tried | The task process compared two fields of the `decimal` context, and the kernel's own list had seven. The other two are objects that a function returns. |
+| A busy worker accumulated fork servers | 20 on a one-slot worker after 36 tasks, for 6 values of `HDF5_PLUGIN_PATH`. Now at most 9, for 10 values. | Evicted servers were stopped only when the whole worker was idle. Each now has a use count. |
+| A large write could be acknowledged before its file size was durable | Not reproduced. Linux commit 91562895f803, in 6.7, fixed this in ext4 for `O_SYNC` direct writes. | Direct appends relied on `O_DSYNC` alone. The added `fdatasync` took 0.07 ms after a 4 MiB write of 4.0 ms (medians of 50). |
+| Removing an attached bundle turned everyone's misses into errors | `find_missing` of an unrelated content raised `InvalidBundleError` | A node skipped a bundle that it could not open, but not one whose reader was cached. |
+| A task could not use a `DataTree` accessor | `AttributeError` on the worker | The two lists of accessor owners had drifted apart again: the first review had made them equal without merging them. |
+| Completing a task whose entry was discarded meanwhile raised `IndexError` | On the queue's state machine | Recording producers assumed a non-empty entry list. The task now runs again. |
+| A cell record could name any directory of the user's in `/tmp`, which restoring emptied | Reading only | Only directories that recell marked are emptied. |
+| Two threads could leave an old view cached under new inputs | Reading only | The view and its inputs are now one attribute. |
+
+The first defect is the general risk of moving work into the background: the code was right when it ran between two cells,
+and nothing in its signature said that it read the present files.
+
+### Suspicions that were wrong
+
+- A relayed connection does not bypass revocation, even if only the far node knows of it. That now has a test.
+- A cell that appends to a file does not run twice when an earlier deferred cell loses its race.
+- Zarr chunks written by tasks follow a changed codec, type or fill value.
+- `cf_xarray.set_options` in a task did not reach the next task, although no table listed its options.
+- Reading found no defect in the row cache, the index rewrite, in-place frame parsing, GC's stamp slots or the deferred
+  indexing of attached bundles.
+
+### Left as it is
+
+- Four tables describe library options: what cells save (two), what tasks adopt, and what ends a task process. The last
+  now derives its shared rows from the third. They answer different questions, so docs/architecture.md lists them instead.
+- Tasks do not adopt the client's `decimal` context or `dask.config`, and `array.resize` fails on an array from an earlier
+  cell. Both are documented.
+- A worker that serves more than eight fork server configurations in turn starts a server for most leases: 60 tasks of
+  50 ms took 19 s with 10 configurations.
+- A deferred cell keeps its own result if a rival read other variables or inputs. That needs a cell whose reads are
+  nondeterministic, and later runs all take the oldest entry.
+- `name.partition(".")[0]` is written about 50 times, although `get_package` exists. That function is in `tracing`,
+  which `fingerprint` cannot import.
+- Several fast paths read CPython's internals: dictionary versions, the item array of a list and the layout of
+  `lru_cache`. Each new Python version needs them checked.
+- Several kinds of `Read` pack two fields into one space-separated name.

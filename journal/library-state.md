@@ -36,6 +36,9 @@ The docstring examples of 16 packages were executed with the comparison after ea
   the statelessness of native code is assumed, not measured.
 - With only public data counted, numpy, pandas, xarray, SciPy, Dask and scikit-learn changed about 30 locations, nearly all during a
   lazy import. Changes by imports are therefore committed separately.
+- That separation had a cost. xclim imports a module inside `with units.context(...)`, so the temporary context was committed and
+  then undone, and later indicator cells reran. I first blamed MetPy's import; a log of commits showed the context. Changes to
+  audited packages now stay uncommitted across an import in the middle of a call.
 - A list of exceptions was not enough. The examples never kept a file open, so they missed xarray's `REF_COUNTS`, and public notebooks
   then reran up to 7 cells after one edit. Containers of inner modules now count only if listed.
 

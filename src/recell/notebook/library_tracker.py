@@ -16,6 +16,7 @@ from recell.notebook.accessors import list_registered_accessors
 from recell.notebook.library_history import LibraryHistory
 from recell.notebook.local_modules import list_imported_modules
 from recell.tracing.library_graph import find_usage
+from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.packages import (
     AUDITED_PACKAGES,
     ENGINE_PACKAGES,
@@ -151,9 +152,28 @@ class LibraryTracker:
                 elif changes := self.watch.find_changes():
                     self._listener.commit_import(self._local_imports[0], changes)
 
-    def _commit_library_import(self, name: str, can_patch: bool, listener: ChangeListener) -> None:
+    def _prepare_library_import(self, importer: str) -> set[Node]:
+        """Commit the changes before an import by `importer`, and return the nodes that stay uncommitted.
+
+        A library imports in the middle of a call, when a setting may be changed only temporarily.
+        """
+        with suspend_tracing():
+            if self._listener is None or self._local_imports or is_user_module(importer):
+                self._commit_changes()
+                return set()
+            self._listener.commit_changes(itertools.filterfalse(is_audited, self.watch.list_packages()))
+            return {
+                change.node
+                for change in self.watch.find_changes(filter(is_audited, self.watch.list_packages()))
+            }
+
+    def _commit_library_import(
+        self, name: str, can_patch: bool, pending_nodes: set[Node], listener: ChangeListener
+    ) -> None:
         package, patches, accessors = get_package(name), [], []
         for change in self.watch.find_changes():
+            if change.node in pending_nodes:
+                continue
             # A cell that uses an accessor depends on its import directly.
             accessors += (registered := list_registered_accessors(change))
             if registered or not can_patch:
@@ -219,8 +239,7 @@ class LibraryTracker:
             is_direct or name == package or not is_audited(package)
         )
         is_separate = can_patch or is_package or (is_direct and importer != "recell")
-        if is_separate:
-            self._commit_changes()
+        pending_nodes = self._prepare_library_import(importer) if is_separate else set()
         if can_patch and is_watched:
             self._watch_audited_packages()
         self._watches_nested_imports = can_patch and is_watched
@@ -231,7 +250,10 @@ class LibraryTracker:
             with suspend_tracing():
                 if is_separate and self._listener is not None:
                     self._commit_library_import(
-                        name, can_patch and (is_watched or not is_audited(package)), self._listener
+                        name,
+                        can_patch and (is_watched or not is_audited(package)),
+                        pending_nodes,
+                        self._listener,
                     )
                 self._watch_packages({package} if can_patch and is_watched else set())
             self._library_imports.pop()

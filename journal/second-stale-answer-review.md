@@ -6,7 +6,7 @@ After the [first review](stale-answer-review.md), library state and imports beca
 paths became portable, and several checks were deferred or overlapped. A model that wrote none of that read the changes, then
 compared edited notebooks with plain IPython and Dask's threaded scheduler.
 
-It wrote 165 cases: 10 through the Jupyter kernel, 16 scripts that change library state in a task, and the rest through `recell run`.
+It wrote 166 cases: 10 through the Jupyter kernel, 16 scripts that change library state in a task, and the rest through `recell run`.
 They used numba, MetPy, pint, rioxarray, cf_xarray, flox, scikit-image, hvPlot and cartopy on Python 3.12, and xclim, xgcm, regionmask
 and eofs on 3.13. It also hashed 24 library objects before use, after use and after a restore. The cases aimed at gaps seen in the
 source, so they estimate no rate in real notebooks. The regression tests are in `tests/review/`.
@@ -26,11 +26,11 @@ source, so they estimate no rate in real notebooks. The regression tests are in 
 | Stale | A variable that a library read in a subprocess, in a copy of the environment, or at import. | Search the library's literals; observe the value at import. |
 | Leak | `mock.patch`, `import_module(...).x = 1`, `np.ma.core.default_filler`, `cm.viridis.set_bad` and `units.define` reached later tasks. | Follow names in strings, compare named containers, list mutating methods. |
 | Failure | `import hvplot.xarray`. A task with MetPy's `units`, a registered colormap, a patched method, or a `guvectorize` function that uses numpy. | Send those to tasks; compile after the globals have loaded. |
-| Rerun | Tasks, after their lazy dataset, projection, colormap, triangulation or `BallTree` had been used. | Leave caches out of the identity. |
+| Rerun | Tasks, after their lazy dataset, projection, colormap, triangulation, regions or `BallTree` had been used. | Leave caches out of the identity. |
 | Rerun | MetPy cells after an edit of `rcParams`; scikit-image and pooch cells after any edit; GDAL cells under another `$PROJECT`; a cell whose tasks read its own scratch files. | Observe accesses to `rcParams`; audit the packages; drop inputs that the cell created. |
 
-No case broke background saves, early reads of pending Refs, read-ahead of results, kernel-computed blocks or Zarr writes by tasks.
-Parallel input validation was only read: no case had enough files to use it.
+No case broke background saves, early reads of pending Refs, read-ahead of results, kernel-computed blocks, Zarr writes by tasks or
+the parallel validation of 11,000 files.
 
 ## Options
 
@@ -51,4 +51,4 @@ graph had fallen back to the client in both runs, which is how the `guvectorize`
 - Library state outside the table in docs/identity.md does not reach tasks. After `netCDF4.default_fillvals["f4"] = -999`, a delayed
   function sees the default. This equals `dask.distributed`, but not Dask's threads.
 - A task that changes private state of an audited package through a call that is not named like a setter passes it to later tasks.
-- Using `regionmask.Regions`, a statsmodels result or an xarray `groupby` object changes its digest, so tasks that hold it rerun.
+- Using a statsmodels result or an xarray `groupby` object changes its digest, so tasks that hold it rerun.

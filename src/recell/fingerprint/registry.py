@@ -65,6 +65,7 @@ _ADAPTED_PACKAGES = {
     "pandas",
     "pint",
     "pyarrow",
+    "regionmask",
     "scipy",
     "sklearn",
     "xarray",

@@ -85,3 +85,21 @@ four times as long. I kept it because nobody waits for a scheduled cycle, and an
 
 At 50 GB on 16 two-core store nodes, with results of 1 MB, 26 editors and a looping 25 GB export, a paced cycle took
 109 s. The p99 of an edit was 1.91 s (1,948 edits) against 1.96 s without GC (1,325), and the slowest 2.71 s against 2.09 s.
+
+## Small results and large cells
+
+Random inserts leave a third of LMDB's pages empty, and its own compacting copy keeps them so. GC now appends the rows
+to a new file, which fills every page. Later inserts split those pages, so the index grows again until the next cycle.
+A task tree is parsed as a stream; splitting it into pages would have changed the format and four readers.
+
+`python -m benchmarks.gc_large_cell`, 600-byte results, loaded machine, one run each. Memory is the largest growth of a
+freshly started node's heap, so it is not comparable with the table under "Cost".
+
+| Tasks | First cycle, with compaction | Second cycle | fsck | All dead | Disk over two copies |
+| --- | --- | --- | --- | --- | --- |
+| 300,000 | 40 s, 140 MiB | 29 s, 61 MiB | 29 s, 63 MiB | 16 s, 37 MiB | 1.166 |
+| 1,000,000 | 129 s, 260 MiB | 80 s, 95 MiB | 121 s, 98 MiB | 50 s, 42 MiB | 1.169, from 1.38 |
+
+Every structure now has a limit, but memory still grew between these sizes, and I did not run a size that shows the
+plateau. A cycle is no faster: its profile is flat, with compaction at 32% and no line of ours above 7%. Compaction
+scans the index once for every 250,000 blobs that it moves, which will dominate at several million blobs per node.

@@ -99,3 +99,10 @@ again. Replacing each of the three disks in turn, waiting for recovery in betwee
 7 of 8 runs. The wait trusted one node's placement map, which stays clean until the controller notices the restart, so
 the second disk was wiped before the first had been refilled. The wait now asks every member whether its present boot
 is in the map and whether its own map is clean. Both variants then passed 12 of 12 runs.
+
+## Three saturated nodes
+
+`store_throughput --clients 4 --kill-after 3` kills one of three nodes while they publish 2.4 million entries. On a
+loaded machine, one run each, publishing took 26.8 s against 14.7 s. Two nodes must do the work of three, so even a free
+recovery would need 3 + 0.7 + 1.5 × 11.7 = 21 s, which adds more than the 5 s of the target. The store CPU per entry
+rose from 18.3 to 23.1 µs, for the backfill and for indexes half as large again. The target needs spare capacity.

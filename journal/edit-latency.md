@@ -5,7 +5,7 @@
 After the cell 9 edit with 40,000 files, restoring cells 1 to 8 takes 0.3 s, nearly all of it one listing and 40,000 `stat` calls.
 The whole command took about 4.6 s. Profiles showed library imports and the notebook's own plotting as most of the rest.
 
-## Options
+## Imports
 
 Whole command in seconds, on a quiet 32-core EPYC with 3 stores and 12 workers. Nine alternating runs each, with a warm client cache.
 
@@ -25,25 +25,98 @@ Pausing the collector did not help the capture of 100,000 small dictionaries eit
 Two changes were not timed alone. Imports of the large scientific packages wait until a cell uses them. A figure is serialized once for
 all of its variables, where `figure, (a, b) = plt.subplots(2)` had cost four serializations.
 
+## The timeline of one edit
+
+`python -m benchmarks.edit_overhead --timelines 5`: the main thread's median wall time, on an idle 32-core EPYC with 3 stores and
+12 workers. This machine ran the plain script of cells 11 to 15 in 2.10 s, against 1.70 s on the machine of
+[the comparison with the baseline](final-against-baseline.md), so the two pages' times are not comparable.
+
+| Stage | ms | Limit, or what the time is |
+| --- | --- | --- |
+| Library imports | 1,668 | 1,500 in plain Python. xarray's `unstack` imports `dask.array`, which the earlier figure for imports omitted. |
+| The cells' own code | 651 | Up to 600 in plain Python; mostly drawing the figure |
+| Start-up, then the shell and tracer | 118, 154 | 144 to start Python and import IPython, asyncio, click, msgspec and uvloop |
+| Interpreter start (twice, for the hash seed) and exit | 128 | 15 for each start |
+| Connecting | 31 | A TLS handshake and one coordinator transaction |
+| Input validation | 140 | 40,000 `stat` calls on 8 cores are estimated at 20. Fetching, decoding and naming the observations is serial. |
+| Cell lookups | 82 | Sequential round trips, and the other stores' handshakes |
+| Loading variables | 104 | Mostly the first snapshot of library state |
+| Fingerprinting 1,000 tasks | 6 | 6 µs each |
+| Dispatch, fork, execution, upload, replication and fsync of the tasks | 16 | The rest of their time is hidden behind the import of pandas |
+| Fetching the results | 27 | 1,000 values to verify and load |
+| Capturing state | 265 | The figure is the largest part: 44,000 objects, at 6.5 times the cost of C pickle |
+| Saving seven cells | 107 | Two or three replicated, fsynced writes each, in sequence |
+| Commit | 8 | One such write and one transaction |
+
+The target of 0.89 s without imports is not reached. The cells' code and the start-up limit already take about 0.75 s of it,
+and the engine's 1.2 s is spread over a dozen stages.
+
+## Each change by itself
+
+Seven rounds of alternating edits on that machine, with every answer checked. Overhead in seconds, median (range).
+
+| Version | Overhead | Without imports |
+| --- | --- | --- |
+| Before these changes (a35813a) | 4.49 (3.98-4.77) | Not comparable: it did not time the imports inside cells |
+| After them (1c16fcd) | 3.41 (3.25-3.75) | 1.80 (1.61-2.04) |
+| Without pausing the collector | 3.69 (3.22-4.00) | 1.88 (1.60-1.98) |
+| Without the large frame chunk | 3.52 (3.27-4.30) | 1.83 (1.67-2.24) |
+| With `stat` in one process | 3.29 (3.21-4.07) | 1.81 (1.73-2.14) |
+| With a commit after every cell | 3.29 (3.08-3.96) | 1.84 (1.68-2.02) |
+
+The total gain is clear, although the later version also watches library state and observes imports. **No single one of the four is
+larger than the noise of a whole edit.** The evidence for them, and for the others, is from narrower measurements on a loaded machine:
+
+| Change | Its own measurement |
+| --- | --- |
+| The collector is paused during imports and capture. `gc.freeze()` then `gc.unfreeze()` promotes the survivors unscanned, and leaves them collectable. | Collector time per edit: 406 to 16 ms |
+| One 512 KiB frame chunk. CPython maps and unmaps a 16 KiB chunk on every call that crosses the end of one. | `munmap` calls per edit: 7,182 to 259 |
+| `stat` in up to 8 subprocesses | Validation: 175 and 212 ms before, 116 to 143 ms after |
+| Commits wait 0.2 s for the next cell | Not isolated further |
+| The supervisor starts while the shell is imported | Waiting for it: 112 to 13 ms |
+| The encoder resolves each library class and function once, and writes attribute names and constants inline | A figure: 8.6 to 5.3 times the time of C pickle, without audit hooks |
+| One scan of the loaded modules for all bare `object()` sentinels, without `id()` | A figure in the kernel, with the row above: 631 to 138-208 ms |
+| The filter passes reads of library bytecode, marked by a reserved directory descriptor | Waits for the supervisor while importing: 1,534 to 726 |
+| The ids of plain containers are read from a list's memory | 100,000 dictionaries: 173 to 130 ms |
+
+`id()` raises an audit event. With the kernel's two hooks it takes 313 ns instead of 54, which profiles outside a kernel do not show.
+
+## What did not work
+
+| Attempt | Result |
+| --- | --- |
+| Importing the shell on a thread while cells are restored | Cells 1 to 9, 11 alternating runs: 0.81 s (0.71-0.92) without, 0.82 s with, and 0.78 s (0.72-0.90) with a 0.2 ms switch interval. Both need the GIL. |
+| Exiting without finalizing the interpreter | 59 and 79 ms instead of 128 and 92. A module's open log file would lose its buffer. |
+| Inlining floats and short strings in the encoder's loops | 6.5 to 6.3 times C pickle, within the noise |
+| A C callable as the audit hook | No faster: raising the event is the cost |
+| Looking for a sentinel in the payload's own modules first | A wrong guess. A figure's six sentinels belong to no module. |
+
+Forking for the `stat` calls took 51 ms in a bare test. Subprocesses were chosen because a fork runs the handlers of OpenBLAS and of
+user code, and is slow in a large kernel. A resident process with the libraries imported would remove half of the wait, but the
+kernel would no longer be fresh; it was not built.
+
+## 1,000 edits
+
+`python -m benchmarks.edit_distribution --users 16`, 40,000 files, every answer checked and exactly 1,000,000 executions:
+median 6.23 s, p99 9.51 s, maximum 9.83 s. Without imports: 3.54, 5.97 and 6.35 s. The 16 kernels, 12 workers and 3 stores shared
+32 virtual CPUs, so this is the distribution on a busy machine. One user's p99 would take an hour and was not measured.
+
 ## First runs against ipykernel
 
-`python -m benchmarks.kernel_overhead`: median seconds of five alternating runs, on a shared 32-core machine at load 27 to 50.
+`python -m benchmarks.kernel_overhead`: seconds, median (range) of three alternating runs on the idle machine, at 235d632.
+The kernel connects and starts its supervisor before the first cell, which took 0.169 s on a loaded machine without that.
 
-| Cell | ipykernel | recell | Allowed |
-| --- | --- | --- | --- |
-| Assignment | 0.009 | 0.025 | 0.029 |
-| Top-level loop | 0.705 | 0.728 | 0.795 |
-| Loop over a function | 0.558 | 0.625 | 0.634 |
-| Building a 64 MB frame | 0.474 | 0.580 | 0.714 |
-| `groupby` | 0.675 | 0.549 | 0.781 |
-| First cell of the kernel | 0.014 | 0.169 | 0.035 |
-| Imports | 0.853 | 1.456 | 0.958 |
-| `iterrows` | 0.391 | 0.569 | 0.469 |
-| 100,000 dictionaries | 0.314 | 0.655 | 0.374 |
-| Writing 40 netCDF files | 0.747 | 1.467 | 0.945 |
-| Reading them | 0.133 | 0.245 | 0.178 |
-| Plot | 0.237 | 0.609 | 0.299 |
-
-The last seven miss. Profiles attribute the dictionaries and the plot to the serializer, and the written files to uploading them.
-The first cell connects and starts the tracer. Trapped system calls (imports, reads) and audit hooks (`iterrows`) are the
-suspected causes of the others, and were not isolated.
+| Cell | ipykernel | recell | Allowed | Verdict and cause |
+| --- | --- | --- | --- | --- |
+| Assignment | 0.008 (0.007-0.009) | 0.023 (0.022-0.024) | 0.029 | Met |
+| Top-level loop | 0.698 (0.664-0.741) | 0.776 (0.750-0.875) | 0.788 | Met |
+| Building a 64 MB frame | 0.054 (0.054-0.056) | 0.217 (0.151-0.371) | 0.252 | Met |
+| `groupby` | 0.208 (0.206-0.212) | 0.235 (0.233-0.250) | 0.268 | Met |
+| `iterrows` | 0.569 (0.559-0.571) | 0.617 (0.609-0.714) | 0.665 | Met |
+| First cell of the kernel | 0.029 (0.027-0.031) | 0.063 (0.062-0.090) | 0.052 | **Missed.** The first snapshot of library state |
+| Imports | 0.808 (0.799-0.816) | 1.170 (1.083-1.173) | 0.909 | **Missed.** Import hooks, intercepted calls and library snapshots |
+| Loop over a function | 0.593 (0.592-0.625) | 0.747 (0.646-0.846) | 0.673 | **Missed.** Not isolated |
+| 100,000 dictionaries | 0.227 (0.220-0.244) | 0.472 (0.469-0.474) | 0.277 | **Missed.** Checking that no container is shared, then encoding |
+| Writing 40 netCDF files | 0.638 (0.628-0.649) | 1.258 (1.189-1.303) | 0.824 | **Missed.** It imports Dask; uploading the files |
+| Reading them | 0.111 (0.111-0.112) | 0.367 (0.348-0.444) | 0.154 | **Missed.** Intercepted calls explain about a third of the difference |
+| Plot | 0.221 (0.214-0.239) | 0.512 (0.444-0.531) | 0.282 | **Missed.** Serializing the figure, after it is displayed |

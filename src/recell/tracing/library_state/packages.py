@@ -73,11 +73,12 @@ IGNORED_DATA = frozenset(
     dask.threaded dask.widgets:TEMPLATE_PATHS fsspec.asyn gc:callbacks geopandas.io.file getpass:getpass
     importlib_metadata inspect:modulesbyfile linecache:cache matplotlib.backends:backend
     matplotlib.pyplot:draw_if_interactive matplotlib:rcParams mimetypes networkx.utils.decorators
-    numcodecs.registry pandas._config.config:_global_config partd.file:cleanup_files posix:environ pydoc:pager
-    scipy._lib._ccallback sys:argv sys:displayhook sys:excepthook sys:last_exc sys:last_traceback
-    sys:last_type sys:last_value sys:meta_path sys:modules sys:path sys:path_hooks sys:path_importer_cache
-    sys:stderr sys:stdin sys:stdout tempfile:tempdir tqdm:*.monitor tqdm:*.mp_lock warnings:filters
-    warnings:onceregistry xarray.core.options:OPTIONS zarr.core.sync
+    numcodecs.registry pandas._config.config:_global_config param.parameterized:object_count
+    partd.file:cleanup_files posix:environ pydoc:pager scipy._lib._ccallback sys:argv sys:displayhook
+    sys:excepthook sys:last_exc sys:last_traceback sys:last_type sys:last_value sys:meta_path sys:modules
+    sys:path sys:path_hooks sys:path_importer_cache sys:stderr sys:stdin sys:stdout tempfile:tempdir
+    tqdm:*.monitor tqdm:*.mp_lock warnings:filters warnings:onceregistry xarray.core.options:OPTIONS
+    zarr.core.sync
     """.split()
 )
 

@@ -50,5 +50,7 @@ graph had fallen back to the client in both runs, which is how the `guvectorize`
 
 - Library state outside the table in docs/identity.md does not reach tasks. After `netCDF4.default_fillvals["f4"] = -999`, a delayed
   function sees the default. This equals `dask.distributed`, but not Dask's threads.
+- Equal unseeded calls in separate `compute()` calls share one result, so a bootstrap loop gets identical members.
+- A delayed function that writes to a global array through another function changes only a copy.
 - A task that changes private state of an audited package through a call that is not named like a setter passes it to later tasks.
 - Using a statsmodels result or an xarray `groupby` object changes its digest, so tasks that hold it rerun.

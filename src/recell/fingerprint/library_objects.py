@@ -5,7 +5,7 @@ A process that has no library state, as in `load_checkpoint`, loads the saved co
 """
 
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from typing import Any, Protocol
 
 from recell.fingerprint.context import EncodingContext, get_decoding_context
@@ -31,6 +31,9 @@ class ObjectDirectory(Protocol):
     def resolve_address(self, address: Address) -> Any:
         """Return the object at `address`. Raises LookupError."""
 
+    def find_changed_packages(self, packages: Set[str]) -> set[str]:
+        """Return those of `packages` whose state notebook code has changed."""
+
 
 _directory: ObjectDirectory | None = None
 
@@ -38,6 +41,11 @@ _directory: ObjectDirectory | None = None
 def set_object_directory(directory: ObjectDirectory) -> None:
     global _directory
     _directory = directory
+
+
+def find_changed_packages(packages: Set[str]) -> set[str]:
+    """Return those of `packages` whose state notebook code has changed. A script's changes are unknown."""
+    return _directory.find_changed_packages(packages) if _directory and packages else set()
 
 
 def encode_with_addresses(

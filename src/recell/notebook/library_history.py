@@ -7,7 +7,7 @@ object had after some epoch, so it stays valid when the library later replaces a
 import contextlib
 import importlib
 import types
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Set
 from typing import Any
 
 from recell.fingerprint.library_objects import Address
@@ -45,6 +45,10 @@ class LibraryHistory:
     def use_epochs(self, kept_epochs: Container[bytes]) -> contextlib.AbstractContextManager[None]:
         """Return to the state after `kept_epochs` temporarily. Nothing may be committed meanwhile."""
         return self._watch.undo_changes(change for epoch, change in self._log if epoch not in kept_epochs)
+
+    def find_changed_packages(self, packages: Set[str]) -> set[str]:
+        changes = [*self._watch.find_changes(packages), *(change for _, change in self._log)]
+        return {change.node.package for change in changes}.intersection(packages)
 
     def create_address(self, node: Node) -> Address | None:
         """Return None if the path to `node` has a key that another process cannot recognize."""

@@ -25,7 +25,9 @@ CPU time on a machine with a load average near 40 on 32 cores, single runs of th
 | xclim, cartopy, rioxarray, geopandas and their dependencies, unaudited | 128,053 | 12.9 s | 1,113 ms | 46 ms |
 
 Filtering audited namespaces by type in C took the snapshot of xarray, Dask and matplotlib from 99-101 ms to 49-60 ms, with three
-audit hooks installed; `id()` raises an audit event. A cell that reaches no module skips the comparison.
+audit hooks installed; `id()` raises an audit event. At normal priority the final code takes 27-29 ms for that snapshot and
+2.4-2.8 ms for a comparison (3 runs, load average 49). A cell that uses only the core stack compares just those packages, and one that
+reaches no module compares nothing.
 
 ## Telling caches from state
 
@@ -52,3 +54,10 @@ patches.
 Test cases found what the snapshot alone misses: generators held by a library, views of its arrays, weak registries, cached
 singletons, and an accessor that xarray's plugin scan imported. Rebuilding an unsaved value also repeated its cell's library calls on
 top of later state. That replay now runs with the later changes undone.
+
+## Not built
+
+- Dropping an old instance's dependency on a redefined class of the same name. It is the part of the engine where both earlier fuzzer
+  findings were, and it explained few of the needless executions in later campaigns.
+- Restoring a cell that only sets a numpy print option after an earlier one changed. It needs every setter wrapped, because setting
+  the present value leaves no trace, and it saves only that cell.

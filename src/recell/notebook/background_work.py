@@ -68,7 +68,10 @@ class BackgroundWork:
             (f"the asyncio task {task.get_name()}", task.get_coro(), task.get_stack())
             for task in _list_tasks()
         ]
-        for thread_id, frame in sys._current_frames().items():
+        top_frames = sys._current_frames()
+        # A reference to this frame would be a cycle that keeps the cell's values alive.
+        del top_frames[threading.get_ident()]
+        for thread_id, frame in top_frames.items():
             name = getattr(thread := threads.get(thread_id), "name", str(thread_id))
             if thread not in self._engine_threads and not name.startswith(("recell-", "coordinator")):
                 candidates.append((f"the thread {name}", thread, list(_iterate_frames(frame))))

@@ -81,6 +81,7 @@ _STORES = {
     "xarray": _describe_plain_store("xarray.core.options"),
     "xclim": _describe_plain_store("xclim.core.options"),
 }
+OPTION_PACKAGES = frozenset(_STORES)
 
 # By package, a copy of its dictionary and the result of packing that.
 _captured: dict[str, tuple[Options, PackedOptions | None]] = {}

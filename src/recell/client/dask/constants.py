@@ -9,6 +9,7 @@ from typing import Any
 from recell.client.dask.costs import Kind, is_opaque_function
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph import Constant, Graph, Operation
+from recell.client.dask.library_state import check_library_state
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
@@ -89,6 +90,7 @@ class ConstantTable:
             self._verified_types |= findings.unfamiliar_types
         payload = encoder.build_payload()
         if is_opaque_function(value):
+            check_library_state(packages)
             may_be_random = bool(_RANDOM_NAMES.search(payload.frames[0]))
             function = CapturedConstant(value, packages, is_function=True, may_be_random=may_be_random)
             return self._interned.setdefault(encoder.compute_digest(), function)

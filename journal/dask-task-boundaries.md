@@ -80,6 +80,15 @@ costly step to reuse: its edit rereads the files, and about half of the wait is 
 the graph. The filtered cold run is mostly the median filter, which both tools have to run. The same edit as a
 whole `recell run` command, with imports and checkpointing, takes 5.6 s (5.2 to 5.9) and 5.3 s (5.0 to 5.4).
 
+### Where the edit's time goes
+
+Three later runs on the same hardware split the anomaly's edit. It still takes 2.69 s (2.63 to 2.75) against Dask's
+13.1 s. xarray spends 0.92 s opening the files and 0.77 s building the graph before any scheduler is called, which
+alone exceeds the 1.3 s that a factor of 10 allows. The scheduler's part is 1.03 s (1.00 to 1.05) against 10.8 s.
+Pausing the cyclic collector, shortcuts in translation and an early exit for read windows gave no gain in the total
+that exceeds the range, and were not timed one by one. The whole command fell from 5.6 to 4.45 s (4.38 to 4.60),
+together with other changes to the engine. A profile under load had put 1.3 s of it in a `realpath` per lazily opened file.
+
 ## A test count that meant little
 
 The first runs of Dask's own suites passed over 5,700 tests in under two minutes. `assert_eq` defaults to the

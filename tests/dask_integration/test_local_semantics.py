@@ -35,8 +35,10 @@ def test_memory_file_system_is_read_in_this_process(project):
 def test_function_that_only_mutates_objects_runs_in_this_process(project):
     cell = """
 squares, output = [], np.zeros(3)
+def append_values(*values):
+    [squares.append(value) for value in values]
 def append_square(index):
-    squares.append(index**2)
+    append_values(index**2)
 def fill_element(array, index):
     array[index] = index
 dask.compute([(dask.delayed(append_square)(i), dask.delayed(fill_element)(output, i)) for i in range(3)]);
@@ -55,3 +57,26 @@ def test_function_with_a_file_or_result_executes_once(project, body):
     dask.compute([dask.delayed(process)(index) for index in range(2)])
     """
     assert run_script(project, source) == ("", {"process": 2})
+
+
+@pytest.mark.parametrize("method", ["compute()", "persist().compute()"])
+def test_loop_of_equal_random_graphs_draws_independent_samples(project, method):
+    cell = f"""
+def resample(block):
+    COUNT("resample")
+    return np.random.permutation(block)
+members = [da.arange(50).map_blocks(resample, meta=np.zeros(0)).{method} for _ in range(3)]
+print(len({{member.tobytes() for member in members}}), members)
+"""
+    first = project.run([IMPORTS, cell])
+    assert first.texts[1].startswith("3 ")
+    second = project.run([IMPORTS, cell + "unused = 1"])
+    assert (second.texts, second.counts) == (first.texts, {})
+
+
+def test_loop_of_equal_seeded_graphs_executes_once(project):
+    source = """
+    draw = dask.delayed(lambda: COUNT("draw") and np.random.default_rng(1).random())
+    print(len({draw().compute() for _ in range(3)}))
+    """
+    assert run_script(project, source) == ("1", {"draw": 1})

@@ -66,6 +66,8 @@ class Session:
         self._log: TaskLog | None = None
         self.definitions: dict[str, CapturedDefinition] = {}
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
+        # The number of this cell's Dask graphs in which each function drew random numbers, by its digest.
+        self.random_graph_counts: collections.Counter[Digest] = collections.Counter()
         self._task_outputs: list[tuple[int, int, str, str]] = []
         self._install_file_resolver()
         self.resume()
@@ -139,6 +141,7 @@ class Session:
         """Collect the tasks that any thread submits in this context."""
         outer_log, self._log = self._log, TaskLog(self)
         self._random_fingerprints.clear()
+        self.random_graph_counts.clear()
         try:
             yield self._log
         finally:
@@ -154,6 +157,9 @@ class Session:
             self._log.batches.append(batch)
             batch.is_logged = True
         self.evaluator.add_batch(batch)
+
+    def is_random_task(self, fingerprint: Digest) -> bool:
+        return fingerprint in self._random_fingerprints
 
     def add_random_task(self, batch: "Batch", index: int) -> None:
         counts = self._random_fingerprints

@@ -38,6 +38,7 @@ class CapturedConstant:
     packages: frozenset[str] = frozenset()
     is_function: bool = False
     may_be_random: bool = False
+    digest: Digest = b""
 
 
 class ConstantTable:
@@ -93,7 +94,8 @@ class ConstantTable:
             check_library_state(packages)
             may_be_random = bool(_RANDOM_NAMES.search(payload.frames[0]))
             function = CapturedConstant(value, packages, is_function=True, may_be_random=may_be_random)
-            return self._interned.setdefault(encoder.compute_digest(), function)
+            function.digest = encoder.compute_digest()
+            return self._interned.setdefault(function.digest, function)
         tree = build_tree(payload)
         if tree.content not in self._interned:
             if tree.nodes:

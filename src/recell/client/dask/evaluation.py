@@ -18,7 +18,9 @@ from recell.formats.errors import SerializationError
 def submit_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Ref | Any]:
     """Return a Ref for each of `keys` that a task computes, and the value of each of the others."""
     graph = translate_graph(dask_graph, keys)
-    results = Submission(graph).results
+    submission = Submission(graph)
+    submission.record_random_functions(has_finished=False)
+    results = submission.results
     values = evaluate_nodes(graph, results, [node for node in graph.outputs if node not in results])
     return [results[node] if node in results else values[node] for node in graph.outputs]
 
@@ -46,6 +48,7 @@ def compute_keys(dask_graph: Any, keys: Any) -> Any:
             local_nodes = [] if has_client() else find_mutating_calls(submission.list_opaque_calls())
             if not local_nodes:
                 values = evaluate_nodes(graph, submission.results, graph.outputs)
+                submission.record_random_functions(has_finished=True)
                 return _nest_values(keys, map(values.__getitem__, graph.outputs))
             report_local_fallback(
                 "a function that returns None may be meant to mutate this process's objects"

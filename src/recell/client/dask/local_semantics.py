@@ -3,6 +3,7 @@
 There `persist` blocks, so its inputs may be deleted afterwards, and a task can mutate the caller's objects.
 """
 
+import functools
 import inspect
 import os
 import types
@@ -13,6 +14,7 @@ import dask.config
 from recell.client.batch import Batch
 from recell.client.dask.graph import Node
 from recell.client.refs import Ref, RefList
+from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.values import serialize_many
 
@@ -56,10 +58,20 @@ def _reaches_mutable_object(node: Node) -> bool:
         if operand.operation.is_data
         for item in operand.operation.constants
     ]
-    functions = [value for value in values if inspect.isfunction(value) and is_user_module(value.__module__)]
-    for function in functions:
-        variables = inspect.getclosurevars(function)
-        values += [*variables.globals.values(), *variables.nonlocals.values()]
-    return bool(functions) and not all(
-        callable(value) or isinstance(value, _IMMUTABLE_TYPES) for value in values
-    )
+    functions: set[Any] = set()
+    has_mutable_object = False
+    while values:
+        value = values.pop()
+        if isinstance(value, functools.partial):
+            values += [value.func, *value.args, *value.keywords.values()]
+        elif isinstance(value, types.MethodType):
+            values += [value.__func__, value.__self__]
+        elif inspect.isfunction(value):
+            if is_user_module(value.__module__) and value not in functions:
+                functions.add(value)
+                names = {name for code in iterate_code(value.__code__) for name in code.co_names}
+                values += [value.__globals__[name] for name in names if name in value.__globals__]
+                values += inspect.getclosurevars(value).nonlocals.values()
+        elif not isinstance(value, _IMMUTABLE_TYPES):
+            has_mutable_object |= not callable(value)
+    return bool(functions) and has_mutable_object

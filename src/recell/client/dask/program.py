@@ -35,7 +35,8 @@ class Program(msgspec.Struct, array_like=True):
 
     The table holds the runner's functions, then the result of each step; input `i` is at index `~i`. An
     operation is its code and the indices of its constants. A step is the position of its operation followed
-    by the indices of its operands. `occurrence` only keeps equal calls of an opaque function apart.
+    by the indices of its operands. `occurrence` only keeps equal calls of an opaque function apart
+    within a graph, and `repetition` those of a random function in successive graphs of one cell.
     """
 
     operations: list[tuple[bytes, tuple[int, ...]]]
@@ -44,6 +45,7 @@ class Program(msgspec.Struct, array_like=True):
     mode: ResultMode
     read_windows: dict[int, ReadWindow]
     occurrence: int = 0
+    repetition: int = 0
 
 
 @dataclass(frozen=True)

@@ -53,10 +53,17 @@ class Part(NamedTuple):
 Source: TypeAlias = CapturedConstant | Stage | Part
 
 
+def identify_functions(functions: Iterable[CapturedConstant]) -> bytes:
+    return b"".join(function.digest for function in functions)
+
+
 class StageBuilder:
     """`stages` lists the stages built so far, each after its inputs."""
 
-    def __init__(self, constants: dict[Constant, CapturedConstant]) -> None:
+    def __init__(
+        self, constants: dict[Constant, CapturedConstant], random_graph_counts: Counter[bytes]
+    ) -> None:
+        self._random_graph_counts = random_graph_counts
         self.stages: list[Stage] = []
         self._constants = constants
         self._sources: dict[Node, Source] = {}
@@ -108,6 +115,7 @@ class StageBuilder:
         identity = (msgspec.msgpack.encode(program), functions, () if may_be_random else inputs)
         program.occurrence = self._occurrences[identity]
         self._occurrences[identity] += 1
+        program.repetition = self._random_graph_counts[identify_functions(functions)]
         self.stages.append(Stage(node, msgspec.msgpack.encode(program), program.mode, 1, functions, inputs))
         return self.stages[-1]
 

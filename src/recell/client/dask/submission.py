@@ -6,6 +6,7 @@ from typing import Any
 
 from dask.utils import key_split
 
+from recell.client.batch import Batch
 from recell.client.capture import Unhashed
 from recell.client.dask.constants import CapturedConstant, ConstantTable
 from recell.client.dask.costs import Kind
@@ -14,7 +15,7 @@ from recell.client.dask.graph import Graph, Node
 from recell.client.dask.local_blocks import replace_cheap_blocks
 from recell.client.dask.planning import plan_graph, propagate_local_nodes
 from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
-from recell.client.dask.stages import Part, Source, Stage, StageBuilder
+from recell.client.dask.stages import Part, Source, Stage, StageBuilder, identify_functions
 from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
@@ -43,7 +44,7 @@ class Submission:
         if errors := constants.capture_graph(graph):
             report_local_fallback(errors[0])
             propagate_local_nodes(graph)
-        builder = StageBuilder(constants.captured)
+        builder = StageBuilder(constants.captured, get_session().random_graph_counts)
         builder.add_saved_nodes(graph, plan_graph(graph))
         operands = [operand for node in graph.nodes if node.kind is Kind.LOCAL for operand in node.operands]
         needed = list(filter(_is_task_step, operands))
@@ -63,6 +64,21 @@ class Submission:
 
     def cancel_tasks(self) -> None:
         RefList(self._refs.values()).cancel()
+
+    def record_random_functions(self, has_finished: bool) -> None:
+        """Make this cell's later graphs draw new samples. Unfinished tasks are judged by their code."""
+        session = get_session()
+
+        def is_random(stage: Stage) -> bool:
+            if not has_finished:
+                return any(function.may_be_random for function in stage.functions)
+            ref = self._refs[stage]
+            return isinstance(ref.column, Batch) and session.is_random_task(
+                ref.column.fingerprints[ref.index]
+            )
+
+        stages = [stage for stage in self._stages if stage.root.kind is Kind.OPAQUE and is_random(stage)]
+        session.random_graph_counts.update({identify_functions(stage.functions) for stage in stages})
 
     def list_opaque_calls(self) -> dict[Node, Ref]:
         return {stage.root: self._refs[stage] for stage in self._stages if stage.root.kind is Kind.OPAQUE}

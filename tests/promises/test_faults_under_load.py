@@ -19,15 +19,15 @@ FAULTS = (
 )
 REQUIRED_OPERATIONS = {
     *((MAIN_SITE, action) for action in ("compute", "run", "load", "delete", "gc", "export")),
-    *((PARTNER_SITE, action) for action in ("import", "load", "run")),
+    *((PARTNER_SITE, action) for action in ("import", "load", "run", "wait")),
 }
 
 
 def is_workload_covered(successes):
     has_reclaimed = any(operation.success.fields.get("reclaimed_entries") for operation in successes)
-    return has_reclaimed and REQUIRED_OPERATIONS.issubset(
-        (item["site"], item["action"]) for item in successes
-    )
+    attach_modes = {item.success["is_attached"] for item in successes if item["action"] == "import"}
+    operations = {(item["site"], item["action"]) for item in successes}
+    return has_reclaimed and attach_modes == {False, True} and operations >= REQUIRED_OPERATIONS
 
 
 def test_promises_hold_under_faults(start_run, create_cluster):
@@ -35,6 +35,7 @@ def test_promises_hold_under_faults(start_run, create_cluster):
     workload = run.workload
     workload.cluster_directories[PARTNER_SITE] = partner.path
     workload.reclaim_duration, workload.topic_interval = float("inf"), 4
+    workload.attach_probability = 0.5
     for user in USERS:
         run.cluster.issue_credential(user)
         partner.issue_credential(user)

@@ -109,11 +109,16 @@ class User:
         command = [*RECELL_COMMAND, "export", f"{name}@{checkpoint}", bundle, "--json"]
         return self._run_process("export", command, interfere, json.loads, name=name, checkpoint=checkpoint)
 
-    def import_bundle(self, name: str, export: Result, output_directory: Path) -> Result | None:
+    def import_bundle(
+        self, name: str, export: Result, output_directory: Path, should_attach: bool = False
+    ) -> Result | None:
         command = [*RECELL_COMMAND, "import", export["location"], "--name", name, "-o", output_directory]
-        command += ["--expect-digest", export["digest"], "--json"]
+        command += ["--expect-digest", export["digest"], "--json", *(["--attach"] if should_attach else [])]
         checkpoint = export["checkpoint"]
         return self._run_process("import", command, None, json.loads, name=name, checkpoint=checkpoint)
+
+    def wait_for_imports(self) -> Result | None:
+        return self._run_process("wait", [*RECELL_COMMAND, "import", "--wait"])
 
     def _run_process(
         self,

@@ -33,6 +33,8 @@ class Workload:
 
     `gc --keep-unused 0s` runs for the first `reclaim_duration` seconds. Later results must all survive.
     Midway through that period, one notebook run is paused for `long_pause` seconds.
+    `attach_probability` is the share of imports that use `--attach`. Above 0, it requires that the partner's
+    store nodes can read `work_directory`.
     """
 
     cluster_directories: dict[str, Path]
@@ -41,6 +43,7 @@ class Workload:
     reclaim_duration: float = 0
     topic_interval: float = 1
     long_pause: float = 0
+    attach_probability: float = 0
     seed: int = 0
     stop_event: threading.Event = dataclasses.field(default_factory=threading.Event)
     revisions: list[tuple[str, str]] = dataclasses.field(default_factory=list)
@@ -119,6 +122,7 @@ class RandomUser:
         self._user = workload.create_user(name)
         self._partner = workload.create_user(name, PARTNER_SITE)
         self._random = random.Random(f"{workload.seed}/{name}")
+        self._attach_random = random.Random(f"{workload.seed}/{name}/attach")
         self._temporary_names: list[str] = []
 
     def run_operations(self) -> None:
@@ -176,17 +180,22 @@ class RandomUser:
             interfere = None if attempt else delete_during_export
             if export := user.export_bundle(name, run["checkpoint"], bundle, interfere):
                 self._use_bundle(name, export)
-                break
+                return
         shutil.rmtree(bundle, ignore_errors=True)
 
     def _use_bundle(self, name: str, export: Result) -> None:
         partner, checkpoint = self._partner, export["checkpoint"]
         output_directory = Path(f"{export['location']}-notebook")
-        if partner.import_bundle(name, export, output_directory):
+        should_attach = self._attach_random.random() < self._workload.attach_probability
+        is_imported = partner.import_bundle(name, export, output_directory, should_attach) is not None
+        if not should_attach:
             shutil.rmtree(export["location"])
+        if is_imported:
             partner.show_checkpoint(name, checkpoint)
             partner.load_checkpoint(name, checkpoint)
             partner.run_notebook_file(name, output_directory / "analysis.ipynb", checkpoint=checkpoint)
+        if should_attach and partner.wait_for_imports() is not None:
+            shutil.rmtree(export["location"])
 
     def _disturb_run(self, process: subprocess.Popen) -> None:
         workload = self._workload

@@ -18,9 +18,12 @@ from recell.tracing.view import capture_view
 FILE_SIZE = 4096
 REPEAT_COUNT = 9
 
+opened_paths: set[str] = set()
 
-def count_read_bytes() -> int:
-    return int(Path("/proc/self/io").read_text().split()[1])
+
+def record_open(event: str, arguments: tuple) -> None:
+    if event == "open" and str(arguments[0]).endswith(".nc"):
+        opened_paths.add(arguments[0])
 
 
 def measure_validation(
@@ -29,7 +32,7 @@ def measure_validation(
     view = capture_view(directory)
     paths = [directory + item.subject[1:] for item in observations]
     stat_seconds, recell_seconds = [], []
-    read_bytes = count_read_bytes()
+    opened_paths.clear()
     for _ in range(REPEAT_COUNT):
         start = time.perf_counter()
         for path in paths:
@@ -48,7 +51,7 @@ def measure_validation(
         ratio=summarize_samples(
             [ours / peer for ours, peer in zip(recell_seconds, stat_seconds, strict=True)]
         ),
-        files_read=(count_read_bytes() - read_bytes) // FILE_SIZE / REPEAT_COUNT,
+        files_read=len(opened_paths),
     )
 
 
@@ -63,6 +66,7 @@ def main(file_count: int = 40_000) -> None:
             Observation(ObservationKind.FILE, f"./{name}", version.digest, version.signature)
             for name, version in zip(names, hash_files(list(map(str, paths))), strict=True)
         ]
+        sys.addaudithook(record_open)
         measure_validation("unchanged", directory, observations, [])
         for path in paths[::100]:
             path.write_bytes(os.urandom(FILE_SIZE))

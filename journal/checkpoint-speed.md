@@ -26,6 +26,9 @@ receive buffers and the faster blob digest.
 The 0.17 is wrong: it was the first run on a new virtual machine, where touching new memory slowed the plain Python run that is
 subtracted (dill took 6.0 s there). A later first run even gave a negative time. The benchmark now makes an untimed plain run first.
 
+With that correction, 2a00148 took 1.85, 0.71, 1.29 and 0.93 s on another such machine, beside 7.06, 1.57, 1.48 and 1.14 s for dill.
+That is faster than dill in each run, but not the half that is the target.
+
 The benchmark's cells are independent, which is the best case. A notebook whose next cell reads the value gets the first row.
 
 ## What makes it safe

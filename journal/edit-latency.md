@@ -103,20 +103,20 @@ median 6.23 s, p99 9.51 s, maximum 9.83 s. Without imports: 3.54, 5.97 and 6.35 
 
 ## First runs against ipykernel
 
-`python -m benchmarks.kernel_overhead`: seconds, median (range) of three alternating runs on the idle machine, at 235d632.
+`python -m benchmarks.kernel_overhead`: seconds, median (range) of five alternating runs on the idle machine, at 2a00148.
 The kernel connects and starts its supervisor before the first cell, which took 0.169 s on a loaded machine without that.
 
 | Cell | ipykernel | recell | Allowed | Verdict and cause |
 | --- | --- | --- | --- | --- |
-| Assignment | 0.008 (0.007-0.009) | 0.023 (0.022-0.024) | 0.029 | Met |
-| Top-level loop | 0.698 (0.664-0.741) | 0.776 (0.750-0.875) | 0.788 | Met |
-| Building a 64 MB frame | 0.054 (0.054-0.056) | 0.217 (0.151-0.371) | 0.252 | Met |
-| `groupby` | 0.208 (0.206-0.212) | 0.235 (0.233-0.250) | 0.268 | Met |
-| `iterrows` | 0.569 (0.559-0.571) | 0.617 (0.609-0.714) | 0.665 | Met |
-| First cell of the kernel | 0.029 (0.027-0.031) | 0.063 (0.062-0.090) | 0.052 | **Missed.** The first snapshot of library state |
-| Imports | 0.808 (0.799-0.816) | 1.170 (1.083-1.173) | 0.909 | **Missed.** Import hooks, intercepted calls and library snapshots |
-| Loop over a function | 0.593 (0.592-0.625) | 0.747 (0.646-0.846) | 0.673 | **Missed.** Not isolated |
-| 100,000 dictionaries | 0.227 (0.220-0.244) | 0.472 (0.469-0.474) | 0.277 | **Missed.** Checking that no container is shared, then encoding |
-| Writing 40 netCDF files | 0.638 (0.628-0.649) | 1.258 (1.189-1.303) | 0.824 | **Missed.** It imports Dask; uploading the files |
-| Reading them | 0.111 (0.111-0.112) | 0.367 (0.348-0.444) | 0.154 | **Missed.** Intercepted calls explain about a third of the difference |
-| Plot | 0.221 (0.214-0.239) | 0.512 (0.444-0.531) | 0.282 | **Missed.** Serializing the figure, after it is displayed |
+| Assignment | 0.008 (0.007-0.009) | 0.024 (0.020-0.025) | 0.029 | Met |
+| Top-level loop | 0.703 (0.655-1.256) | 0.737 (0.707-1.293) | 0.793 | Met |
+| Building a 64 MB frame | 0.057 (0.056-0.058) | 0.181 (0.172-0.290) | 0.256 | Met |
+| `groupby` | 0.222 (0.219-0.225) | 0.251 (0.238-0.281) | 0.283 | Met |
+| First cell of the kernel | 0.029 (0.025-0.037) | 0.075 (0.066-0.087) | 0.052 | **Missed.** The first snapshot of library state |
+| Imports | 0.898 (0.840-1.290) | 1.184 (1.111-1.366) | 1.008 | **Missed.** Import hooks, intercepted calls and library snapshots |
+| Loop over a function | 0.618 (0.605-0.639) | 0.723 (0.646-0.856) | 0.700 | **Missed.** Not isolated |
+| `iterrows` | 0.573 (0.562-0.618) | 0.703 (0.656-0.946) | 0.670 | **Missed.** Not isolated; met in two earlier sets of runs |
+| 100,000 dictionaries | 0.252 (0.190-0.274) | 0.464 (0.460-0.588) | 0.305 | **Missed.** Checking that no container is shared, then encoding |
+| Writing 40 netCDF files | 0.652 (0.628-0.705) | 1.329 (1.238-1.463) | 0.840 | **Missed.** It imports Dask; uploading the files |
+| Reading them | 0.130 (0.113-0.174) | 0.420 (0.347-0.469) | 0.175 | **Missed.** Intercepted calls explain about a third of the difference |
+| Plot | 0.260 (0.217-0.331) | 0.542 (0.435-0.583) | 0.325 | **Missed.** Serializing the figure, after it is displayed |

@@ -24,16 +24,16 @@ def plot_rates(axes: Axes, rates: dict[str, list[float]], node_label: str, title
 
 def draw_throughput(samples: dict, store_axes: Axes, worker_axes: Axes) -> None:
     store_rates = samples["tasks_per_second_by_store_count"]
-    plot_rates(store_axes, store_rates, "Store nodes", "T12: 32 users, 100 workers")
-    linear_slope = statistics.median(store_rates["8"]) / 8
-    store_axes.axline((0, 0), slope=linear_slope, color="gray", linestyle=":", label="Linear from 8 nodes")
+    plot_rates(store_axes, store_rates, "Store nodes", "T12: 6 users and 16 workers per 4 store nodes")
+    linear_slope = statistics.median(store_rates["4"]) / 4
+    store_axes.axline((0, 0), slope=linear_slope, color="gray", linestyle=":", label="Linear from 4 nodes")
     store_axes.axhline(50_000, color="C3", linestyle="--", label="Target rate")
     store_axes.legend()
     worker_rates = {
         worker_count: [40_000 / seconds for seconds in durations]
         for worker_count, durations in samples["seconds_for_40000_tasks_by_worker_count"].items()
     }
-    plot_rates(worker_axes, worker_rates, "Workers", "One user, 40,000 tasks (median and range)")
+    plot_rates(worker_axes, worker_rates, "Workers", "One user, 40,000 tasks")
 
 
 def draw_wait_distribution(samples: dict, notebook_axes: Axes, storm_axes: Axes) -> None:

@@ -99,7 +99,8 @@ Eight separate clusters of 4, running together on the same 32 machines, separate
 | --- | --- | --- | --- | --- |
 | f7d6144, with a profiler on 8 nodes | 109,000 | 759,000; 566,000 | 284,000 | 510 |
 | 07ac2d0: the three changes below | 116,000 | 782,000; 669,000 | 487,000 | 271 |
-T12ROWS
+| a751697 | 100,000 | 838,000; 704,000 | 524,000 | 265 |
+| a751697 again | 104,000 | 830,000; 729,000 | 554,000 | 258 |
 
 In the first row one machine lost 28% of a core to its hypervisor and limited the other 31, which were 38% busy. About
 45% of its time went to messages, and overload made that worse: it learned a map's cost only after a commit, and idle
@@ -107,10 +108,12 @@ workers took single tasks until then. It now records the cost on arrival, leaves
 workers, and clients lengthen their lookups with the node count. The rows ran on different machines, so each change's
 own gain is unknown.
 
-The target of 80% is still missed. Every map waits for every store node, and hashing gives each the same share. A fixed
+The target of 80% is still missed: 32 nodes reach 52 to 67% of linear, and 73 to 76% of 8 times the slowest small
+cluster. Smaller batches probably cause the latter gap: a map takes three times as many leases as on 4 nodes.
+The machines cause the rest. Every map waits for every store node, and hashing gives each the same share. A fixed
 Python loop took 0.18 to 0.49 s on these machines, and CPU traces show the slowest four nodes saturated throughout while
 the others idle in waves. Moving primaries off slow nodes would address that. It was not built: each move starts a
-recovery, and the rate is already ten times the target.
+recovery, and the rate is already about ten times the target.
 
 A million tasks on 400 workers took 21.0 s and 301 MiB in the client, before these changes.
 

@@ -6,11 +6,12 @@ import re
 from tests.fuzzing import library_statements
 
 # A placeholder such as `$n` becomes one of n0, n1 and n2. `#` becomes a small integer.
+# The `b` arrays are large enough to be saved while later cells run.
 PREAMBLE = [
     "import collections, copy, dataclasses, functools, glob, os, pathlib, random, subprocess\n"
     "import numpy as np, pandas as pd, helpers, recell\nrandom.seed(1); np.random.seed(1)",
     "n0, n1, n2 = 1, 2, 3\nl0, l1, l2 = [1], [2, 3], [4]\nd0, d1, d2 = {'k': [0]}, {'k': l1}, {'k': [5], 'j': [6]}",
-    "a0, a1, a2 = np.arange(6), np.ones(6, int), np.arange(6) * 2\ng0, g1, g2 = map(np.random.default_rng, range(3))",
+    "a0, a1, a2 = np.arange(6), np.ones(6, int), np.arange(6) * 2\ng0, g1, g2 = map(np.random.default_rng, range(3))\nb0 = b1 = b2 = (0,)",
     "p0, p1, p2 = [pd.DataFrame({'x': [1, 4, 7 + i]}) for i in range(3)]",
     "def f0(x): return x + 1\ndef f1(x): return x + n0\nf2 = lambda x: x * 2",
     "class Box:\n    scale = 1\n    def __init__(self, items): self.items = items\n"
@@ -53,6 +54,9 @@ STATEMENTS = [
     "$a[# % 6] = $n",
     "$a += 1",
     "np.add($a, #, out=$a);",
+    "$b = np.arange(600_000) + $n",
+    "$b = np.full(600_000, int(pathlib.Path('data/$i.txt').read_text()) + int(os.getenv('FUZZ_MODE', 0)))",
+    "$n = int($b[-1]) % 7",
     "$p = pd.DataFrame({'x': $a})",
     "$p.loc[0, 'x'] = $n",
     "$p = $p",

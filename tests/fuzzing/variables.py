@@ -2,7 +2,7 @@
 
 import re
 
-VARIABLE_NAME = re.compile(r"\b(?:[nldagpforxzsc][012]|extra|index)\b")
+VARIABLE_NAME = re.compile(r"\b(?:[nldabgpforxzsc][012]|extra|index)\b")
 
 
 def describe_xarray(value):
@@ -18,6 +18,7 @@ def describe_axes(axes):
 def describe_variable(name, value):
     describers = {
         "a": lambda: value.tolist(),
+        "b": lambda: (len(value), int(value[0]), int(value[-1])),
         "g": lambda: value.bit_generator.state,
         "p": lambda: value.to_dict(),
         "f": lambda: value(1),

@@ -2,7 +2,37 @@
 
 `baseline` (3437137) and main ran alternately, three times each, on an idle 32-core AMD EPYC machine with 3 stores and
 12 workers. Both used main's benchmark code, with new data and a new cluster for each run, and every answer was checked.
-Main was be5bb67 for T1 to T5 and 2305b12 for the heatwave example. Later commits were not timed.
+
+## The final source (a18fad8)
+
+Seconds, median (range), from `one_machine --suites state fanout --repeats 1` and `edit_overhead --edits 5`:
+
+| Work | Baseline | Main | Ratio |
+| --- | --- | --- | --- |
+| T1, cold no-op tasks | 1.88 (1.75–1.97) | 0.91 (0.82–0.94) | 0.48 |
+| T2, cold, whole time | 37.73 (37.49–37.82) | 35.05 (34.76–35.36) | 0.93 |
+| T3, no-op, unchanged | 0.25 (0.23–0.34) | 0.26 (0.23–0.31) | The ranges overlap |
+| T3, no-op, 1% changed | 0.28 (0.25–0.29) | 0.25 (0.24–0.32) | The ranges overlap |
+| T3, 16 KiB, unchanged | 2.57 (2.25–2.80) | 1.12 (1.04–1.17) | 0.43 |
+| T3, 16 KiB, 1% changed | 2.64 (2.42–2.87) | 1.23 (1.20–1.35) | 0.47 |
+| T4, unchanged notebook | 0.36 (0.24–0.44) | 0.32 (0.29–0.33) | The ranges overlap |
+| T5, checkpoint of 1 GB | 2.91 (2.79–4.28) | 0.86 (0.68–1.19) | 0.29 |
+| Heatwaves: cold, 84,000 tasks | 81.85 (80.06–82.14) | 25.29 (24.96–26.01) | 0.31 |
+| Cell 9 edit, overhead, 15 edits | 5.06 (4.46–5.37) | 3.09 (2.98–3.59) | 0.61 |
+| Two users make the same edit | 5.57 (5.35–5.79) | 3.36 (3.27–3.39) | 0.60 |
+| 1% of the files rewritten | 10.59 (10.39–11.87) | 6.90 (6.26–8.46) | 0.65 |
+| Unchanged | 0.54 (0.53–0.64) | 0.45 (0.45–0.46) | 0.84 |
+| Revert | 0.61 (0.55–0.63) | 0.51 (0.41–0.53) | 0.83 |
+| A comment in every cell | 0.58 (0.55–0.63) | 0.43 (0.42–0.48) | 0.75 |
+
+The baseline itself was slower than in the comparison below (edit 5.08 against 4.60 s), so compare only within a table.
+joblib and Dask did not run. The single changes since that comparison are in [task-overhead.md](task-overhead.md),
+[client-speed.md](client-speed.md), [checkpoint-speed.md](checkpoint-speed.md) and [edit-latency.md](edit-latency.md).
+Of four changes to the edit that were disabled one at a time, none moved it by more than the noise.
+
+## An earlier comparison
+
+Main was be5bb67 for T1 to T5 and 2305b12 for the heatwave example.
 
 Seconds, median (range). `python -m benchmarks.one_machine --suites state fanout --repeats 1`:
 
@@ -44,8 +74,8 @@ These were measured separately, some on a loaded machine, so they do not add up 
 
 ## What got worse, and wrong guesses
 
-- T1 and T2 both lost 0.7 s, or 17 µs per task. The cause was not found. Checks per task that were added against stale
-  answers are a guess; the commits were not bisected. Each task opens a log file, so it is not a pure no-op.
+- T1 and T2 both lost 0.7 s, or 17 µs per task. The cause, found later, was extra round trips to the tracing
+  supervisor, such as an intercepted `getcwd` after every task. Each task opens a log file, so it is not a pure no-op.
 - The targets assumed slower peers: joblib at 12.1 s for T1, dill at 5.4 s and nbclient at 1.9 s. On the idle machine
   they took 3.70, 1.24 and 0.89 s. T1 and T5 would pass against the old figures, and miss against the same run's.
 - T5 looked bound by the disk, from a rate of about 1 GB/s that matches `cp`. Writing 1 GB from memory with fsync took

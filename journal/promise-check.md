@@ -42,17 +42,17 @@ It must stay cut off from the controller while it reaches its peers. Random kill
 
 ## Runs
 
-| | One machine | Rehearsal | Full (4464707) | Final (d1b78ac) |
-| --- | --- | --- | --- | --- |
-| Machines, users | 1, 9 | 9, 8 | 24, 60 | 24, 60 |
-| Seconds under faults | 240 | 35 | 690 | 620 |
-| Operations | 2,064 | 317 | 23,723 | 25,613 |
-| Values read | 65,275 | 9,260 | 797,659 | 849,802 |
-| Computations, distinct values, executions | 14,050, 15,904, 15,951 | 1,347, 1,441, 1,451 | 46,215, 46,215, 47,457 | 46,980, 50,632, 51,583 |
-| Entries reclaimed under faults | 5,580 | 139 | 0 | 5,788 |
-| Exports with a deletion and a finished cycle meanwhile | 36 | 4 | 3 | 12 |
-| Replaced disks: store, etcd | 5, 5 | 1, 0 | 6, 0 | 5, 1 |
-| Violations of P1 to P5 | 0 | 0 | 0 | 0 |
+| | One machine | Rehearsal | Full (4464707) | Second (d1b78ac) | Third (a18fad8) |
+| --- | --- | --- | --- | --- | --- |
+| Machines, users | 1, 9 | 9, 8 | 24, 60 | 24, 60 | 24, 60 |
+| Seconds under faults | 240 | 35 | 690 | 620 | 640 |
+| Operations | 2,064 | 317 | 23,723 | 25,613 | 31,446 |
+| Values read | 65,275 | 9,260 | 797,659 | 849,802 | 1,048,548 |
+| Computations, distinct values, executions | 14,050, 15,904, 15,951 | 1,347, 1,441, 1,451 | 46,215, 46,215, 47,457 | 46,980, 50,632, 51,583 | 52,309, 57,505, 58,786 |
+| Entries reclaimed under faults | 5,580 | 139 | 0 | 5,788 | 6,709 |
+| Exports with a deletion and a finished cycle meanwhile | 36 | 4 | 3 | 12 | 24 |
+| Replaced disks: store, etcd | 5, 5 | 1, 0 | 6, 0 | 5, 1 | 10, 1 |
+| Violations of P1 to P5 | 0 | 0 | 0 | 0 | 0 |
 
 The full run had 8 store machines (3 with etcd), 10 worker machines (3 with the partner cluster) and 6 user machines, 72 cores in all.
 Across both clusters it had 91 node kills and 80 pauses, of which 18 were aimed at the controller and 22 at etcd's leader; 8 two-way and
@@ -64,7 +64,7 @@ That run says little about GC. A cycle took about 9 s at 52,000 entries, needs e
 change, while a fault began every few seconds. Only 18 of 212 cycles finished, and none reclaimed anything; the first cycle afterwards
 reclaimed 27,378 entries. A fault schedule needs gaps of 30 s or so to test GC, and the short run now continues until a cycle has reclaimed data.
 
-The final run used the same layout and an unchanged checker, ran once, and cost about 18.5 core-hours. Its first 200 s had one fault every
+The second run used the same layout and an unchanged checker, ran once, and cost about 18.5 core-hours. Its first 200 s had one fault every
 15 to 30 s. All 21 cycles that reclaimed entries ended in that period, so reclamation under overlapping faults remains untested on real
 machines. So does reclamation from an expired session: the 6 pauses past the session timeout began after 220 s. The run had 41 node kills
 and 44 pauses, of which 5 were aimed at the controller and 8 at etcd's leader; pauses of one store machine, one user machine and all worker
@@ -73,6 +73,30 @@ machines; 6 two-way and 5 one-way partitions; 33 clock steps; 5 power losses of 
 took 153 s and all 3,777 checkpoints loaded. Six concurrent `fsck` commands on each cluster found nothing, in at most 42 s on the main cluster
 and 80 s on the partner with 802 imports. The checker reported no violation, and no node log has a traceback. Both clusters used etcd, so the
 run says nothing about finding 4. It also predates 8457a8f (finding 5).
+
+The third run followed the speed work on the queue, the write path, the index, GC and the client. It ran once, with the same checker
+and workload, new seeds and one more fault: a store node cut off from all users and workers but not from its peers (4 times; nodes logged
+129 relayed connections). It had 70 node kills and 47 pauses; 2 other two-way partitions and 1 one-way; 26 clock steps; 10 power losses of
+one machine and one of all store machines; and 111 kills and 394 pauses of clients. The seed drew no partition with several store nodes on
+each side. One of 11 planned store disk replacements was skipped. After power loss on all 24, all 4,696 checkpoints loaded and `fsck` of
+both clusters was clean. No node log has a traceback. `gc` is still mostly unavailable under these faults: 33 of 136 cycles on the main
+cluster succeeded, and 20 reclaimed entries.
+
+### Paths that the standard workload misses
+
+Maps of 16 tasks hardly exercise long leases, and no import used `--attach`. Four runs on one machine, with 6 users and 4 store nodes,
+preceded the third run. The last three put each store and worker host in a network namespace, cut links between a store node and workers or
+users, and attached about 80% of the imports. The map and value sizes were temporary edits of `tasks.py`; only attaching is now in the short test.
+
+| Commit | Tasks per map, largest value | Seconds | Operations | Executions | Attached imports | Entries reclaimed | Reports |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| dcad704 | 16, 2.5 MB | 200 | 1,496 | 13,416 | 0 | 3,784 | 1 |
+| 8086db7 | 16, 2.5 MB | 220 | 1,728 | 13,635 | 39 | 3,516 | 0 |
+| 84ea34f | 600, 2.5 MB | 200 | 1,287 | 300,652 | 30 | 18,615 | 0 |
+| 4be8613 | 3,000, 20 MB | 240 | 834 | 1,050,396 | 20 | 24,025 | 0 |
+
+The one report was `explained-failure`: a paused client died of SIGHUP in the second when the shell that had launched the run exited.
+A stopped `sleep` dies the same way under that launcher, so the cause is outside recell. The later runs used `setsid`.
 
 ## Findings
 

@@ -35,4 +35,26 @@ written file is compared with plain `exec`.
 
 A clean 10,000 edits did not mean that no defect was left: the next campaign found one. Both kinds involve mutable
 class state, which is the part of the engine to trust least. In the first campaign, redefined classes and numpy's print
-options explained most needless executions. The generator has no xarray, Dask, plots or failing cells.
+options explained most needless executions. Until then the generator had no xarray, Dask, plots or failing cells.
+
+## A wider generator
+
+Odd seeds now add xarray, Dask, plots, threads, failing statements and an installed library with mutable state. Every fifth
+seed runs in the Jupyter kernel and repeats cells out of order. Every fifth edit moves to a colleague's copy.
+
+On source that had just passed 10,000 edits, 6 of the first 15 odd seeds gave a wrong answer within one edit: library state
+set by a call, and lists shared through xarray's `attrs`. Wider statements found more in one minute than more seeds had.
+
+| Seeds | Edits | Wrong answers | Needless, of executed cells |
+| --- | --- | --- | --- |
+| 7000–7029 | 120 | 6 | 7 of 122 |
+| 7100–7159 | 436 | 8 | 21 of 440 |
+| 7500–7599, after the fixes | 1,200 | 0 | 86 of 1,488 |
+| 7600–7709 | 1,320 | 0 | 107 of 1,511 |
+| 9000–9499, commit a18fad8 | 10,000 | 0 | 736 of 11,965 (6.2%) |
+
+- Odd seeds account for 665 of the 736. In 328, the reason is a changed library option, of which the reference models only a few.
+- Seed 9414 first stopped in the fuzzer itself: on Python 3.11.7, `ast.literal_eval` raised `SystemError` in one of its threads.
+  The fuzzer now parses JSON, and that seed's 20 edits were run separately.
+- No generated value exceeded 4 MiB before the last campaign, so a wrong answer in background saves was found by reading the
+  code, not by fuzzing. The `b` arrays now take that path.

@@ -25,7 +25,7 @@ Seconds, median (range), from `one_machine --suites state fanout --repeats 1` an
 | Revert | 0.61 (0.55–0.63) | 0.51 (0.41–0.53) | 0.83 |
 | A comment in every cell | 0.58 (0.55–0.63) | 0.43 (0.42–0.48) | 0.75 |
 
-The baseline itself was slower than in the comparison below (edit 5.08 against 4.60 s), so compare only within a table.
+The baseline itself was slower than in the comparison below (edit 5.06 against 4.60 s), so compare only within a table.
 joblib and Dask did not run. The single changes since that comparison are in [task-overhead.md](task-overhead.md),
 [client-speed.md](client-speed.md), [checkpoint-speed.md](checkpoint-speed.md) and [edit-latency.md](edit-latency.md).
 Of four changes to the edit that were disabled one at a time, none moved it by more than the noise.

@@ -1,6 +1,5 @@
 """Runs generated cells through `recell run` or through a new Jupyter kernel."""
 
-import ast
 import json
 import re
 from dataclasses import dataclass
@@ -47,12 +46,14 @@ def run_with_kernel(project, cells):
         ]
         executed, _ = project.take_counts()
         kernel.execute_cell(Path(variables.__file__).read_text())
-        description = kernel.execute_cell("print(describe_variables(dict(globals())))").text
+        description = kernel.execute_cell(
+            "import json; print(json.dumps(describe_variables(dict(globals()))))"
+        ).text
     return Outcome(
         [get_stdout(execution) for execution in executions],
         find_errors([execution.reply] for execution in executions),
         {index: executions[index - 1].status_text for index in executed},
-        ast.literal_eval(description),
+        json.loads(description),
     )
 
 

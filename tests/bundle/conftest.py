@@ -3,18 +3,16 @@
 import pytest
 
 from tests.support.bundles import create_author, create_partner
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import run_cluster
 
 
 @pytest.fixture(scope="session")
 def partner_cluster(tmp_path_factory, recell_home):
     """A second shared cluster, of another size than the author's."""
-    shared_cluster = LocalCluster(tmp_path_factory.mktemp("partner-cluster"))
-    try:
-        shared_cluster.start("--stores", 2, "--workers", 1)
+    with run_cluster(
+        tmp_path_factory.mktemp("partner-cluster"), "--stores", 2, "--workers", 1
+    ) as shared_cluster:
         yield shared_cluster
-    finally:
-        shared_cluster.destroy()
 
 
 @pytest.fixture

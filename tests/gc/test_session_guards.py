@@ -15,17 +15,13 @@ from recell.formats.content import Payload, pack_links
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.notebook.jupyter import kernel_checkpoints
-from tests.support.cluster import LocalCluster, wait_until
+from tests.support.cluster import run_cluster, wait_until
 
 
 @pytest.fixture(scope="module")
 def private_cluster(tmp_path_factory):
-    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"))
-    try:
-        cluster.start("--stores", 2, "--workers", 0)
+    with run_cluster(tmp_path_factory.mktemp("cluster"), "--stores", 2, "--workers", 0) as cluster:
         yield cluster
-    finally:
-        cluster.destroy()
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Real clusters of node processes on this machine, driven through the command line."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -7,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -117,3 +118,14 @@ class LocalCluster:
         path = self.path / "users" / f"{user}.toml"
         run_recell("credential", "issue", user, "--dir", self.path, "-o", path, *options)
         return path
+
+
+@contextlib.contextmanager
+def run_cluster(path: Path, *options: object) -> Iterator[LocalCluster]:
+    """Yield a cluster started with the `options` of `cluster up`. Destroy it even if starting fails."""
+    cluster = LocalCluster(path)
+    try:
+        cluster.start(*options)
+        yield cluster
+    finally:
+        cluster.destroy()

@@ -48,6 +48,9 @@ graph had fallen back to the client in both runs, which is how the `guvectorize`
 
 ## Open
 
+This is the list at the end of the review. The first three were then narrowed: [docs/dask.md](../docs/dask.md#limits) and
+[docs/identity.md](../docs/identity.md) have what remains of them.
+
 - Library state outside the table in docs/identity.md does not reach tasks. After `netCDF4.default_fillvals["f4"] = -999`, a delayed
   function sees the default. This equals `dask.distributed`, but not Dask's threads.
 - Equal unseeded calls in separate `compute()` calls share one result, so a bootstrap loop gets identical members.

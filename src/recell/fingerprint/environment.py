@@ -12,6 +12,7 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from recell.formats.digest import hash_parts
+from recell.formats.module_names import get_package
 
 ALL_MODULES = "*"
 PYTHON = "python"
@@ -52,7 +53,7 @@ def get_environment(module_names: Iterable[str]) -> dict[str, str]:
 
     recell is left out: its format version, not its release, is part of a fingerprint.
     """
-    packages = frozenset(name.partition(".")[0] for name in module_names)
+    packages = frozenset(get_package(name) for name in module_names)
     return dict(_compute_environment(packages - sys.stdlib_module_names - {"recell", "__main__"}))
 
 

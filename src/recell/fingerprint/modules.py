@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 from recell.fingerprint.environment import is_library_path
+from recell.formats.module_names import get_package
 
 MAIN_MODULE = "__main__"
 
@@ -18,7 +19,7 @@ def is_local_module(name: str) -> bool:
 
     Never imports it. The notebook's own module and recell are not local.
     """
-    package = name.partition(".")[0]
+    package = get_package(name)
     if package in ("recell", MAIN_MODULE, "__mp_main__"):
         return False
     path = _find_module_path(name if name in sys.modules else package)

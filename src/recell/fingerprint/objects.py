@@ -23,6 +23,7 @@ from recell.fingerprint.registry import (
 )
 from recell.fingerprint.scopes import reduce_extension_reference
 from recell.formats.errors import RecellError, SerializationError
+from recell.formats.module_names import get_package
 
 _MAX_RECURSION_DEPTH = 50_000
 # Values of these packages are known to load. Others with custom pickling are test-loaded.
@@ -141,7 +142,7 @@ def _reduce_instance(value: Any, encoder: Encoder) -> Reduction | Reference:
         reduction = reduction._replace(sharing=Sharing.IGNORED)
     elif reduction.sharing and _has_default_state(value) and encoder.is_attribute_dict_shared(vars(value)):
         reduction = reduction._replace(state=(vars(value),), state_setter=set_instance_dict)
-    is_familiar = not is_user_class and str(cls.__module__).partition(".")[0] in _FAMILIAR_PACKAGES
+    is_familiar = not is_user_class and get_package(cls.__module__) in _FAMILIAR_PACKAGES
     # Discarding a test-loaded copy would run `__del__`, which may release what the original owns.
     if not is_familiar and _has_custom_pickling(cls) and not hasattr(cls, "__del__"):
         encoder.findings.unfamiliar_types.add(cls)

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.modules import is_user_module
+from recell.formats.module_names import get_package
 
 MAX_CALL_DEPTH = 5
 
@@ -208,7 +209,7 @@ class _Interpreter:
         elif paths and (
             type(callee) is not types.FunctionType or not is_user_module(callee.__globals__.get("__name__"))
         ):
-            package = str(getattr(callee, "__module__", None)).partition(".")[0]
+            package = get_package(getattr(callee, "__module__", None))
             name = getattr(callee, "__name__", None) if package in _LIBRARIES else None
             if name in ("str", "fspath", "Path", "join"):
                 return _join_paths(list(arguments.values()))

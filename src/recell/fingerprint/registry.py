@@ -9,6 +9,8 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, TypeVar
 
+from recell.formats.module_names import get_package
+
 if TYPE_CHECKING:
     from recell.fingerprint.encoder import Encoder
 
@@ -128,7 +130,7 @@ def find_reducer(cls: type) -> Reducer | None:
     except KeyError:
         pass
     for base in cls.__mro__:
-        if (package := str(base.__module__).partition(".")[0]) in _ADAPTED_PACKAGES:
+        if (package := get_package(base.__module__)) in _ADAPTED_PACKAGES:
             importlib.import_module(f"recell.fingerprint.adapters.{package}")
     reducer = None
     for base in cls.__mro__:

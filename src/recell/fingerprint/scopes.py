@@ -35,6 +35,7 @@ from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call
 from recell.fingerprint.task_patches import find_colormaps, patch_class, register_colormap
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 
 _SHELL_NAMES = re.compile(r"In|Out|exit|quit|get_ipython|_+|_i+|_i?\d+|_[iod]h|_exit_code")
 _IMPORT_SYSTEM_NAMES = re.compile(r"__(builtins?|cached|file|loader|name|path|spec|warningregistry)__")
@@ -345,6 +346,6 @@ def _capture_accessors(references: CodeReferences, encoder: Encoder) -> None:
             elif (
                 isinstance(accessor, type)
                 and accessor is not value
-                and accessor.__module__.partition(".")[0] != owner.module_name
+                and get_package(accessor.__module__) != owner.module_name
             ):
                 _require_libraries([accessor.__module__], encoder)

@@ -7,9 +7,9 @@ from types import ModuleType
 from typing import Any
 
 from recell.fingerprint.accessors import ACCESSOR_OWNERS, find_accessors
+from recell.formats.module_names import get_package
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.library_state.nodes import Placeholder
-from recell.tracing.library_state.packages import get_package
 from recell.tracing.library_state.watch import Change
 
 

@@ -4,6 +4,7 @@ import ast
 import os
 from dataclasses import dataclass, field
 
+from recell.formats.module_names import get_package
 from recell.formats.trace import (
     FileEffect,
     Observation,
@@ -34,7 +35,6 @@ from recell.tracing.access_log import AccessLog
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.library_graph import take_imports
-from recell.tracing.library_state.packages import get_package
 from recell.tracing.resolution import Trace, observe_location, resolve_trace
 
 

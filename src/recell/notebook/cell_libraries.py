@@ -5,6 +5,7 @@ import sys
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 from recell.formats.trace import (
     Observation,
     ObservationKind,
@@ -33,7 +34,7 @@ from recell.notebook.variable_capture import VariableChanges
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
 from recell.tracing.library_inputs import LibraryInputs
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import is_audited
 
 # Methods through which pandas and xarray use matplotlib without a variable that references it.
 _PLOT_ATTRIBUTES = frozenset({"plot", "hist", "boxplot", "savefig"})
@@ -89,7 +90,7 @@ class CellLibraries:
         """Return the modules that the cell could use, and the local modules that it could have imported."""
         tracker = self._tracker
         accessor_modules = find_accessor_modules(tracker.attributes)
-        accessor_packages = {name.partition(".")[0] for name in accessor_modules} - {"pandas", "xarray"}
+        accessor_packages = {get_package(name) for name in accessor_modules} - {"pandas", "xarray"}
         for action in self._state.setup:
             package, _, submodule = action.module.partition(".")
             if package in accessor_packages or submodule.rpartition(".")[2] in tracker.attributes:

@@ -8,6 +8,7 @@ import tokenize
 import warnings
 
 from recell.formats.digest import Digest, hash_parts
+from recell.formats.module_names import get_package
 
 _KEY_VERSION = b"cell-1"
 # Cell magics whose body is Python.
@@ -53,7 +54,7 @@ class CellSource:
             elif isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
                 bound.add(node.name)
             elif isinstance(node, ast.alias):
-                bound.add(node.asname or node.name.partition(".")[0])
+                bound.add(node.asname or get_package(node.name))
             elif not isinstance(node, ast.Lambda):
                 pending.extend(ast.iter_child_nodes(node))
         return loaded, bound

@@ -14,6 +14,7 @@ from typing import Any
 from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.cyclic_gc import pause_cyclic_gc
+from recell.formats.module_names import get_package
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.unfiltered_thread import call_unfiltered
 
@@ -47,14 +48,14 @@ class DeferredImports:
         wrap_function("importlib.machinery", "SourceFileLoader.exec_module", self._execute_module)
 
     def add_import(self, module_name: str) -> None:
-        package = module_name.partition(".")[0]
+        package = get_package(module_name)
         self._pending.setdefault(package, []).append(module_name)
         if package not in _DEFERRED_PACKAGES or package in self._used_packages:
             self.complete_imports([package])
 
     def complete_imports(self, module_names: Iterable[str]) -> None:
         """Perform the pending imports of the packages that `module_names` belong to."""
-        for package in {name.partition(".")[0] for name in module_names}:
+        for package in {get_package(name) for name in module_names}:
             self._used_packages.add(package)
             for module_name in self._pending.pop(package, ()):
                 # The import may have needed a `sys.path` entry that is gone. Loading a value reports that.

@@ -12,9 +12,10 @@ from typing import Any
 
 from recell.fingerprint.library_objects import Address
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node, find_singleton_name
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import is_audited
 from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch, revert_changes
 
 _SAVED_BY_NAME = (type, types.ModuleType, types.FunctionType, tuple)

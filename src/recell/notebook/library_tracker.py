@@ -12,6 +12,7 @@ from typing import Any, Protocol
 
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
+from recell.formats.module_names import get_package
 from recell.notebook.accessors import list_registered_accessors
 from recell.notebook.library_history import LibraryHistory
 from recell.notebook.local_modules import list_imported_modules
@@ -21,7 +22,6 @@ from recell.tracing.library_state.packages import (
     AUDITED_PACKAGES,
     ENGINE_PACKAGES,
     SELF_CONTAINED_PACKAGES,
-    get_package,
     is_audited,
 )
 from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch

@@ -15,6 +15,7 @@ from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.files import get_logical_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
+from recell.formats.module_names import get_package
 from recell.tracing.scope import record_read, suspend_tracing
 
 # Path -> the bytes that this process executed, which a later edit on disk does not change.
@@ -30,7 +31,7 @@ def install_source_loader(on_load: Callable[[str, bytes, bool], None]) -> None:
     original = importlib.machinery.SourceFileLoader.get_code
 
     def load_code(loader: Any, name: str) -> Any:
-        if is_library_path(loader.path) or name.partition(".")[0] == "recell":
+        if is_library_path(loader.path) or get_package(name) == "recell":
             return original(loader, name)
         with suspend_tracing():
             is_importable = _is_called_by_import()

@@ -11,12 +11,12 @@ from typing import Any
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
+from recell.formats.module_names import get_package
 from recell.formats.trace import Observation
 from recell.notebook.external_variables import MAX_DEPTH, collect_external_values
 from recell.notebook.local_modules import install_source_loader
 from recell.notebook.value_description import describe_value
 from recell.tracing.hooks.patching import wrap_function
-from recell.tracing.library_state.packages import get_package
 from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.scope import is_recording
 from recell.tracing.scope import state as tracing_state

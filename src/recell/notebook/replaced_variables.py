@@ -5,10 +5,10 @@ import sys
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from recell.formats.module_names import get_package
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs
-from recell.tracing.library_state.packages import get_package
 from recell.tracing.scope import suspend_tracing
 
 

@@ -6,10 +6,11 @@ import warnings
 from typing import Any
 
 from recell.fingerprint.classes import is_user_class
+from recell.formats.module_names import get_package
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.containers import Items
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import is_audited
 
 _SETTERS = {
     "codecs": ("register", "register_error"),

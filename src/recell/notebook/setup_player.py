@@ -5,6 +5,7 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.notebook.accessors import import_on_access
 from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.library_patches import apply_patch
@@ -12,7 +13,7 @@ from recell.notebook.library_tracker import EpochListener, LibraryTracker
 from recell.notebook.process_settings import ProcessSettings
 from recell.notebook.records import SetupAction
 from recell.notebook.state import Origin, State
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import is_audited
 from recell.tracing.library_state.watch import IMPORT_EPOCH
 from recell.tracing.scope import suspend_tracing
 

@@ -12,6 +12,7 @@ from recell.fingerprint.modules import is_local_module
 from recell.fingerprint.variables import serialize_variables
 from recell.formats.digest import DIGEST_SIZE, hash_parts
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, compute_variant
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.library_patches import create_patch
@@ -26,7 +27,6 @@ from recell.notebook.setup_statements import PLOT_PACKAGES, SetupClassifier, Set
 from recell.tracing.library_state.packages import (
     ENGINE_PACKAGES,
     SELF_CONTAINED_PACKAGES,
-    get_package,
     is_audited,
 )
 from recell.tracing.library_state.watch import IMPORT_EPOCH, Change

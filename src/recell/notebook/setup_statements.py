@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from recell.fingerprint.modules import is_local_module
+from recell.formats.module_names import get_package
 from recell.notebook.bytecode import iterate_attribute_paths
 from recell.tracing.library_state.nodes import find_singleton_name
 
@@ -171,7 +172,7 @@ def _find_package(objects: list[Any]) -> str | None:
         module_name = type(root).__module__
     else:
         return None
-    return None if module_name == "__main__" else module_name.partition(".")[0]
+    return None if module_name == "__main__" else get_package(module_name)
 
 
 def _is_captured_object(value: object) -> bool:

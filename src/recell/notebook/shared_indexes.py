@@ -11,6 +11,7 @@ from collections.abc import Container, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 from recell.notebook.group_values import serialize_group
 from recell.notebook.lazy_arrays import is_array_cache
 from recell.notebook.records import Group, IndexLink, Variable
@@ -111,7 +112,7 @@ class SharedIndexes:
 
 def can_hold_indexes(variable: Variable) -> bool:
     """Figures are excluded: their variables are serialized together, so positions would not be stable."""
-    packages = {name.partition(".")[0] for name in variable.modules}
+    packages = {get_package(name) for name in variable.modules}
     return not packages.isdisjoint({"pandas", "xarray"}) and "matplotlib" not in packages
 
 

@@ -2,8 +2,9 @@
 
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import Items
-from recell.tracing.library_state.packages import ENGINE_PACKAGES, get_package
+from recell.tracing.library_state.packages import ENGINE_PACKAGES
 
 # These register their callbacks by themselves, when they are first used.
 _AUTOMATIC_PACKAGES = (ENGINE_PACKAGES - {"__main__"}) | {"matplotlib"}

@@ -16,10 +16,11 @@ from recell.formats.content import get_digest, get_size
 from recell.formats.digest import DIGEST_SIZE, Buffer, hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
+from recell.formats.module_names import get_package
 from recell.notebook.group_values import serialize_group
 from recell.notebook.records import Variable
 from recell.notebook.shared_indexes import can_hold_indexes
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import is_audited
 
 MAX_PREVIEW_LENGTH = 60
 # Bounds of the search through the references of an unserializable value.
@@ -194,12 +195,12 @@ def _is_searched(item: Any) -> bool:
         return False
     if cls is dict and "__builtins__" in item:
         return False
-    return str(cls.__module__).partition(".")[0] not in _ENGINE_PACKAGES
+    return get_package(cls.__module__) not in _ENGINE_PACKAGES
 
 
 def _get_type_name(value: object) -> str:
     cls = type(value)
-    package = str(cls.__module__).partition(".")[0]
+    package = get_package(cls.__module__)
     return cls.__name__ if package in ("builtins", "__main__") else f"{package}.{cls.__name__}"
 
 

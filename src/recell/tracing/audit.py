@@ -16,6 +16,7 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.tracing.access_log import AccessLog, Note
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_function
@@ -229,6 +230,6 @@ def _find_unaccounted_packages() -> list[str]:
             else None
         )
         if spec and isinstance(spec.loader, importlib.machinery.ExtensionFileLoader):
-            packages.add(spec.name.partition(".")[0])
+            packages.add(get_package(spec.name))
     packages -= _ACCOUNTED_PACKAGES | sys.stdlib_module_names
     return sorted(packages | (sys.modules.keys() & _UNACCOUNTED_MODULES))

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from types import FrameType
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.library_state.packages import is_audited
@@ -90,7 +91,7 @@ class LibraryCaches:
             return  # A search for plugins opens hundreds of these, and is observed as a whole.
         packages = self._packages_by_path.setdefault(path, set())
         while frame and is_library_code(frame.f_code):
-            package = str(frame.f_globals.get("__name__")).partition(".")[0]
+            package = get_package(frame.f_globals.get("__name__"))
             if package not in _NON_CACHING_PACKAGES:
                 packages.add(package)
             frame = frame.f_back

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from recell.fingerprint.environment import get_environment, get_packages, get_providers
 from recell.fingerprint.modules import is_local_module, is_user_module
+from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
-from recell.tracing.library_state.packages import get_package
 
 Subject = tuple[ObservationKind, str]
 

@@ -12,6 +12,8 @@ import types
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
+from recell.formats.module_names import get_package
+
 # The unit of cost is one pass over one byte, about 0.5 ns.
 SAVE_COST_PER_BYTE = 32
 FETCH_COST_PER_BYTE = 4
@@ -149,7 +151,7 @@ _ARRAY_SOURCE_PACKAGES = frozenset({"h5netcdf", "h5py", "netCDF4", "numpy", "xar
 
 def get_defining_package(value: Any) -> str:
     """Return the top-level package that defines the function or class `value`."""
-    return (getattr(value, "__module__", None) or "").partition(".")[0]
+    return get_package(getattr(value, "__module__", None) or "")
 
 
 def is_library_array(value: Any) -> bool:

@@ -13,6 +13,7 @@ from collections.abc import Set
 from typing import Any
 
 from recell.execution.child.channel import CONTENT_FILE_SUFFIX
+from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import AccessLog, NoteKind
 from recell.tracing.library_caches import NON_CACHING_LIBRARIES
@@ -73,7 +74,7 @@ def _has_caching_instance(cls: Any) -> bool:
 
 def release_files(log: AccessLog, modules: Set[str], initial_files: OpenFiles) -> bool:
     """Close the cached handles of a task that used `modules`. Return whether no file data can remain."""
-    if not NON_CACHING_PACKAGES.issuperset(name.partition(".")[0] for name in modules if name in sys.modules):
+    if not NON_CACHING_PACKAGES.issuperset(get_package(name) for name in modules if name in sys.modules):
         return False
     if (fsspec := sys.modules.get("fsspec")) and (
         not _NON_CACHING_FSSPEC_PROTOCOLS.issuperset(fsspec.registry)

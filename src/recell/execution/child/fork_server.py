@@ -23,7 +23,7 @@ from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import TaskLoop
 from recell.formats.frame_stack import call_with_large_stack
 from recell.formats.memory import retain_freed_buffers
-from recell.tracing.library_state.packages import get_package
+from recell.formats.module_names import get_package
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
 

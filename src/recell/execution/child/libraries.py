@@ -8,6 +8,7 @@ from recell.execution.child.library_changes import watch_loaded_libraries
 from recell.execution.messages import TaskGroup
 from recell.fingerprint import environment
 from recell.fingerprint.modules import is_user_module
+from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment_variables import select_library_variables
 from recell.tracing.library_graph import (
@@ -19,7 +20,6 @@ from recell.tracing.library_graph import (
     take_imports,
 )
 from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, list_changed_names, pack_observations
-from recell.tracing.library_state.packages import get_package
 from recell.tracing.task_options import TaskOptions
 from recell.tracing.view import IMPLICIT_VARIABLES
 

@@ -14,9 +14,10 @@ from recell.execution.child.dict_snapshot import DictSnapshot
 from recell.fingerprint.code import decoded_code
 from recell.fingerprint.code_analysis import analyze_code, iterate_code
 from recell.fingerprint.modules import ModuleSnapshot, is_user_module
+from recell.formats.module_names import get_package
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import get_attribute_dict
-from recell.tracing.library_state.packages import IGNORED_DATA, get_package, is_audited
+from recell.tracing.library_state.packages import IGNORED_DATA, is_audited
 from recell.tracing.library_state.watch import LibraryWatch
 
 # The functions with which audited packages are configured.

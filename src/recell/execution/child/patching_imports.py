@@ -8,6 +8,7 @@ from types import ModuleType
 
 from recell.execution.child.library_changes import library_watch, watch_loaded_libraries
 from recell.execution.child.process_state import read_library_options
+from recell.formats.module_names import get_package
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import NAMESPACE
@@ -62,7 +63,7 @@ def _is_audited_import_running(finished: ModuleType) -> bool:
     specs = (
         getattr(module, "__spec__", None)
         for name, module in list(sys.modules.items())
-        if module is not finished and name.partition(".")[0] in AUDITED_PACKAGES
+        if module is not finished and get_package(name) in AUDITED_PACKAGES
     )
     return any(getattr(spec, "_initializing", False) for spec in specs)
 

@@ -14,8 +14,8 @@ from recell.execution.child.libraries import GroupLibraries
 from recell.execution.child.library_changes import LibraryChanges
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.code import decoded_code
+from recell.formats.module_names import get_package
 from recell.tracing.library_graph import find_usage
-from recell.tracing.library_state.packages import get_package
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.untraced_status import get_untraced_status
 from recell.tracing.task_options import copy_containers, list_option_readers

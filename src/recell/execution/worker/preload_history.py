@@ -7,7 +7,8 @@ import contextlib
 from collections.abc import Iterable
 from pathlib import Path
 
-from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES, get_package
+from recell.formats.module_names import get_package
+from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES
 
 _FILE_NAME = "preloaded-modules.txt"
 

@@ -9,7 +9,8 @@ from recell.execution.messages import TaskGroup
 from recell.execution.protocol import GroupId
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.task_process import TaskProcess
-from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES, get_package
+from recell.formats.module_names import get_package
+from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES
 
 MAX_INACTIVE_FORK_SERVERS = 7
 

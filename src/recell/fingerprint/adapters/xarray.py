@@ -27,6 +27,7 @@ from recell.fingerprint.registry import (
     reduce_with_state,
     register_reducer,
 )
+from recell.formats.module_names import get_package
 
 _STATELESS_ACCESSOR_PACKAGES = frozenset({"cf_xarray", "hvplot", "metpy", "pint_xarray", "xarray"})
 _GLOBAL_LOCK_NAMES = ("HDF5_LOCK", "NETCDFC_LOCK")
@@ -61,7 +62,7 @@ def _reduce_accessors(owner: object, cache: dict[str, Any]) -> dict[str, object]
     """Return the cached accessors of `owner` that have state of their own."""
     accessors: dict[str, object] = {}
     for name, accessor in sorted(cache.items()):
-        package = type(accessor).__module__.partition(".")[0]
+        package = get_package(type(accessor).__module__)
         if package == "rioxarray":
             if fields := _get_raster_fields(owner, accessor):
                 accessors[name] = reduce_with_state(accessor, fields, Sharing.IGNORED)
@@ -145,7 +146,7 @@ def _is_in_memory(value: Any) -> bool:
 
 @register_reducer(AbstractDataStore, subclasses=True)
 def _reduce_data_store(store: object, encoder: Encoder) -> Reduction | Reference:
-    if type(store).__module__.partition(".")[0] != "xarray":
+    if get_package(type(store).__module__) != "xarray":
         return reduce_by_protocol(store)
     fields = {
         name: reduce_path(item) if name == "_filename" else item for name, item in _get_fields(store).items()

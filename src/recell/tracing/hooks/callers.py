@@ -8,6 +8,7 @@ from collections.abc import Container, Iterator
 from types import CodeType, FrameType
 
 from recell.fingerprint.environment import get_library_directories
+from recell.formats.module_names import get_package
 
 _HOOKS_PACKAGE = __name__.rpartition(".")[0]
 _TRANSPARENT_PACKAGES = sys.stdlib_module_names | {"importlib_metadata", "cffi", "donfig"}
@@ -37,7 +38,7 @@ def find_caller() -> tuple[str, bool]:
             return module_name, False
         is_wrapper = frame.f_back is not None and frame.f_back.f_code.co_name == "call_function"
         if not (
-            module_name.partition(".")[0] in _TRANSPARENT_PACKAGES
+            get_package(module_name) in _TRANSPARENT_PACKAGES
             or module_name.startswith("recell." if is_wrapper else _HOOKS_PACKAGE)
         ):
             return module_name, True

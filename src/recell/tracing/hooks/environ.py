@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.environment_variables import is_session_variable
@@ -13,7 +14,7 @@ from recell.tracing.hooks.callers import find_caller, is_library_import, is_user
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.library_graph import add_library_input
 from recell.tracing.library_inputs import SOURCE_PREFIX
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import is_audited
 from recell.tracing.programs import LOCALE_VARIABLES
 from recell.tracing.scope import add_note, is_recording, state
 
@@ -82,7 +83,7 @@ def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:
     _iterated_keys.update(zip(keys, keys, strict=True))
     caller, is_library = find_caller()
     if is_library:
-        add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, caller.partition(".")[0].upper() + "_*")
+        add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, get_package(caller).upper() + "_*")
         for module_name in list_calling_libraries():
             if not is_audited(package := get_package(module_name)):
                 add_library_input(module_name, ObservationKind.BINARY_VARIABLES, SOURCE_PREFIX + package)

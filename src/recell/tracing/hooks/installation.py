@@ -8,6 +8,7 @@ from types import ModuleType
 from typing import Any
 
 from recell.fingerprint.environment import ALL_MODULES, normalize_name
+from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import NoteKind
 from recell.tracing.binaries import is_platform_library
@@ -118,14 +119,14 @@ def _import_by_name(original: Function, name: str, package: str | None = None) -
 
 
 def _find_module(original: Function, name: str, package: str | None = None) -> Any:
-    if (top_level_name := name.partition(".")[0]) not in VERSIONLESS_PACKAGES:
+    if (top_level_name := get_package(name)) not in VERSIONLESS_PACKAGES:
         _add_input(ObservationKind.MODULE, top_level_name)
     return original(name, package)
 
 
 def _execute_source(original: Function, loader: Any, module: ModuleType, is_compiled: bool = False) -> None:
     entry = (loader.name, is_compiled)
-    add_module(loader.name, (loader.name.partition(".")[0], False) in _executing_modules)
+    add_module(loader.name, (get_package(loader.name), False) in _executing_modules)
     if not is_compiled and not loader.path.startswith(get_library_prefixes()):
         source_paths.add_file(loader.path)
     _executing_modules.append(entry)
@@ -137,7 +138,7 @@ def _execute_source(original: Function, loader: Any, module: ModuleType, is_comp
 
 def _execute_extension(original: Function, loader: Any, module: ModuleType) -> None:
     _execute_source(original, loader, module, is_compiled=True)
-    package = loader.name.partition(".")[0]
+    package = get_package(loader.name)
     values = getattr(module, "__dict__", {}).values()
     pending_imports.update((package, value.__name__, True) for value in values if type(value) is ModuleType)
     if package not in NATIVE_VARIABLES:
@@ -175,7 +176,7 @@ def _load_library(original: Function, loader: Any, name: Any, *args: Any, **kwar
     if isinstance(name, str | os.PathLike) and not is_platform_library(file_name := os.path.basename(name)):
         _add_input(ObservationKind.BINARY_VARIABLES, LIBRARY_PREFIX + file_name)
         caller, is_library = find_caller()
-        if is_library and (package := caller.partition(".")[0]) not in NATIVE_VARIABLES:
+        if is_library and (package := get_package(caller)) not in NATIVE_VARIABLES:
             add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)
     return original(loader, name, *args, **kwargs)
 

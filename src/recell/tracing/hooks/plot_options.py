@@ -4,9 +4,10 @@ import os
 from collections.abc import Container
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.tracing.hooks.callers import is_library_import, list_calling_libraries
 from recell.tracing.hooks.patching import Function, wrap_function
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.tracing.library_state.packages import is_audited
 from recell.tracing.scope import is_recording
 
 # Activating a backend sets these, whenever the first figure is created.

@@ -13,7 +13,8 @@ from typing import Any, NamedTuple
 
 from recell.fingerprint.function_caches import CacheEntry, list_cache_entries
 from recell.formats.errors import SerializationError
-from recell.tracing.library_state.packages import get_package, is_audited
+from recell.formats.module_names import get_package
+from recell.tracing.library_state.packages import is_audited
 
 Items = dict[Any, Any]
 

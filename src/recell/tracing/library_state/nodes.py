@@ -12,9 +12,10 @@ import sys
 import types
 from typing import Any, NamedTuple
 
+from recell.formats.module_names import get_package
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, NAMESPACE, Accessor, Items
-from recell.tracing.library_state.packages import IGNORED_DATA, PRIVATE_SETTINGS, get_package, is_audited
+from recell.tracing.library_state.packages import IGNORED_DATA, PRIVATE_SETTINGS, is_audited
 from recell.tracing.library_state.unit_registries import UNIT_REGISTRY
 
 ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
@@ -248,7 +249,7 @@ def _get_class_package(cls: type) -> str:
         module_name = _get_class_module(cls)
     except AttributeError:
         return "builtins"
-    return module_name.partition(".")[0] if type(module_name) is str else "builtins"
+    return get_package(module_name) if type(module_name) is str else "builtins"
 
 
 @functools.cache

@@ -83,9 +83,5 @@ IGNORED_DATA = frozenset(
 )
 
 
-def get_package(module_name: object) -> str:
-    return str(module_name).partition(".")[0]
-
-
 def is_audited(package: str) -> bool:
     return package in AUDITED_PACKAGES or package.startswith(("_cython_", "_sysconfigdata"))

@@ -10,6 +10,7 @@ from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
 from recell.fingerprint.addresses import pack_ids
+from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import (
     CACHED_SINGLETON,
     MAPPING,
@@ -35,7 +36,6 @@ from recell.tracing.library_state.packages import (
     ENGINE_PACKAGES,
     IGNORED_DATA,
     STATELESS_NATIVE_PACKAGES,
-    get_package,
     is_audited,
 )
 
@@ -165,7 +165,7 @@ class LibraryWatch:
     def _collect_new_modules(self) -> None:
         names = list(sys.modules)
         for name in itertools.filterfalse(self._seen_names.__contains__, names):
-            self._unwatched_names.setdefault(name.partition(".")[0], []).append(name)
+            self._unwatched_names.setdefault(get_package(name), []).append(name)
         self._seen_names = set(names)
 
     def _collect_ignored_objects(self) -> None:

@@ -2,6 +2,7 @@
 
 Run `receive` on every machine, then `send` on several at once. A sender divides its bytes equally among
 its routes, as hashing does. On the route `A:PORT,B:PORT`, A forwards to B, as a primary does to its backup.
+With `--seconds`, every route sends for that long instead, so fast routes carry more.
 """
 
 import argparse
@@ -40,20 +41,26 @@ class Receiver(socketserver.BaseRequestHandler):
                 send_block(buffer[:size])
 
 
-def measure_transfer(routes, size_mib, stream_count):
-    block, block_count = os.urandom(BLOCK_SIZE), size_mib // len(routes)
-    shares = [(route.split(","), iter(range(block_count))) for route in routes]
+def measure_transfer(routes, size_mib, seconds, stream_count):
+    block, start = os.urandom(BLOCK_SIZE), time.perf_counter()
 
-    def send_blocks(share):
-        addresses, indexes = share
-        with open_stream(addresses) as send_block:
-            for _ in indexes:
+    def iterate_share():
+        if seconds:
+            return iter(lambda: time.perf_counter() < start + seconds, False)
+        return iter(range(size_mib // len(routes)))
+
+    def send_blocks(route, share):
+        block_count = 0
+        with open_stream(route.split(",")) as send_block:
+            for _ in share:
                 send_block(block)
+                block_count += 1
+        return block_count
 
-    start = time.perf_counter()
+    shares = [iterate_share() for _ in routes]
     with ThreadPoolExecutor(stream_count * len(routes)) as pool:
-        list(pool.map(send_blocks, shares * stream_count))
-    return len(routes) * block_count * BLOCK_SIZE / 1e6 / (time.perf_counter() - start)
+        block_count = sum(pool.map(send_blocks, routes * stream_count, shares * stream_count))
+    return block_count * BLOCK_SIZE / 1e6 / (time.perf_counter() - start)
 
 
 def main():
@@ -61,13 +68,14 @@ def main():
     parser.add_argument("role", choices=["receive", "send"])
     parser.add_argument("addresses", metavar="HOST:PORT[,HOST:PORT]", nargs="+")
     parser.add_argument("--size-mib", type=int, default=1024)
+    parser.add_argument("--seconds", type=float)
     parser.add_argument("--streams", type=int, default=8, help="Connections per route.")
     options = parser.parse_args()
     if options.role == "receive":
         socketserver.ThreadingTCPServer.request_queue_size = 128
         socketserver.ThreadingTCPServer(split_address(options.addresses[0]), Receiver).serve_forever()
     else:
-        rate = measure_transfer(options.addresses, options.size_mib, options.streams)
+        rate = measure_transfer(options.addresses, options.size_mib, options.seconds, options.streams)
         print_record("tcp_limit", mb_per_s=round(rate))
 
 

@@ -1,12 +1,14 @@
 import os
 import shutil
+import time
+import types
 
 import msgspec
 import pytest
 
 from recell.formats.trace import ObservationKind
 from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import get_directory_signature, is_settled
+from recell.tracing.file_states import get_directory_signature, guard_racy_read, is_settled
 from recell.tracing.resolution import resolve_trace
 from tests.support.cluster import wait_until
 from tests.support.traced_process import TracedProcess
@@ -97,6 +99,23 @@ def test_input_that_changes_during_the_work_makes_it_volatile(process, directory
         "open('input.txt')\nwith suspend_tracing(): Path('input.txt').write_text('22')"
     )
     assert execution.trace.volatile_reasons == ["read input.txt, which then changed or became unreadable"]
+
+
+def test_rewrite_within_one_timestamp_tick_makes_the_work_volatile(process):
+    process.execute("from recell.tracing.scope import suspend_tracing")
+    write = "with suspend_tracing(): Path('input.txt').write_text('{}')"
+    for _ in range(5):
+        source = f"{write.format(1)}\nopen('input.txt')\n{write.format(2)}"
+        assert process.execute(source).trace.volatile_reasons
+
+
+def test_file_with_a_recent_whole_second_timestamp_is_hashed_when_opened(tmp_path):
+    digests = set()
+    for text in "12":
+        (tmp_path / "input").write_text(text)
+        status = types.SimpleNamespace(st_ctime_ns=int(time.time() + 60) * 10**9)
+        digests.add(guard_racy_read(str(tmp_path / "input"), status))
+    assert len(digests) == 2
 
 
 @pytest.mark.parametrize("path", ["'latest'", "os.readlink('latest')"])

@@ -107,3 +107,13 @@ def test_abstract_socket_and_datagram_are_volatile(process, call):
         f"server.bind(''); name = server.getsockname(); client.{call}"
     )
     assert process.execute(source).trace.volatile_reasons
+
+
+@pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)"])
+def test_abstract_socket_and_datagram_of_compiled_code_are_volatile(directory, call):
+    source = (
+        "from _socket import *; server, client = (socket(AF_UNIX, SOCK_DGRAM) for _ in 'ab')\n"
+        f"server.bind(''); name = server.getsockname(); client.{call}"
+    )
+    with TracedProcess(directory) as process:
+        assert process.execute(source).trace.volatile_reasons

@@ -42,6 +42,25 @@ def is_settled(status: os.stat_result) -> bool:
     return time.time_ns() - status.st_ctime_ns > (TICK_NS if is_precise else _COARSE_TICK_NS)
 
 
+def guard_racy_read(path: str, status: os.stat_result) -> bytes:
+    """Make sure that a write to `path` within the timestamp tick of `status` is not missed.
+
+    A short tick is waited out. For whole-second timestamps, return the digest that the file must still
+    have when the work ends. Otherwise return b"".
+    """
+    age = time.time_ns() - status.st_ctime_ns
+    if status.st_ctime_ns % 1_000_000_000:
+        if 0 <= age < TICK_NS:
+            time.sleep((TICK_NS - age) / 1e9)
+    elif age < _COARSE_TICK_NS:
+        from recell.formats.content import get_digest
+        from recell.formats.merkle import hash_stream
+
+        with contextlib.suppress(OSError), open(path, "rb") as stream:
+            return get_digest(hash_stream(stream))
+    return b""
+
+
 def get_directory_signature(path: str) -> bytes:
     """Return a signature that changes with the entries of the directory `path`, or b"" if there is none."""
     status = get_status(path)

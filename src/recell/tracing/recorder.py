@@ -16,6 +16,7 @@ from recell.tracing.file_states import (
     get_probe_state,
     get_signature,
     get_status,
+    guard_racy_read,
     hash_listing,
     read_link,
 )
@@ -38,7 +39,7 @@ _DNS_PORT = 53
 _MAX_LINK_DEPTH = 8
 _INSTALLED_MODULE = re.compile(r"/(?:site|dist)-packages/(?!recell/)([A-Za-z]\w*)(?:/__init__)?\.py$")
 _SYSTEM_SOCKET = re.compile(
-    r"/(nscd|nslcd|sss|uuidd|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$"
+    r"/(nscd|nslcd|sss|uuidd|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$|^@/tmp/dbus-"
 )
 
 
@@ -166,7 +167,8 @@ class Recorder:
         if status is None or stat.S_ISDIR(status.st_mode):
             self.record_probe(path)
         elif stat.S_ISREG(status.st_mode):
-            self._add_input(ObservationKind.FILE, path, signature=get_signature(status))
+            digest = b"" if self._ignore_depth else guard_racy_read(path, status)
+            self._add_input(ObservationKind.FILE, path, digest, get_signature(status))
         else:
             self.mark_volatile(f"opened {path}, which is not a regular file")
 

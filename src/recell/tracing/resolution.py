@@ -150,7 +150,7 @@ class _Resolver:
                     observations.append(item)
         versions = self._digests.get_versions([path for _, _, path in files])
         for (item, subject, _), version in zip(files, versions, strict=True):
-            if version and item.signature in (b"", version.signature):
+            if version and item.signature in (b"", version.signature) and item.state in (b"", version.digest):
                 signature = version.signature if version.is_settled else b""
                 subjects = (
                     self._list_subjects(item.subject) if item.kind == ObservationKind.FILE else [subject]

@@ -56,12 +56,17 @@ class Call:
         return [memory.read_string(self.thread_id, address) for address in addresses]
 
     def read_socket_address(self) -> tuple[str, int]:
-        """Return an IP address and port, a Unix socket path and 0, or "" and 0 for other addresses."""
-        data = memory.read_bytes(self.thread_id, self.arguments[1], self.arguments[2] & 0xFF).ljust(24, b"\0")
+        """Return an IP address and port, a Unix socket path and 0, or "" and 0 for other addresses.
+
+        The name of an abstract socket starts with "@".
+        """
+        pointer, size = self.options[self.syscall.buffer_index :][:2]
+        data = memory.read_bytes(self.thread_id, pointer, size & 0xFF).ljust(24, b"\0")
         family, port = int.from_bytes(data[:2], "little"), int.from_bytes(data[2:4], "big")
         if family in (socket.AF_INET, socket.AF_INET6) and port:
             return socket.inet_ntop(family, data[4:8] if family == socket.AF_INET else data[8:24]), port
-        return data[2:].partition(b"\0")[0].decode(errors="replace") if family == socket.AF_UNIX else "", 0
+        name = data[2:] if data[2] else b"@" + data[3:]
+        return name.partition(b"\0")[0].decode(errors="replace") if family == socket.AF_UNIX else "", 0
 
     def get_process_id(self) -> int:
         with open(f"/proc/{self.thread_id}/status", "rb") as stream:

@@ -83,6 +83,8 @@ def build_program() -> bytes:
         if syscall.operation == "probe" and syscall.flags_index is not None:
             flags_offset = 16 + 8 * (2 + syscall.flags_index)
             body = [(_LOAD, 0, 0, flags_offset), (_JUMP_SET, 0, 1, syscalls.AT_EMPTY_PATH), allow, notify]
+        if syscall.operation == "connect":  # `send` is `sendto` with an address length of 0.
+            body = [(_LOAD, 0, 0, 16 + 8 * (2 + syscall.buffer_index)), (_JUMP_EQUAL, 0, 1, 0), allow, notify]
         if syscall.is_at and syscall.operation in ("open", "probe"):
             body = [(_LOAD, 0, 0, 16), (_JUMP_EQUAL, 0, 1, syscalls.UNTRACED_DESCRIPTOR), allow, *body]
         program += [(_JUMP_EQUAL, 0, len(body), number), *body]

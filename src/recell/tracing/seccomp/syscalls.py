@@ -30,7 +30,8 @@ class Syscall(NamedTuple):
     """`operation` selects the handler. If `is_at`, a directory descriptor precedes each path.
 
     Indexes count from the argument after the first path. `flags_index` is that of the AT_ flags. The
-    call reads or, if it is a probe, fills the `buffer_size` bytes at `buffer_index`.
+    call reads or, if it is a probe, fills the `buffer_size` bytes at `buffer_index`. For a socket
+    call, that buffer is the address.
     """
 
     operation: str
@@ -90,6 +91,7 @@ _SYSCALLS_BY_NAME = {
     "mknod": (_select(133), Syscall("mknod")),
     "mknodat": (_select(259, 33), Syscall("mknod", True)),
     "connect": (_select(42, 203), Syscall("connect")),
+    "sendto": (_select(44, 206), Syscall("connect", buffer_index=3)),
     "bind": (_select(49, 200), Syscall("bind")),
 }
 

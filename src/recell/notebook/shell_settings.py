@@ -1,5 +1,6 @@
 """The settings of the IPython shell that a cell, or a library that it calls, can change."""
 
+import functools
 from typing import Any
 
 from recell.formats.module_names import get_package
@@ -26,5 +27,6 @@ def read_shell_settings(shell: Any) -> Items:
 
 
 def _is_automatic(callback: Any) -> bool:
-    function = getattr(callback, "func", callback)
+    # Any other attribute of a lazy magic would import its module.
+    function = callback.func if isinstance(callback, functools.partial) else callback
     return get_package(getattr(function, "__module__", "IPython")) in _AUTOMATIC_PACKAGES

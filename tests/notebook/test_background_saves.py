@@ -58,6 +58,32 @@ print(a[0])"""
     assert first.report["checkpoint"] == second.report["checkpoint"]
 
 
+@pytest.mark.parametrize("size", [1, 2_000_000])
+@pytest.mark.parametrize("read", ["open(name).read()", "globals()[name]"])
+def test_loser_adopts_a_winner_that_read_other_inputs(project, read, size):
+    barrier = str(project.log_directory / "barrier")
+    os.mkdir(barrier)
+    for name in ("first", "second", "common"):
+        project.write_file(name, name)
+    draw = f"""time.sleep(0)
+name = 'second'
+with contextlib.suppress(FileExistsError):
+    os.mkdir({barrier!r} + '/first')
+    name = 'first'
+os.makedirs({barrier!r} + '/' + name, exist_ok=True)
+while len(os.listdir({barrier!r})) < 2:
+    time.sleep(0.01)
+a = np.random.default_rng().random({size})
+print(a[0], open('common').read(), {read})"""
+    setup = "import contextlib, os, time, numpy as np, numpy.random\nfirst, second = 1, 2"
+    project.write_notebook(
+        [setup, draw, "with open('common', 'w') as file: file.write('new')", "print(a[0])"]
+    )
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(Project.run, [project, project.copy_for_colleague()])
+    assert first.texts == second.texts
+
+
 def test_inputs_that_a_later_cell_changes_during_the_upload_select_no_other_result(cluster, tmp_path):
     project = Project(tmp_path)
     for scenario in (1, 2):

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from recell.formats.content import get_size
 from recell.formats.errors import CorruptDataError
 from recell.notebook.cell_index import SavedCell
+from recell.notebook.cell_publication import CellPublication, UndecidedRaceError
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.engine import Engine, Step
 from recell.notebook.records import Group, get_owner_module
@@ -26,6 +27,7 @@ THREAD_COUNT = 2
 class _Save(NamedTuple):
     step: Step
     size: int
+    publication: CellPublication
     future: Future[SavedCell]
 
 
@@ -40,21 +42,18 @@ class BackgroundSaves:
 
     def can_defer(self, cell: SavedCell) -> bool:
         """Return whether `cell` is large, cheap to repeat, and affects later cells only through variables."""
-        record, entry = cell.record, cell.entry
         return (
             self._is_enabled
             and MIN_DEFERRED_SIZE <= _get_unsaved_size(cell) <= MAX_PENDING_SIZE
-            and entry.duration <= MAX_DEFERRED_DURATION
-            and not (record.settings or record.setup or record.volatile_reasons or entry.effects)
-            and not any(map(Group.has_errors, record.groups))
-            and not any(map(get_owner_module, record.list_written_names()))
+            and cell.entry.duration <= MAX_DEFERRED_DURATION
+            and _changes_only_variables(cell)
         )
 
     def start_save(self, step: Step) -> None:
         cell, step.cell = step.cell, SavedCell(step.cell.record, step.cell.entry)
-        size = _get_unsaved_size(cell)
-        future = self._threads.submit(self._engine.store_cell, cell, is_deferred=True)
-        self._saves.append(_Save(step, size, future))
+        size, publication = _get_unsaved_size(cell), self._engine.prepare_save(cell)
+        future = self._threads.submit(publication.save_cell, is_background=True)
+        self._saves.append(_Save(step, size, publication, future))
         step.origin.wait_until_saved = lambda group: future.exception()
 
     def finish_saves(self, names: Iterable[str] | None = None) -> None:
@@ -80,9 +79,10 @@ class BackgroundSaves:
 
     def _complete_oldest_save(self) -> bool:
         """Return whether the saved cell equals the one that executed here."""
-        step, _, future = self._saves.pop(0)
+        step, _, publication, future = self._saves.pop(0)
+        own, is_undecided = step.cell, isinstance(future.exception(), UndecidedRaceError)
         try:
-            own, step.cell = step.cell, future.result()
+            step.cell = publication.save_cell() if is_undecided else future.result()
         except CorruptDataError:  # The value changed during its upload, through a reference in a library.
             self._is_enabled = False
             return False
@@ -94,7 +94,8 @@ class BackgroundSaves:
         engine = self._engine
         while self._saves:
             self._complete_oldest_save()
-        steps = engine.steps[first.origin.index - 1 :]
+        is_isolated = _changes_only_variables(first.cell)
+        steps = engine.steps[first.origin.index - 1 :] if is_isolated else [first]
         engine.truncate_steps(first.origin.index - 1)
         for step in steps:
             expected = step.cell.record.dependencies
@@ -102,6 +103,18 @@ class BackgroundSaves:
             if step.origin.wait_until_saved or present != expected:
                 break
             engine.adopt_cell(step.origin.index, step.origin.source, step.cell).reason = step.reason
+
+
+def _changes_only_variables(cell: SavedCell) -> bool:
+    record = cell.record
+    return not (
+        record.settings
+        or record.setup
+        or record.volatile_reasons
+        or cell.entry.effects
+        or any(map(Group.has_errors, record.groups))
+        or any(map(get_owner_module, record.list_written_names()))
+    )
 
 
 def _get_unsaved_size(cell: SavedCell) -> int:

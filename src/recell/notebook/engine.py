@@ -15,6 +15,7 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import Effects
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Miss, SavedCell
+from recell.notebook.cell_publication import CellPublication
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
@@ -103,18 +104,13 @@ class Engine:
             remove_unused_directories(self.state)
         return self.steps[-1]
 
-    def store_cell(self, cell: SavedCell, can_adopt: bool = True, is_deferred: bool = False) -> SavedCell:
-        """Store the `unsaved_trees` of `cell`, which executed here, and index it unless it is volatile.
+    def store_cell(self, cell: SavedCell) -> SavedCell:
+        """Save `cell`, which executed here. Return another kernel's record if that kernel was first."""
+        return self.prepare_save(cell).save_cell()
 
-        If `can_adopt`, the result is another kernel's record if that kernel saved the same cell first.
-        `is_deferred` says that later cells may have changed files or the environment.
-        """
-        record, own = cell.record, SavedCell(cell.record, cell.entry)
-        self.session.store.put_trees(cell.unsaved_trees)
-        cell.unsaved_trees.clear()
-        can_adopt &= not (record.has_widgets or record.temporary_directories)
-        winner = own if record.volatile_reasons else self.index.publish_cell(record, cell.entry, is_deferred)
-        return winner if winner.record is record or can_adopt else own
+    def prepare_save(self, cell: SavedCell) -> CellPublication:
+        """Return what saves `cell`, also on another thread and after later cells have run."""
+        return CellPublication(self.session.store, self.index, self.process_settings, cell)
 
     def list_saved_steps(self) -> list[Step]:
         """Return the steps before the first one that is still being saved."""

@@ -26,6 +26,7 @@ from recell.formats.trace import (
 )
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
+from recell.notebook.cell_publication import UndecidedRaceError
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
 from recell.notebook.library_options import add_task_options
@@ -176,7 +177,11 @@ class Executor:
         """Wait for the tasks of `cell`, and save it. Later cells may have used its values already."""
         cell.tasks.wait()
         retry_serialization(capture.variables, self._shell.namespace.globals)
-        return self._engine.store_cell(self.build_cell(capture, cell), can_adopt=False, is_deferred=True)
+        own = self.build_cell(capture, cell)
+        with contextlib.suppress(UndecidedRaceError):
+            if (winner := self._engine.prepare_save(own).save_cell(is_background=True)).record is own.record:
+                return winner
+        return own
 
     def abandon_cell(self, capture: CellCapture) -> SavedCell:
         """Return a cell for a `capture` that could not be stored. Its values count as unserializable."""
@@ -228,8 +233,8 @@ class Executor:
                 return miss
             record, changes = rebased
             entry = replace(candidate.entry, result=_add_tree(changes.trees, record.encode()))
-            self._session.store.put_trees([*changes.trees, build_reads_tree(record)])
-            step = self._engine.adopt_cell(index, source.text, self._engine.index.publish_cell(record, entry))
+            unsaved = SavedCell(record, entry, unsaved_trees=[*changes.trees, build_reads_tree(record)])
+            step = self._engine.adopt_cell(index, source.text, self._engine.store_cell(unsaved))
         except (ContentMissingError, SerializationError):
             return miss
         return step

@@ -1,0 +1,137 @@
+"""Saving an executed cell, and finding the winner if another kernel saved the same cell first (P3).
+
+The rival may have read other variables and inputs, because a cell can be nondeterministic.
+"""
+
+import itertools
+from contextlib import AbstractContextManager
+
+import msgspec
+
+from recell.cluster.blocking_store import BlockingStore
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.digest import hash_parts
+from recell.formats.entry import Entry, EntryKind
+from recell.formats.errors import ContentMissingError
+from recell.notebook.cell_index import (
+    Candidate,
+    CellIndex,
+    Lookup,
+    SavedCell,
+    build_reads_tree,
+    create_candidate,
+)
+from recell.notebook.process_settings import ProcessSettings
+from recell.notebook.records import compute_cell_fingerprint, compute_rebase_fingerprint
+from recell.notebook.state import State
+
+
+class UndecidedRaceError(Exception):
+    """A rival has to be checked against the state of the process, which only the main thread can do."""
+
+
+class CellPublication:
+    """Saves `cell`, which executed after the last lookup of its source in `index`."""
+
+    def __init__(
+        self, store: BlockingStore, index: CellIndex, settings: ProcessSettings, cell: SavedCell
+    ) -> None:
+        self._store, self._index, self._settings = store, index, settings
+        self._record, self._entry = record, entry = cell.record, cell.entry
+        self._unsaved_trees = cell.unsaved_trees
+        self._lookup = index.lookups.get(record.code, Lookup(State(), [], set()))
+        reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
+        reads_entry = Entry(reads_variant, build_reads_tree(record).content)
+        fingerprint = compute_cell_fingerprint(record.code, record.dependencies)
+        self._own = create_candidate(record.code, reads_entry, fingerprint, entry)
+        self._is_published = False
+
+    def save_cell(self, is_background: bool = False) -> SavedCell:
+        """Store the cell's contents, index it unless it is volatile, and return the winner.
+
+        If `is_background`, this may raise UndecidedRaceError. The main thread then calls it again.
+        """
+        record, own = self._record, SavedCell(self._record, self._entry)
+        self._store.put_trees(self._unsaved_trees)
+        self._unsaved_trees.clear()
+        winner = own if record.volatile_reasons else self._publish_cell(is_background)
+        # Another kernel's widgets and temporary directories are of no use in this one.
+        return (
+            own
+            if winner.record is not record and (record.has_widgets or record.temporary_directories)
+            else winner
+        )
+
+    def _publish_cell(self, is_background: bool) -> SavedCell:
+        code, reads_entry = self._record.code, self._own.reads.entry
+        if not self._is_published:
+            # Publishing under an earlier read set would hide a rival that is already in use.
+            other_sets = [
+                item for item in self._lookup.read_sets if item.entry.variant != reads_entry.variant
+            ]
+            if winner := self._find_winner(self._index.list_candidates(code, other_sets), is_background):
+                return winner
+        while True:
+            reads_entries, entries, *_ = self._index.publish_entries(self._list_entries())
+            self._is_published = True
+            variants = itertools.takewhile(
+                reads_entry.variant.__ne__, (item.variant for item in reads_entries)
+            )
+            candidates = self._list_earlier_candidates(set(variants), is_background)
+            candidates += [
+                create_candidate(code, reads_entry, self._own.cell.fingerprint, item) for item in entries
+            ]
+            if winner := self._find_winner(candidates, is_background):
+                return winner
+
+    def _list_entries(self) -> list[IndexedEntry]:
+        if not self._record.inherited_names:
+            return list(self._own)
+        fingerprint = compute_rebase_fingerprint(self._record.code, self._record.dependencies)
+        return [*self._own, IndexedEntry(EntryKind.CELL, fingerprint, self._entry)]
+
+    def _list_earlier_candidates(self, reads_variants: set[bytes], is_background: bool) -> list[Candidate]:
+        code, read_sets = self._record.code, self._lookup.read_sets
+        if not reads_variants <= {item.entry.variant for item in read_sets}:
+            with self._use_initial_settings(is_background):
+                read_sets = self._index.resolve_read_sets(code, self._lookup.state)
+        return self._index.list_candidates(
+            code, [item for item in read_sets if item.entry.variant in reads_variants]
+        )
+
+    def _find_winner(self, candidates: list[Candidate], is_background: bool) -> SavedCell | None:
+        """Return the first of `candidates` that is this cell or a rival. Discard those that are lost."""
+        for candidate in candidates:
+            if candidate.cell == self._own.cell:
+                return SavedCell(self._record, self._entry, list(self._own))
+            try:
+                if self._has_same_inputs(candidate.cell.entry, is_background):
+                    return self._index.load_cell(candidate)
+            except ContentMissingError:
+                self._index.discard_entries([candidate.cell])
+        return None
+
+    def _has_same_inputs(self, rival: Entry, is_background: bool) -> bool:
+        """Return whether the inputs of `rival` held when this cell executed.
+
+        This cell or later ones may have changed inputs since. Its own observations have their earlier state.
+        """
+        if rival.variant == self._entry.variant:
+            return True
+        if rival in self._lookup.rejected_entries:
+            return False
+        with self._use_initial_settings(is_background):
+            own_changes, rival_changes = (
+                {(item.subject, item.kind, item.state) for item in self._index.find_changed_inputs(entry)}
+                for entry in (self._entry, rival)
+            )
+        # A rival that observed one of these saw its later state.
+        subjects = {subject for subject, _, _ in own_changes - rival_changes}
+        return rival_changes <= own_changes and subjects.isdisjoint(
+            item.subject for item in self._index.load_observations(rival)
+        )
+
+    def _use_initial_settings(self, is_background: bool) -> AbstractContextManager[None]:
+        if is_background:
+            raise UndecidedRaceError
+        return self._settings.use_settings(self._lookup.state.settings)

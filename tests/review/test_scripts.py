@@ -1,5 +1,7 @@
 """A script's tasks follow its code, modules, arguments and working directory."""
 
+import pytest
+
 from tests.support.notebooks import Project
 
 SCRIPT = """
@@ -38,3 +40,14 @@ def test_script_reruns_only_after_changes(cluster, tmp_path):
     colleague.write_file("scripts/helpers.py", "def parse(text): return -int(text)")
     assert run_script(colleague, 3) == (-6, 1)
     assert run_script(project, 3) == (3, 0)
+
+
+def test_task_has_the_globals_that_a_script_compiled_with(cluster, tmp_path):
+    pytest.importorskip("numba")
+    project = Project(tmp_path)
+    project.write_file(
+        "main.py",
+        "import numba\nfactor = 2\nscale = numba.njit(lambda x: x * factor)\nscale(1)\nfactor = 7\n"
+        "import recell\nprint(scale(3), recell.task(lambda: scale(3)).submit().result())",
+    )
+    assert project.run_python("main.py").stdout == "6 6\n"

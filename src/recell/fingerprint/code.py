@@ -128,7 +128,7 @@ def _reduce_constant(value: Any, encoder: Encoder) -> Reduction | Reference:
 
 
 def _encode_fields(code: types.CodeType) -> bytes:
-    encoder = Encoder(_reduce_constant, EncodingContext())
+    encoder = Encoder(_reduce_constant, EncodingContext(sorts_sets=True))
     encoder.encode(code)
     return bytes(encoder.build_payload().frames[0])
 

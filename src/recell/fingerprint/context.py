@@ -24,6 +24,8 @@ class EncodingContext(msgspec.Struct):
     variable_ids: frozenset[int] = frozenset()
     # The output is only hashed, so definitions need no tokens.
     is_digest_only: bool = False
+    # The iteration order of sets is left out.
+    sorts_sets: bool = False
     # File-backed values carry only their paths, because the reads of whoever loads them are observed.
     omits_file_states: bool = False
     # The directories, by root name, whose paths a function's globals may hold as locators.

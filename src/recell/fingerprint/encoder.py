@@ -6,7 +6,6 @@ Unlike pickle's, its output depends only on the value and on sharing among mutab
 import collections
 import copy
 import functools
-import numbers
 import pickle
 import sys
 from collections.abc import Callable, Collection, Iterable
@@ -34,7 +33,7 @@ from recell.fingerprint.registry import (
     Unaliased,
     make_call,
 )
-from recell.fingerprint.set_order import OrderedSet, restore_set
+from recell.fingerprint.set_order import OrderedFrozenSet, OrderedSet, reduce_ordered_set
 from recell.formats.content import Links, Payload
 from recell.formats.digest import Digest, hash_parts, split_digests
 from recell.formats.errors import SerializationError
@@ -42,7 +41,6 @@ from recell.formats.errors import SerializationError
 # Buffers of at least this many bytes become frames of their own, without a copy.
 MIN_FRAME_SIZE = 4096
 _MIN_FLAT_LENGTH = 12
-_SEEDED_HASH_TYPES = {"str", "bytes", "PurePath", "date", "datetime", "datetime64", "timedelta"}
 _MAX_CACHED_KEY_LENGTH = 64
 
 _encode_key = functools.lru_cache(4096)(encode_string)
@@ -251,15 +249,18 @@ class Encoder:
             self._encode_pairs(value.items())
 
     def _encode_set(self, value: set[Any]) -> None:
-        if self.context.namespace is not None and _has_reproducible_order(value):
-            self._encode_reduction(Reduction(restore_set, tuple(value)), value)
+        if reduction := reduce_ordered_set(value, self):
+            self._encode_reduction(reduction, value)
             return
         self._output += pickle.EMPTY_SET
         self._memoize_mutable(value)
         self._encode_items(self.sort_items(value), pickle.ADDITEMS)
 
     def _encode_frozenset(self, value: frozenset[Any]) -> None:
-        self._encode_items(self.sort_items(value), pickle.FROZENSET)
+        if reduction := reduce_ordered_set(value, self):
+            self._encode_reduction(reduction, value)
+        else:
+            self._encode_items(self.sort_items(value), pickle.FROZENSET)
 
     def sort_items(self, items: Collection[Any]) -> list[Any]:
         """Return the items of a set in an order that is independent of hash seeds and addresses."""
@@ -358,6 +359,7 @@ class Encoder:
         set: _encode_set,
         OrderedSet: _encode_set,
         frozenset: _encode_frozenset,
+        OrderedFrozenSet: _encode_frozenset,
         pickle.PickleBuffer: _encode_buffer,
         Links: _encode_links,
         Unaliased: _encode_unaliased,
@@ -369,20 +371,6 @@ class Encoder:
 def apply_state(value: Any, state: Any, state_setter: Callable[[Any, Any], Any]) -> Any:
     state_setter(value, state)
     return value
-
-
-def _has_reproducible_order(items: Collection[Any]) -> bool:
-    """Return whether the hashes of `items` are the same in every process, so that their order is too."""
-    for item_type in set(map(type, items)):
-        if item_type is tuple:
-            if not all(_has_reproducible_order(item) for item in items if type(item) is tuple):
-                return False
-        elif not issubclass(item_type, numbers.Number) and (
-            sys.flags.hash_randomization
-            or not _SEEDED_HASH_TYPES & {base.__name__ for base in item_type.__mro__}
-        ):
-            return False
-    return all(item == item for item in items)  # The hash of NaN is its address.
 
 
 def _is_acyclic(items: Iterable[Any]) -> bool:

@@ -3,6 +3,7 @@
 import ast
 import builtins
 import contextlib
+import gc
 import importlib
 import importlib.machinery
 import importlib.util
@@ -76,8 +77,7 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         else:
             _capture_global(scope, name, references.attribute_paths.get(name, [()]), encoder)
     if references.has_query():
-        texts = [scope.get(name) for name in references.global_names]
-        for name in sorted(re.findall(r"@(\w+)", " ".join(text for text in texts if type(text) is str))):
+        for name in sorted(_find_query_names(function)):
             _capture_global(scope, name, [()], encoder)
     if references.reads_all_globals:
         _capture_all_globals(scope, encoder)
@@ -86,6 +86,17 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     _capture_accessors(references, encoder)
     for name, colormap in find_colormaps(function).items():
         encoder.defer_statement((register_colormap, name), make_call(register_colormap, name, colormap))
+
+
+def _find_query_names(function: types.FunctionType) -> set[str]:
+    """Return each `@name` in the strings, or containers of strings, that `function` holds or reads."""
+    values = [function.__globals__.get(name) for name in analyze_code(function.__code__).global_names]
+    values += [*(function.__defaults__ or ()), function.__kwdefaults__]
+    values += gc.get_referents(*function.__closure__ or ())
+    for value in values.copy():
+        if type(value) in (dict, list, tuple):
+            values += gc.get_referents(value)
+    return set(re.findall(r"@(\w+)", " ".join(text for text in values if type(text) is str)))
 
 
 def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] | None = None) -> Digest:
@@ -110,7 +121,18 @@ def reduce_local_reference(value: object, reference: object, encoder: Encoder) -
 def reduce_extension_reference(module_name: str, reference: object) -> Reduction | None:
     """Add the file's digest to `reference` if the local module `module_name` is compiled."""
     path = _get_extension_path(sys.modules.get(module_name))
-    return make_call(select_first, reference, hash_file(path)) if path else None
+    return make_call(verify_extension, reference, module_name, hash_file(path)) if path else None
+
+
+def verify_extension(value: Any, module_name: str, expected_digest: bytes) -> Any:
+    """Return `value`, which is from a compiled module. Unlike Python code, that is not in the payload."""
+    path = _get_extension_path(sys.modules.get(module_name))
+    if path is None or hash_file(path) != expected_digest:
+        raise SerializationError(
+            f"The compiled module {module_name} at {path} differs from the one that the value or task was "
+            "saved with. Use the same build on the client and the workers."
+        )
+    return value
 
 
 def select_first(value: Any, *identity: object) -> Any:

@@ -1,14 +1,27 @@
-"""Restoring the iteration order of a set, which depends on the history of its hash table."""
+"""Saving the iteration order of a set, which depends on its hashes and on the history of its table.
+
+Code pairs two loops over one set, as `zip(stations, means)` does, so a copy must iterate as the original.
+"""
 
 import itertools
-from collections.abc import Iterator
-from typing import Any
+import numbers
+import sys
+from collections.abc import Collection, Iterable, Iterator
+from typing import TYPE_CHECKING, Any
+
+from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.registry import Reduction, Sharing
+
+if TYPE_CHECKING:
+    from recell.fingerprint.encoder import Encoder
+
+_SEEDED_HASH_TYPES = {"str", "bytes", "PurePath", "date", "datetime", "datetime64", "timedelta"}
 
 
 class OrderedSet(set[Any]):
     """A set that yields its restored items in their saved order, and then those added since."""
 
-    def __init__(self, items: Any = ()) -> None:
+    def __init__(self, items: Iterable[Any] = ()) -> None:
         self._order = dict.fromkeys(items)
         super().__init__(self._order)
 
@@ -30,9 +43,75 @@ class OrderedSet(set[Any]):
         raise KeyError("pop from an empty set")
 
 
-def restore_set(*items: Any) -> set[Any]:
-    """Return a set that iterates as `items`. It is an exact `set` if one of a few constructions does."""
+class OrderedFrozenSet(frozenset[Any]):
+    """A frozenset that iterates as `items`."""
+
+    def __init__(self, items: Collection[Any] = ()) -> None:
+        self._order = dict.fromkeys(itertools.chain(items, super().__iter__()))
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._order)
+
+    def __repr__(self) -> str:
+        return f"frozenset({{{', '.join(map(repr, self))}}})"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return frozenset, (list(self),)
+
+
+def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> Reduction | None:
+    """Return a reduction that keeps the order of `items`, or None if they are to be encoded sorted."""
+    context = encoder.context
+    if len(items) < 2 or context.sorts_sets:
+        return None
+    is_mutable, is_variable = isinstance(items, set), context.namespace is not None
+    sharing = Sharing.ALIASED if is_mutable else Sharing.IGNORED
+    if _has_reproducible_hashes(items):
+        if not is_variable and list(set(encoder.sort_items(items))) == list(items):
+            return None
+        return Reduction(restore_set if is_mutable else restore_frozenset, tuple(items), sharing=sharing)
+    if not is_variable or context.is_digest_only:
+        return None
+    # A library's own sets of objects are sorted, or its values would differ each time that they are built.
+    if id(items) not in context.variable_ids and not any(map(_is_user_item, items)):
+        return None
+    if is_mutable:  # An item may refer back to the set.
+        return Reduction(OrderedSet, (), tuple(items), state_setter=OrderedSet.__init__)
+    return Reduction(OrderedFrozenSet, (tuple(items),), sharing=sharing)
+
+
+def restore_set(*items: Any) -> Any:
+    return _build_set(set, OrderedSet, items)
+
+
+def restore_frozenset(*items: Any) -> Any:
+    return _build_set(frozenset, OrderedFrozenSet, items)
+
+
+def _build_set(exact_type: type, ordered_type: type, items: tuple[Any, ...]) -> Any:
+    """Return an `exact_type` if one of a few constructions iterates as `items`, or if hashes are random."""
     for source in (items, dict.fromkeys(items), items[::-1]):
-        if tuple(candidate := set(source)) == items:
+        if tuple(candidate := exact_type(source)) == items:
             return candidate
-    return OrderedSet(items)
+    return ordered_type(items) if _has_reproducible_hashes(items) else candidate
+
+
+def _has_reproducible_hashes(items: Collection[Any]) -> bool:
+    """Return whether the hashes of `items` are the same in every kernel and task, and in this process."""
+    for item_type in set(map(type, items)):
+        if issubclass(item_type, tuple | frozenset):
+            if not all(_has_reproducible_hashes(item) for item in items if type(item) is item_type):
+                return False
+        elif not issubclass(item_type, numbers.Number) and (
+            sys.flags.hash_randomization
+            or not _SEEDED_HASH_TYPES & {base.__name__ for base in item_type.__mro__}
+        ):
+            return False
+    return all(item == item for item in items)  # The hash of NaN is its address.
+
+
+def _is_user_item(item: object) -> bool:
+    """Return whether `item` is or holds a missing value or an instance of a user's class."""
+    if isinstance(item, tuple | frozenset):
+        return any(map(_is_user_item, item))
+    return item is None or (isinstance(item, float) and item != item) or is_user_module(type(item).__module__)

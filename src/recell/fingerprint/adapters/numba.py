@@ -7,23 +7,27 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from numba.core import ir
+
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
-from recell.fingerprint.modules import find_attribute
+from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
     Sharing,
     Unaliased,
+    find_reducer,
     make_call,
     reduce_immutable,
     register_reducer,
 )
 from recell.fingerprint.values import hash_value
 
-# By argument types, the data globals that numba turned into constants when it compiled a function.
+# By argument types, the values that numba turned into constants when it compiled a function.
+# A key is a global, a free variable, or a dotted path to an attribute of a local module.
 FrozenGlobals = dict[str, dict[str, Any]]
 
 _SIGNATURE_FIELDS = ("sigs", "typesigs", "siglist")
@@ -36,17 +40,55 @@ def compile_with_frozen_globals(
     function: types.FunctionType, signature: str, compile_function: Callable[[types.FunctionType], Any]
 ) -> Any:
     """Compile with the globals that `function` had when it was first compiled for `signature`."""
-    scope, code = function.__globals__, function.__code__
-    values = {name: scope[name] for name in sorted(analyze_code(code).global_names) if name in scope}
     if frozen := _frozen_globals.get(function, {}).get(signature):
-        scope = {"__name__": function.__module__, **values, **frozen}
-        return compile_function(
-            types.FunctionType(code, scope, None, function.__defaults__, function.__closure__)
-        )
+        return compile_function(_bind_constants(function, frozen))
     result = compile_function(function)
-    if frozen := {name: copy.deepcopy(value) for name, value in values.items() if _is_constant(value)}:
-        _frozen_globals.setdefault(function, {})[signature] = frozen
+    _frozen_globals.setdefault(function, {})[signature] = _copy_constants(function)
     return result
+
+
+def _copy_constants(function: types.FunctionType) -> dict[str, Any]:
+    """Return the present values of what a compilation of `function` freezes."""
+    variables = {
+        name: function.__globals__[name]
+        for name in analyze_code(function.__code__).global_names
+        if name in function.__globals__
+    }
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        variables[name] = cell.cell_contents
+    constants = {}
+    for name, root in variables.items():
+        for path in analyze_code(function.__code__).attribute_paths.get(name, [()]):
+            key, value = name, root
+            for attribute in path:
+                if isinstance(value, types.ModuleType) and is_user_module(value.__name__):
+                    key, value = f"{key}.{attribute}", getattr(value, attribute, None)
+            if _is_constant(value):
+                constants[key] = copy.deepcopy(value)
+            elif _is_compiled_function(value) and _find_source(value) is not function:
+                constants[key] = value
+    return dict(sorted(constants.items()))
+
+
+def _bind_constants(function: types.FunctionType, constants: dict[str, Any]) -> types.FunctionType:
+    """Return a copy of `function` that sees `constants`."""
+    code, scope = function.__code__, {"__name__": function.__module__}
+    scope |= {
+        name: function.__globals__[name]
+        for name in analyze_code(code).global_names
+        if name in function.__globals__
+    }
+    for key, value in constants.items():
+        *module_names, name = key.split(".")
+        owner: dict[str, Any] = scope
+        for module_name in module_names:
+            original, owner[module_name] = owner.get(module_name), types.ModuleType(module_name)
+            owner = vars(owner[module_name])
+            owner.update(getattr(original, "__dict__", {}))
+        owner[name] = value
+    cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
+    closure = tuple(types.CellType(constants[name]) if name in constants else cell for name, cell in cells)
+    return types.FunctionType(code, scope, None, function.__defaults__, closure)
 
 
 def _is_constant(value: object) -> bool:
@@ -57,17 +99,37 @@ def _is_constant(value: object) -> bool:
     )
 
 
+def _is_compiled_function(value: object) -> bool:
+    return find_reducer(type(value)) is _reduce_compiled_function
+
+
+def _recover_frozen_globals(function: types.FunctionType, dispatcher: Any) -> None:
+    """Read the constants of compilations that recell did not see, as in a script, from numba's IR."""
+    for compilation in getattr(dispatcher, "overloads", {}).values():
+        known, signature = _frozen_globals.setdefault(function, {}), repr(compilation.signature.args)
+        if signature not in known and not compilation.objectmode:
+            known[signature] = constants = _copy_constants(function)
+            for block in getattr(compilation.type_annotation, "blocks", {}).values():
+                for load in (getattr(statement, "value", None) for statement in block.body):
+                    if isinstance(load, ir.Global | ir.FreeVar) and load.name in constants:
+                        is_data = _is_constant(load.value)
+                        constants[load.name] = copy.deepcopy(load.value) if is_data else load.value
+
+
 def _select_frozen_globals(function: Any, encoder: Encoder) -> FrozenGlobals:
     """A task needs only those that have changed since, so that a trial call does not change its identity."""
-    items = sorted(_frozen_globals.get(function, {}).items()) if function else []
+    frozen = {key: values for key, values in sorted(_frozen_globals.get(function, {}).items()) if values}
+    if encoder.context.namespace is not None or not frozen:
+        return frozen
+    present = _identify_constants(_copy_constants(function))
+    return {key: values for key, values in frozen.items() if _identify_constants(values) != present}
+
+
+def _identify_constants(constants: dict[str, Any]) -> dict[str, object]:
+    """A restored dispatcher may exist twice, around one Python function."""
     return {
-        key: values
-        for key, values in items
-        if encoder.context.namespace is not None
-        or any(
-            hash_value(value) != hash_value(copy.deepcopy(function.__globals__.get(name)))
-            for name, value in values.items()
-        )
+        key: hash_value(value) if _is_constant(value) else id(_find_source(value))
+        for key, value in constants.items()
     }
 
 
@@ -86,7 +148,10 @@ def _reduce_compiled_function(function: Any, encoder: Encoder) -> Reduction | Re
         state["uuid"] = ""
     if not state.get("frozen") and state.get("is_dynamic", True) and "typesigs" in state:
         state["typesigs"] = []  # Each call with new types compiles a signature again.
-    frozen = _select_frozen_globals(_get_python_function(state), encoder)
+    frozen = {}
+    if source := _get_python_function(state):
+        _recover_frozen_globals(source, function)
+        frozen = _select_frozen_globals(source, encoder)
     arguments = (type(function), Unaliased(state), Unaliased(frozen))
     return Reduction(restore_compiled_function, arguments, sharing=Sharing.PRESERVED)
 
@@ -95,9 +160,14 @@ def _get_python_function(state: dict[str, Any]) -> Any:
     return state.get("py_func") or state.get("pyfunc")
 
 
+def _find_source(compiled_function: Any) -> Any:
+    state = compiled_function._reduce_states()
+    return _get_python_function(state) or state["dispatcher"].py_func
+
+
 def restore_compiled_function(cls: Any, state: dict[str, Any], frozen: FrozenGlobals) -> Any:
     if frozen:
-        _frozen_globals[_get_python_function(state)] = frozen
+        _frozen_globals.setdefault(_get_python_function(state), {}).update(frozen)
     # The function's globals are loaded after it, so its declared signatures are compiled last.
     uncompiled = {"uuid": str(uuid.uuid4()), "can_compile": True, "frozen": False}
     uncompiled |= {name: [] for name in _SIGNATURE_FIELDS}
@@ -110,13 +180,16 @@ def restore_compiled_function(cls: Any, state: dict[str, Any], frozen: FrozenGlo
 
 def _compile_signatures(function: Any, visited_ids: set[int]) -> None:
     """Compile the restored functions that `function` calls, and then `function` if it is one."""
-    if id(function) in visited_ids or not type(function).__module__.startswith("numba."):
+    if id(function) in visited_ids or not _is_compiled_function(function):
         return
     visited_ids.add(id(function))
     _, state = _uncompiled_states.pop(id(function), (None, {}))
-    source: Any = _get_python_function(state) or getattr(state.get("dispatcher", function), "py_func", None)
-    for name in analyze_code(source.__code__).global_names if source else ():
+    source = _find_source(function)
+    for name in analyze_code(source.__code__).global_names:
         _compile_signatures(dict.get(source.__globals__, name), visited_ids)
+    for constants in _frozen_globals.get(source, {}).values():
+        for value in constants.values():
+            _compile_signatures(value, visited_ids)
     for signature in (item for name in _SIGNATURE_FIELDS for item in state.get(name, ())):
         (function.compile if "sigs" in state else function.add)(signature)
     if "typesigs" in state:

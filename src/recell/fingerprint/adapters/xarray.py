@@ -50,6 +50,8 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
         encoder.findings.indexes.append(value)
     if (cache := fields.pop("_cache", None)) and (accessors := _reduce_accessors(value, cache)):
         fields["_cache"] = accessors
+    if "_coord_names" in fields:  # xarray only tests membership in it.
+        fields["_coord_names"] = make_call(set, tuple(encoder.sort_items(fields["_coord_names"])))
     if fields.get("_close") and _is_in_memory(value):
         fields["_close"] = None  # It leads to the file, which a loaded dataset no longer needs.
     for name in sorted(fields.keys() & {"_attrs", "_encoding"}):

@@ -33,6 +33,7 @@ def _compile_function(
         digest = _hash_shareable_function(function)
         key = (digest, targetctx, tuple(args), repr((more, options)))
         if key in _compilations:
+            _compilations[key].metadata.pop("timers", None)  # A dispatcher refuses to record them twice.
             return _compilations[key]
         result = original(typingctx, targetctx, function, args, *more, **options)
         if digest and not result.objectmode and len(_compilations) < MAX_SHARED_COMPILATIONS:

@@ -115,7 +115,7 @@ def test_chain_of_user_functions_runs_on_one_worker(create_cluster, tmp_path):
     assert run_script(project, source)[0] == "1"
 
 
-@pytest.mark.parametrize("uses_flox", [False, True])
+@pytest.mark.parametrize("uses_flox", [False, pytest.param(True, marks=pytest.mark.optional_libraries)])
 def test_grouped_and_weighted_reductions_save_under_a_tenth_of_their_input(session, source, uses_flox):
     if uses_flox:
         pytest.importorskip("flox")

@@ -1,7 +1,12 @@
 """Notebooks that rely on Dask's in-process schedulers get the same answers."""
 
+import warnings
+
+import dask
+import dask.diagnostics
 import pytest
 
+import recell
 from tests.support.dask_workloads import IMPORTS, run_script
 
 PERSIST = """
@@ -45,6 +50,172 @@ dask.compute([(dask.delayed(append_square)(i), dask.delayed(fill_element)(output
 """
     for suffix in (1, 2):
         project.check([IMPORTS, cell, f"print(sorted(squares), output, {suffix})"])
+
+
+MUTATING_FUNCTIONS = """
+import helpers
+log, output, totals, call_count, generator = [], np.zeros(2), {}, 0, np.random.default_rng(1)
+def create_counter():
+    count = 0
+    def increment():
+        nonlocal count
+        return (count := count + 1)
+    return increment
+increment = create_counter()
+def count_call():
+    global call_count
+    return (call_count := call_count + 1)
+def set_item(container, key):
+    container[key] = 5
+    print("set", open(f"{key}.txt", "w").write("text"))
+    return key
+class Model:
+    instance_count = 0
+    def fit(self):
+        self.is_fitted = True
+        return self
+def count_instance():
+    Model.instance_count += 1
+    return 1
+model = Model()
+"""
+MUTATING_CALLS = {
+    "dask.delayed(lambda: log.append(1) or 7)()": "log",
+    "dask.delayed(log.pop)()": "log",
+    "dask.delayed(lambda pair: pair[0].append(pair[1]) or 7)((log, dask.delayed(abs)(-2)))": "log",
+    "dask.delayed(lambda _: len(log))(dask.delayed(list.append)(log, 3))": "log",
+    "da.ones(2).map_blocks(lambda block, items: items.append(4) or block, items=log, meta=output[:0])": "log",
+    "dask.bag.from_sequence([5]).map(lambda item: log.append(item) or item).sum()": "log",
+    "dask.delayed(set_item)(output, 1)": "output",
+    "dask.delayed(set_item)(container=totals, key='a')": "totals",
+    "dask.delayed(increment)()": "increment()",
+    "dask.delayed(count_call)()": "call_count",
+    "dask.delayed(count_instance)()": "Model.instance_count",
+    "dask.delayed(model).fit().is_fitted": "vars(model)",
+    "dask.delayed(lambda: generator.random())()": "generator.random()",
+    "np.random.seed(1) or dask.delayed(lambda: np.random.rand())()": "np.random.rand()",
+    "dask.delayed(helpers.record)(6)": "helpers.RECORDS",
+}
+
+
+def test_function_with_a_result_mutates_the_original_object(project):
+    project.write_file(
+        "helpers.py",
+        "import threading\nLOCK, RECORDS = threading.Lock(), []\n"
+        "def record(value):\n    with LOCK:\n        RECORDS.append(value)\n    return value",
+    )
+    calls = [f"print({call}.compute(), {state})" for call, state in MUTATING_CALLS.items()]
+    cells = [f"{IMPORTS}, dask.bag", MUTATING_FUNCTIONS, *calls]
+    project.check(cells)
+    project.check([*cells, "print(log, output, totals, helpers.RECORDS)"], executed=[len(cells) + 1])
+
+
+def test_only_the_calls_that_mutate_are_repeated(project):
+    source = """
+    rejected = []
+    @dask.delayed
+    def validate(index):
+        COUNT(f"call {index}")
+        if index == 1:
+            rejected.append(index)
+        return index
+    print(dask.delayed(sum)(list(map(validate, range(3)))).persist().compute(), rejected)
+    """
+    for expected_counts in ({"call 0": 1, "call 1": 2, "call 2": 1}, {"call 1": 2}):
+        output, counts = run_script(project, source)
+        assert (output.splitlines()[0], counts) == ("3 [1]", expected_counts)
+
+
+def test_mutation_before_an_exception_takes_effect(session):
+    log = []
+    with pytest.raises(ZeroDivisionError):
+        dask.delayed(lambda: log.append(1) or 1 / 0)().compute()
+    assert log == [1]
+
+
+def test_mutating_call_that_appended_to_a_file_is_not_repeated(session, tmp_path):
+    log = []
+
+    def append_line():
+        with open("log.txt", "a") as file:
+            log.append(file.write("line"))
+
+    with pytest.raises(recell.TaskError, match="modified a file in place"):
+        dask.delayed(append_line)().compute()
+    assert (tmp_path / "log.txt").read_text() == "line"
+
+
+def test_reading_objects_and_mutating_blocks_stay_on_workers(project):
+    source = """
+    import dask.dataframe as dd, pandas as pd, scipy.interpolate
+    xr.DataArray([1.0, 2.0], {"x": [0, 1]}).to_netcdf("mask.nc")
+    mask, table = xr.open_dataarray("mask.nc"), pd.DataFrame({"rain": [1.0, 2.0]}, index=["a", "b"])
+    spline = scipy.interpolate.interp1d([0, 9], [0, 9])
+    def scale(value):
+        return float(spline(value) * mask.load().sel(x=1) * table.loc["b", "rain"])
+    def clip_block(block):
+        block[:] = 1
+        return block
+    def add_column(rows):
+        rows["snow"] = 1
+        return rows
+    blocks = da.from_array(np.zeros(4), 2).map_blocks(clip_block, meta=np.zeros(0))
+    print(xr.apply_ufunc(scale, xr.DataArray(blocks), dask="parallelized", vectorize=True).values)
+    print(dd.from_pandas(table, 2).map_partitions(add_column).snow.sum().compute())
+    """
+    assert run_script(project, source)[0] == "[4. 4. 4. 4.]\n2"
+
+
+def test_task_warning_passes_through_the_filters_of_the_caller(session, capsys):
+    call = dask.delayed(lambda: warnings.warn("deprecated", FutureWarning, stacklevel=1))()
+    with pytest.warns(FutureWarning, match="deprecated"):
+        call.compute()
+    with warnings.catch_warnings(action="error"), pytest.raises(FutureWarning):
+        call.compute()
+    with warnings.catch_warnings(action="ignore"):
+        call.compute()
+    assert capsys.readouterr().err == ""
+
+
+def test_progress_bar_completes(session, capsys):
+    with dask.diagnostics.ProgressBar(), dask.diagnostics.Profiler() as profiler:
+        dask.delayed(abs)(-1).compute()
+    assert "100% Completed" in capsys.readouterr().out
+    assert len(profiler.results) == 1
+
+
+def test_equal_random_calls_in_separate_cells_draw_independent_samples(project):
+    definition = "draw = dask.delayed(lambda: COUNT('draw') and np.random.default_rng().random())"
+    cells = [IMPORTS, definition, *["print(draw().compute())"] * 2]
+    first = project.run(cells)
+    assert first.texts[2] != first.texts[3]
+    second = project.run([*cells[:3], f"{cells[3]}; unused = 1", cells[3]])
+    assert (second.texts[:4], second.executed, second.counts) == (first.texts, [4, 5], {"draw": 1})
+    assert second.texts[4] not in first.texts
+
+
+def test_only_unseeded_draws_are_repeated(project):
+    unseeded = [
+        "os.urandom(8)",
+        "uuid.uuid4()",
+        "secrets.token_hex()",
+        "random.Random().random()",
+        "np.random.RandomState().rand()",
+        "np.random.seed() or np.random.rand()",
+        "(random.random(), random.seed(1))",
+    ]
+    seeded = [
+        "np.random.RandomState(1).rand()",
+        "np.random.seed(1) or np.random.rand()",
+        "random.seed(1) or random.random()",
+        "random.Random(1).random()",
+        "bool(dask.utils.SerializableLock())",
+    ]
+    lines = [
+        f"dask.delayed(lambda: COUNT({draw!r}) and ({draw}))().compute()" for draw in (unseeded + seeded) * 2
+    ]
+    counts = run_script(project, "\n".join(["import os, random, secrets, uuid", *lines]))[1]
+    assert counts == dict.fromkeys(unseeded, 2) | dict.fromkeys(seeded, 1)
 
 
 @pytest.mark.parametrize("body", ["open(f'{index}.txt', 'w').write(str(options))", "return options['scale']"])

@@ -30,6 +30,7 @@ class Batch(ResultColumn):
     """`arguments` has one column per positional parameter. `trees` are uploaded before the first miss.
 
     `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
+    `withdrawn_indices` are failed calls that the submitter then made itself.
     """
 
     def __init__(
@@ -58,6 +59,7 @@ class Batch(ResultColumn):
         self.changed_observations: list[Observation] = []
         self.effects: dict[int, Effects] = {}
         self.volatile_reasons: dict[int, list[str]] = {}
+        self.withdrawn_indices: set[int] = set()
         self.retry_counts: dict[int, int] = collections.defaultdict(int)
         self._group: TaskGroup | None = None
         self._prefix = b""

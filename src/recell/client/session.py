@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from recell.client.dask.task_warnings import replay_stderr
 from recell.client.failures import describe_unread_failures
 from recell.client.lost_results import SupersededResults
 from recell.client.registration import Registration
@@ -66,8 +67,6 @@ class Session:
         self._log: TaskLog | None = None
         self.definitions: dict[str, CapturedDefinition] = {}
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
-        # The number of this cell's Dask graphs in which each function drew random numbers, by its digest.
-        self.random_graph_counts: collections.Counter[Digest] = collections.Counter()
         self._task_outputs: list[tuple[int, int, str, str]] = []
         self._install_file_resolver()
         self.resume()
@@ -141,7 +140,6 @@ class Session:
         """Collect the tasks that any thread submits in this context."""
         outer_log, self._log = self._log, TaskLog(self)
         self._random_fingerprints.clear()
-        self.random_graph_counts.clear()
         try:
             yield self._log
         finally:
@@ -176,15 +174,18 @@ class Session:
         if effects.stdout or effects.stderr:
             self._task_outputs.append((batch.sequence_number, index, effects.stdout, effects.stderr))
 
-    def print_task_output(self) -> None:
-        """Print, in submission order, what finished tasks wrote to their standard streams."""
+    def print_task_output(self, can_raise: bool = False) -> None:
+        """Print, in submission order, what finished tasks wrote to their standard streams.
+
+        If `can_raise`, a warning of a Dask task that a filter turns into an exception is raised.
+        """
         outputs = []
         with contextlib.suppress(IndexError):
             while self._task_outputs:
                 outputs.append(self._task_outputs.pop())
         for _, _, stdout, stderr in sorted(outputs):
             sys.stdout.write(stdout)
-            sys.stderr.write(stderr)
+            replay_stderr(stderr, can_raise)
 
     def close(self, should_wait: bool = False) -> None:
         """Disconnect. Unless `should_wait` is set, unfinished tasks are cancelled."""

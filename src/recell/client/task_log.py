@@ -74,7 +74,7 @@ class TaskLog:
             versions.update(batch.definition.group.environment.items())
             effects += [file for index in sorted(batch.effects) for file in batch.effects[index].files]
             task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
-            task_reasons.update(["failed"] if batch.errors else [])
+            task_reasons.update(["failed"] if batch.errors.keys() - batch.withdrawn_indices else [])
             reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
         observations.update(observe_versions(versions))
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()]
@@ -93,10 +93,10 @@ class TaskLog:
         counts = TaskCounts()
         for batch in batches:
             saved_count = len(batch.results) - batch.pending_count - len(batch.errors)
-            counts.submitted += len(batch.results)
+            counts.submitted += len(batch.results) - len(batch.withdrawn_indices)
             counts.executed += batch.executed_count
             counts.reused += max(saved_count - batch.executed_count, 0)
-            counts.failed += len(batch.errors)
+            counts.failed += len(batch.errors) - len(batch.withdrawn_indices)
             if batch.pending_count:
                 counts.running += self._session.evaluator.resolver.count_running_tasks(batch)
         return counts

@@ -78,6 +78,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     argument_reprs: list[str] = []
     stdout: str = ""
     stderr: str = ""
+    has_modified_in_place: bool = False
 
 
 class Failed(msgspec.Struct, array_like=True):

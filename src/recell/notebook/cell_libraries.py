@@ -167,9 +167,9 @@ class CellLibraries:
         if MODULE_PATH in settings or ("sys" in libraries and "path" in self._tracker.attributes):
             read_settings.add(MODULE_PATH)
         for random_state in runtime.random_states:
-            changes, is_read = random_state.capture_changes()
+            changes, read_names = random_state.capture_changes()
             settings |= changes
-            read_settings.update([random_state.setting] * is_read)
+            read_settings.update(read_names)
         for name in self._imported_modules & runtime.modules.import_digests.keys():
             read_settings.add(get_import_setting(name))
             settings[get_import_setting(name)] = runtime.modules.import_digests[name]

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from recell.client.dask.sample_counts import SampleCounts, sample_counts
 from recell.tracing.import_hooks import call_after_import
 
 
@@ -49,14 +50,17 @@ class RandomState:
             self._applied, self._is_read, self._is_overwritten = tracked
             self._initial = initial or self._encode_state()
 
-    def capture_changes(self) -> tuple[dict[str, bytes], bool]:
-        """Return the changed setting, if any, and whether the earlier state had an effect."""
+    def capture_changes(self) -> tuple[dict[str, bytes], set[str]]:
+        """Return the changed setting, if any, and its name if the earlier state had an effect."""
         self._detect_draws()
-        state = self._encode_state()
+        state, read_settings = self._encode_state(), {self.setting} if self._is_read else set()
         if self._is_overwritten or (self._applied and state != self._applied):
             self._applied = state
-            return {self.setting: state}, self._is_read
-        return {}, self._is_read
+            return {self.setting: state}, read_settings
+        return {}, read_settings
+
+    def is_seeded(self) -> bool:
+        return bool(self._applied) or self._is_overwritten
 
     def _detect_draws(self) -> None:
         if not self._is_overwritten and self._encode_state() != self._initial:
@@ -98,9 +102,13 @@ class RandomState:
         return wrapper
 
 
-def create_random_states() -> list[RandomState]:
-    return [
+def create_random_states() -> list[RandomState | SampleCounts]:
+    sample_counts.generators = generators = [
         RandomState("random", "getstate", "setstate"),
         RandomState("numpy.random", "get_state", "set_state"),
+    ]
+    return [
+        *generators,
         RandomState("dask.array.random", "get_state", "set_state"),  # Added by client.dask.integration.
+        sample_counts,
     ]

@@ -20,9 +20,13 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
+from recell.formats.module_names import get_package
+from recell.tracing.library_state.packages import is_audited
 from recell.tracing.scope import suspend_tracing
 
-_RANDOM_NAMES = re.compile(rb"random|default_rng|rvs|sample|secrets|uuid")
+_RANDOM_NAMES = re.compile(
+    rb"[Rr]andom|randn|randint|randperm|\x04rand|default_rng|rvs|(?<!re)sample|secrets|uuid"
+)
 _DASK_COLLECTION_PACKAGES = ("dask.array", "dask.bag", "dask.dataframe")
 
 
@@ -31,13 +35,16 @@ class CapturedConstant:
     """What stands for all the equal constants of a graph.
 
     `argument` arrives in a task as the value. If `is_function`, it is the callable itself, which
-    belongs in the task's function snapshot.
+    belongs in the task's function snapshot. `may_be_random` says that it has a name such as `random`, and
+    `has_native_generator` that it uses a library whose draws a task process may not observe.
     """
 
     argument: Any
     packages: frozenset[str] = frozenset()
+    is_mutable: bool = False
     is_function: bool = False
     may_be_random: bool = False
+    has_native_generator: bool = False
     digest: Digest = b""
 
 
@@ -50,6 +57,7 @@ class ConstantTable:
         # Tasks observe the files that they read, so workers hash them and this process does not.
         self._context = EncodingContext(omits_file_states=True)
         self._verified_types: set[type] = set()
+        self._unchanged_packages: set[str] = set()
         self._trees: list[ContentTree] = []
 
     def capture_graph(self, graph: Graph) -> list[SerializationError]:
@@ -90,10 +98,15 @@ class ConstantTable:
             verify_loadable(encoder)
             self._verified_types |= findings.unfamiliar_types
         payload = encoder.build_payload()
+        is_mutable = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
         if is_opaque_function(value):
-            check_library_state(packages)
-            may_be_random = bool(_RANDOM_NAMES.search(payload.frames[0]))
-            function = CapturedConstant(value, packages, is_function=True, may_be_random=may_be_random)
+            check_library_state(packages - self._unchanged_packages)
+            self._unchanged_packages |= packages
+            function = CapturedConstant(value, packages, is_mutable, is_function=True)
+            function.may_be_random = bool(_RANDOM_NAMES.search(payload.frames[0]))
+            function.has_native_generator = "numba" in packages or not all(
+                map(is_audited, map(get_package, packages))
+            )
             function.digest = encoder.compute_digest()
             return self._interned.setdefault(function.digest, function)
         tree = build_tree(payload)
@@ -101,7 +114,7 @@ class ConstantTable:
             if tree.nodes:
                 self._trees.append(tree)
             ref = RefList.from_contents([tree.content])[0]
-            self._interned[tree.content] = CapturedConstant(ref, packages)
+            self._interned[tree.content] = CapturedConstant(ref, packages, is_mutable)
         return self._interned[tree.content]
 
 

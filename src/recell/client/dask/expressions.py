@@ -57,6 +57,13 @@ def encode_literal(value: Any, constants: list[Any], depth: int = 0) -> Expressi
     return [CONSTANT, len(constants) - 1]
 
 
+def is_mutable_literal(value: Any) -> bool:
+    """Return whether the expression for `value` may build a copy of a list or a dict."""
+    if type(value) is tuple:
+        return len(value) <= MAX_LITERAL_LENGTH and any(map(is_mutable_literal, value))
+    return type(value) in (list, dict) and len(value) <= MAX_LITERAL_LENGTH
+
+
 @functools.lru_cache(maxsize=4096)
 def compile_code(code: bytes) -> Evaluator:
     """Return a function of (constants, operands) that evaluates the encoded expression `code`."""

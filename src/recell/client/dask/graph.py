@@ -33,6 +33,7 @@ class Node:
     """One application of `operation`. `key` is Dask's, and appears only in labels.
 
     `is_block` says that the value is part of an array or dataframe. `size` is its size in bytes, or 0.
+    `container` is the value of a data node whose operation would build copies of its lists and dicts.
 
     planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`.
     `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store.
@@ -48,14 +49,19 @@ class Node:
     loaded_size: int = 0
     is_exact: bool = True
     is_saved: bool = False
+    container: Any = None
 
 
 @dataclass(slots=True)
 class Graph:
-    """`nodes` is in depth-first postorder from `outputs`, which depends on no key's name."""
+    """`nodes` is in depth-first postorder from `outputs`, which depends on no key's name.
+
+    `is_threaded` says that Dask would use threads by default, as it does for every collection but a bag.
+    """
 
     nodes: list[Node]
     outputs: list[Node]
+    is_threaded: bool
 
 
 def list_read_constants(nodes: Iterable[Node]) -> list[Any]:

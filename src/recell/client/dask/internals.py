@@ -31,7 +31,15 @@ from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from recell.client.dask import costs
 from recell.client.dask.classification import create_node
 from recell.client.dask.costs import Kind
-from recell.client.dask.expressions import CALL, LIST, OPERAND, TUPLE, Expression, encode_literal
+from recell.client.dask.expressions import (
+    CALL,
+    LIST,
+    OPERAND,
+    TUPLE,
+    Expression,
+    encode_literal,
+    is_mutable_literal,
+)
 from recell.client.dask.graph import Constant, Graph, Node, Operation
 from recell.client.dask.reducers import is_local_file_system
 from recell.fingerprint.files import PortablePath
@@ -87,7 +95,9 @@ def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
             operands = tuple(map(translated.__getitem__, operand_keys))
             translated[key] = node = create_node(key, operation, operands, source.get_block_size(key))
             nodes.append(node)
-    return Graph(nodes, [translated[key] for key in keys])
+            if operation.is_data:
+                node.container = source.containers.get(key)
+    return Graph(nodes, [translated[key] for key in keys], source.is_threaded)
 
 
 def list_constants(collection: Any) -> list[Any]:
@@ -143,24 +153,32 @@ def is_finalize_key(key: DaskKey) -> bool:
     return isinstance(key, str) and key.startswith("finalize-hlgfinalizecompute")
 
 
-def _encode_task(task: Any, constants: list[Any], keys: dict[DaskKey, int]) -> Expression:
-    """Return the expression of a task or argument, adding to `constants` and to the operand `keys`."""
+def _encode_task(
+    task: Any, constants: list[Any], keys: dict[DaskKey, int], add_container: Callable[[Any], DaskKey] | None
+) -> Expression:
+    """Return the expression of a task or argument, adding to `constants` and to the operand `keys`.
+
+    With `add_container`, each list or dict becomes an operand, whose key that function returns.
+    """
     task_type = type(task)
     if task_type is Alias:
         return [OPERAND, keys.setdefault(task.target, len(keys))]
     if isinstance(task, TaskRef):
         return [OPERAND, keys.setdefault(task.key, len(keys))]
-    if not isinstance(task, GraphNode):
-        return encode_literal(task, constants)
     if not isinstance(task, Task):
-        return encode_literal(task({}), constants)
+        value = task({}) if isinstance(task, GraphNode) else task
+        if add_container and is_mutable_literal(value):
+            return [OPERAND, keys.setdefault(add_container(value), len(keys))]
+        return encode_literal(value, constants)
     function: Any = task.func
     is_local_read = type(function).__name__ == "ParquetFunctionWrapper" and is_local_file_system(function.fs)
     task_arguments = map(_make_part_portable, task.args) if is_local_read else task.args
-    arguments = [_encode_task(argument, constants, keys) for argument in task_arguments]
+    arguments = [_encode_task(argument, constants, keys, add_container) for argument in task_arguments]
     if task_type is List or task_type is Tuple:
         return [LIST if task_type is List else TUPLE, *arguments]
-    keywords = {name: _encode_task(argument, constants, keys) for name, argument in task.kwargs.items()}
+    keywords = {
+        name: _encode_task(argument, constants, keys, add_container) for name, argument in task.kwargs.items()
+    }
     return [CALL, encode_literal(task.func, constants), arguments, keywords]
 
 
@@ -201,6 +219,8 @@ class _GraphSource:
     """The definitions of a Dask graph's keys, translated on demand."""
 
     def __init__(self) -> None:
+        self.is_threaded = True
+        self.containers: dict[DaskKey, Any] = {}
         self._tasks: dict[DaskKey, Any] = {}
         self._blockwise_layers: dict[str, Blockwise] = {}
         self._blockwise_definers: dict[str, Callable[[DaskKey], Definition]] = {}
@@ -214,6 +234,7 @@ class _GraphSource:
             for operand in graph.operands:
                 self.add_graph(operand)
         elif isinstance(graph, HLGExpr):
+            self.is_threaded &= getattr(graph.low_level_optimizer, "__module__", "") != "dask.bag.core"
             self.add_graph(graph.hlg)
         elif isinstance(graph, HighLevelGraph):
             for name, layer in graph.layers.items():
@@ -269,12 +290,26 @@ class _GraphSource:
             task = DataNode(key, key)
         if isinstance(task, Task) and task.func is _execute_subgraph:
             return None, [self._expand_subgraph(*task.args)]
+        if isinstance(task, DataNode) and is_mutable_literal(task.value):
+            self.containers[key] = task.value
         return self._translate_task(task)
 
     def _translate_task(self, task: Any) -> tuple[Operation, list[DaskKey]]:
+        """An opaque function may mutate its arguments, so its lists and dicts keep their identity."""
+        operation, keys = self._create_operation(task, None)
+        if operation.profile.kind is Kind.OPAQUE and not operation.is_data:
+            return self._create_operation(task, self._add_container)
+        return operation, keys
+
+    def _add_container(self, container: Any) -> DaskKey:
+        return self._add_argument(f"recell-container-{id(container)}", container)
+
+    def _create_operation(
+        self, task: Any, add_container: Callable[[Any], DaskKey] | None
+    ) -> tuple[Operation, list[DaskKey]]:
         values: list[Any] = []
         keys: dict[DaskKey, int] = {}
-        code = msgspec.msgpack.encode(_encode_task(task, values, keys))
+        code = msgspec.msgpack.encode(_encode_task(task, values, keys, add_container))
         identity = (code, *map(id, values))
         operation = self._operations.get(identity)
         if operation is None:
@@ -319,7 +354,7 @@ class _GraphSource:
     def _create_key_builder(self, layer: Any, argument: Any, indices: Any) -> Callable[[DaskKey], DaskKey]:
         """Return a function from an output key of `layer` to the key of its `argument`."""
         if indices is None:
-            shared_key = self._add_argument((layer.output, object()), argument)
+            shared_key = self._add_argument(object(), argument)
             return lambda key: shared_key
         key_positions = {index: position for position, index in enumerate(layer.output_indices, 1)}
         positions = [

@@ -32,6 +32,9 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
     uses = [*(operand for node in steps for operand in node.operands), *outputs]
     values = _PrefetchingValues({node: results[node] for node in uses if node in results})
     for node in steps:
+        if node.container is not None:
+            values[node] = gather_futures(node.container)
+            continue
         constants = [gather_futures(constant.value) for constant in node.operation.constants]
         operands = [values[operand] for operand in node.operands]
         values[node] = compile_code(node.operation.code)(constants, operands)

@@ -4,6 +4,7 @@ import enum
 import functools
 import itertools
 import types
+import warnings
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
@@ -12,7 +13,9 @@ import msgspec
 
 from recell.client.dask.costs import get_defining_package
 from recell.client.dask.expressions import compile_code
+from recell.client.dask.mutation import forbid_mutation
 from recell.client.dask.read_windows import ReadWindow, read_window
+from recell.client.dask.task_warnings import forward_warnings
 from recell.client.failures import InputMismatchError
 from recell.fingerprint.values import hash_value
 from recell.formats.digest import Digest
@@ -36,7 +39,8 @@ class Program(msgspec.Struct, array_like=True):
     The table holds the runner's functions, then the result of each step; input `i` is at index `~i`. An
     operation is its code and the indices of its constants. A step is the position of its operation followed
     by the indices of its operands. `occurrence` only keeps equal calls of an opaque function apart
-    within a graph, and `repetition` those of a random function in successive graphs of one cell.
+    within a graph, and `repetition` those of a random function in successive graphs. The last step must not
+    mutate the `watched_values`, nor the global generators if `watches_generators`.
     """
 
     operations: list[tuple[bytes, tuple[int, ...]]]
@@ -46,6 +50,8 @@ class Program(msgspec.Struct, array_like=True):
     read_windows: dict[int, ReadWindow]
     occurrence: int = 0
     repetition: int = 0
+    watched_values: list[int] = []
+    watches_generators: bool = False
 
 
 @dataclass(frozen=True)
@@ -79,14 +85,15 @@ class ProgramRunner:
         for index, recipe in (recipes or {}).items():
             inputs[index] = _recompute_block(recipe, inputs[index])
         program = _decode_program(code)
-        outputs = _run_program(program, self.functions, inputs)
+        with forward_warnings():
+            outputs = _run_program(program, self.functions, inputs)
         if program.mode is ResultMode.PARTS:
             from recell.client.task import put_many
 
             return put_many(outputs)
         if program.mode is ResultMode.DIGEST:
             return BlockDigest(hash_value(outputs[0]))
-        return _DrainedIterator(list(outputs[0])) if _is_lazy_iterator(outputs[0]) else outputs[0]
+        return _drain_iterator(outputs[0])
 
 
 _decode_program = msgspec.msgpack.Decoder(Program).decode
@@ -106,6 +113,10 @@ def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[An
         arguments = [values[operand] for operand in operands]
         if window := program.read_windows.get(index):
             values[index] = read_window(functools.partial(evaluate, constants), arguments, window)
+        elif (program.watched_values or program.watches_generators) and index == program.outputs[0]:
+            objects = [values[watched] for watched in program.watched_values]
+            with forbid_mutation(objects, program.watches_generators):
+                values[index] = _drain_iterator(evaluate(constants, arguments))
         else:
             values[index] = evaluate(constants, arguments)
         for operand in operands:
@@ -117,7 +128,7 @@ def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[An
 def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
     """Return the block that `recipe` computes. Its reads are not inputs, because its digest is one."""
     code, inputs = recipe
-    with ignore_reads():
+    with ignore_reads(), warnings.catch_warnings(action="ignore"):
         (block,) = _run_program(_decode_program(code), (), inputs)
         if hash_value(block) != expected.digest:
             raise InputMismatchError(
@@ -127,8 +138,9 @@ def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
     return block
 
 
-def _is_lazy_iterator(value: object) -> bool:
-    """Return whether `value` is an unserializable iterator of the kind that bag partitions can be."""
-    return isinstance(value, _LAZY_ITERATOR_TYPES) or (
+def _drain_iterator(value: Any) -> Any:
+    """Return `value`, or a replacement if it is an unserializable iterator, as a bag partition can be."""
+    is_lazy = isinstance(value, _LAZY_ITERATOR_TYPES) or (
         isinstance(value, Iterator) and get_defining_package(type(value)) in ("cytoolz", "dask")
     )
+    return _DrainedIterator(list(value)) if is_lazy else value

@@ -13,6 +13,8 @@ from recell.client.dask.costs import Kind
 from recell.client.dask.graph import Constant, Graph, Node, Operation, collect_unsaved_nodes
 from recell.client.dask.program import Program, ResultMode
 from recell.client.dask.read_windows import find_read_windows
+from recell.client.dask.sample_counts import sample_counts
+from recell.formats.digest import Digest, hash_parts
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -53,20 +55,21 @@ class Part(NamedTuple):
 Source: TypeAlias = CapturedConstant | Stage | Part
 
 
-def identify_functions(functions: Iterable[CapturedConstant]) -> bytes:
-    return b"".join(function.digest for function in functions)
+def identify_functions(functions: Iterable[CapturedConstant]) -> Digest:
+    return hash_parts(*[function.digest for function in functions])
 
 
 class StageBuilder:
-    """`stages` lists the stages built so far, each after its inputs."""
+    """`stages` lists the stages built so far, each after its inputs. `sources` has their nodes.
 
-    def __init__(
-        self, constants: dict[Constant, CapturedConstant], random_graph_counts: Counter[bytes]
-    ) -> None:
-        self._random_graph_counts = random_graph_counts
+    If `forbids_mutation`, an opaque call fails when it mutates an object that the graph embeds.
+    """
+
+    def __init__(self, constants: dict[Constant, CapturedConstant], forbids_mutation: bool) -> None:
+        self._forbids_mutation = forbids_mutation
         self.stages: list[Stage] = []
         self._constants = constants
-        self._sources: dict[Node, Source] = {}
+        self.sources: dict[Node, Source] = {}
         self._pure_stages: dict[tuple[Any, ...], Stage] = {}
         self._occurrences: Counter[tuple[Any, ...]] = Counter()
 
@@ -77,11 +80,11 @@ class StageBuilder:
                 self.get_source(node)
             if slices := splits.get(node):
                 stage = self._build_pure_stage(slices, ResultMode.PARTS)
-                self._sources.update({part: Part(stage, position) for position, part in enumerate(slices)})
+                self.sources.update({part: Part(stage, position) for position, part in enumerate(slices)})
 
     def get_source(self, node: Node) -> Source:
         """Return where the value of `node` is stored, adding a stage for it if there is none."""
-        source = self._sources.get(node)
+        source = self.sources.get(node)
         if source is None:
             if node.kind is Kind.PERSISTED:
                 source = self._constants[node.operation.constants[0]]
@@ -89,7 +92,7 @@ class StageBuilder:
                 source = self._build_opaque_stage(node)
             else:
                 source = self._build_pure_stage([node], ResultMode.VALUE)
-            self._sources[node] = source
+            self.sources[node] = source
         return source
 
     def _build_pure_stage(self, outputs: Sequence[Node], mode: ResultMode) -> Stage:
@@ -112,10 +115,12 @@ class StageBuilder:
         # Dask runs every key, so equal calls must not share one random sample. Inputs from different stages
         # can turn out equal too, but numbering all calls would tie each identity to its block's position.
         may_be_random = any(function.may_be_random for function in functions)
+        if may_be_random and self._forbids_mutation:
+            program.watches_generators = sample_counts.has_seeded_generator()
         identity = (msgspec.msgpack.encode(program), functions, () if may_be_random else inputs)
         program.occurrence = self._occurrences[identity]
         self._occurrences[identity] += 1
-        program.repetition = self._random_graph_counts[identify_functions(functions)]
+        program.repetition = sample_counts.get_count(identify_functions(functions))
         self.stages.append(Stage(node, msgspec.msgpack.encode(program), program.mode, 1, functions, inputs))
         return self.stages[-1]
 
@@ -137,7 +142,7 @@ class StageBuilder:
         # An opaque function may mutate an argument, so equal inputs do not become one object.
         table = _InputTable(functions, should_merge=outputs[0].kind is not Kind.OPAQUE)
         indices = {
-            node: table.add_source(operand_sources.get(node) or self._sources[node]) for node in boundary
+            node: table.add_source(operand_sources.get(node) or self.sources[node]) for node in boundary
         }
         indices.update(zip(nodes, range(len(functions), len(functions) + len(nodes)), strict=True))
         encodings: dict[tuple[bytes, tuple[int, ...]], int] = {}
@@ -151,6 +156,12 @@ class StageBuilder:
         steps = [[positions[node.operation], *map(get_index, node.operands)] for node in nodes]
         windows = {indices[read]: window for read, window in find_read_windows(nodes, outputs).items()}
         program = Program(list(encodings), steps, list(map(get_index, outputs)), mode, windows)
+        if self._forbids_mutation and outputs[0].kind is Kind.OPAQUE:
+            for node, step in zip(nodes, steps, strict=True):
+                if not (node.operation.is_data and node.is_block):  # A block belongs to its collection.
+                    pairs = zip(constants[node.operation], program.operations[step[0]][1], strict=True)
+                    program.watched_values += [index for item, index in pairs if item.is_mutable]
+                    program.watched_values += [indices[node]] * (node.container is not None)
         return program, functions, tuple(table.inputs)
 
 

@@ -1,8 +1,10 @@
 """Submits the stages of a graph as batches of ordinary tasks."""
 
+import contextlib
 import importlib
 from collections import defaultdict
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, cast
 
 from dask.utils import key_split
 
@@ -10,88 +12,129 @@ from recell.client.batch import Batch
 from recell.client.capture import Unhashed
 from recell.client.dask.constants import CapturedConstant, ConstantTable
 from recell.client.dask.costs import Kind
-from recell.client.dask.futures import Future
+from recell.client.dask.futures import has_failed
 from recell.client.dask.graph import Graph, Node
 from recell.client.dask.local_blocks import replace_cheap_blocks
+from recell.client.dask.local_semantics import has_client
+from recell.client.dask.mutation import MutationError
 from recell.client.dask.planning import plan_graph, propagate_local_nodes
 from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
+from recell.client.dask.progress import report_progress
+from recell.client.dask.sample_counts import sample_counts
 from recell.client.dask.stages import Part, Source, Stage, StageBuilder, identify_functions
 from recell.client.dask.writes import distribute_writes, find_independent_writes
+from recell.client.failures import DeferredFailure, TaskError
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.client.task import Task
+from recell.fingerprint.values import deserialize
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import SerializationError
 
 
-def report_local_fallback(reason: object) -> None:
-    get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {reason}")
-
-
-def _is_task_step(node: Node) -> bool:
-    return Kind.LITERAL < node.kind < Kind.LOCAL
-
-
 class Submission:
-    """The running tasks of `graph`. `results` has a Ref for each node that the client needs from a task."""
+    """Plans `graph` and runs its tasks."""
+
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
+        self._constants = ConstantTable()
+        self._builder = StageBuilder(self._constants.captured, graph.is_threaded and not has_client())
+        self._refs: dict[Source, Ref] = {}
+
+    def run_tasks(self, should_wait: bool) -> dict[Node, Ref]:
+        """Return a Ref for each node that the client needs from a task.
+
+        If `should_wait`, the Refs are saved, and the nodes that turned out to need this process are LOCAL.
+        """
+        try:
+            results = self._plan_tasks()
+            if should_wait:
+                report_progress([self._refs[stage] for stage in self._builder.stages])
+                while _wait_for_failure(results.values()) and self._withdraw_failed_nodes():
+                    results = self._submit_nodes(self._list_local_operands())
+                RefList(results.values()).get_contents()
+        except BaseException:
+            RefList(self._refs.values()).cancel()
+            raise
+        self._count_samples(has_finished=should_wait)
+        if should_wait:
+            get_session().print_task_output(can_raise=True)
+        return results
 
     @pause_cyclic_gc()
-    def __init__(self, graph: Graph) -> None:
+    def _plan_tasks(self) -> dict[Node, Ref]:
+        graph = self._graph
         writes = find_independent_writes(graph)
         distribute_writes(graph, writes or [])
         propagate_local_nodes(graph)
-        constants = ConstantTable()
-        if errors := constants.capture_graph(graph):
-            report_local_fallback(errors[0])
+        if errors := self._constants.capture_graph(graph):
+            _report_local_fallback(errors[0])
             propagate_local_nodes(graph)
-        builder = StageBuilder(constants.captured, get_session().random_graph_counts)
-        builder.add_saved_nodes(graph, plan_graph(graph))
-        operands = [operand for node in graph.nodes if node.kind is Kind.LOCAL for operand in node.operands]
-        needed = list(filter(_is_task_step, operands))
+        self._builder.add_saved_nodes(graph, plan_graph(graph))
+        needed = self._list_local_operands()
         if writes is not None:
             needed = replace_cheap_blocks(needed, is_streamed=bool(writes))
-        sources = {
-            node: builder.get_source(node) for node in (*needed, *filter(_is_task_step, graph.outputs))
-        }
-        self._stages = builder.stages
-        self._refs: dict[Source, Ref] = {}
-        try:
-            self._submit_stages()
-        except BaseException:
-            self.cancel_tasks()
-            raise
-        self.results: dict[Node, Ref] = {node: self._get_argument(source) for node, source in sources.items()}
+        return self._submit_nodes(needed)
 
-    def cancel_tasks(self) -> None:
-        RefList(self._refs.values()).cancel()
+    def _list_local_operands(self) -> list[Node]:
+        local_nodes = (node for node in self._graph.nodes if node.kind is Kind.LOCAL)
+        return [operand for node in local_nodes for operand in node.operands if _is_task_step(operand)]
 
-    def record_random_functions(self, has_finished: bool) -> None:
-        """Make this cell's later graphs draw new samples. Unfinished tasks are judged by their code."""
+    def _submit_nodes(self, needed: list[Node]) -> dict[Node, Ref]:
+        """Return the Refs of the `needed` nodes and of the outputs that tasks compute."""
+        nodes = (*needed, *filter(_is_task_step, self._graph.outputs))
+        sources = {node: self._builder.get_source(node) for node in nodes}
+        self._submit_stages()
+        return {node: self._get_argument(source) for node, source in sources.items()}
+
+    def _withdraw_failed_nodes(self) -> bool:
+        """Make LOCAL the nodes whose tasks mutated a copy or could not transfer a value, if there are any.
+
+        Waits for every task, and raises any other failure. Tasks that succeeded do not run again.
+        """
+        reasons: dict[BaseException, Exception | None] = {}
+        withdrawn: set[Source] = set()
+        for source, ref in self._refs.items():
+            if not _wait_for_failure([ref]):
+                continue
+            error = ref.column.errors[ref.index]
+            if error not in reasons:
+                reasons[error] = _find_fallback_reason(error)
+            if reasons[error] is None:
+                ref.result()
+            withdrawn.add(source)
+            if isinstance(ref.column, Batch):
+                ref.column.withdrawn_indices.add(ref.index)
+        sources = self._builder.sources.items()
+        nodes = [node for node, source in sources if source in withdrawn and node.kind is not Kind.LOCAL]
+        for node in nodes:
+            node.kind = Kind.LOCAL
+        if nodes:
+            _report_local_fallback(reasons.popitem()[1])
+            propagate_local_nodes(self._graph)
+        return bool(nodes)
+
+    def _count_samples(self, has_finished: bool) -> None:
+        """Make later graphs draw new samples. Where draws cannot be observed, the code's names decide."""
         session = get_session()
 
         def is_random(stage: Stage) -> bool:
-            if not has_finished:
-                return any(function.may_be_random for function in stage.functions)
             ref = self._refs[stage]
-            return isinstance(ref.column, Batch) and session.is_random_task(
-                ref.column.fingerprints[ref.index]
-            )
+            return any(
+                function.may_be_random and (function.has_native_generator or not has_finished)
+                for function in stage.functions
+            ) or (has_finished and session.is_random_task(cast(Batch, ref.column).fingerprints[ref.index]))
 
-        stages = [stage for stage in self._stages if stage.root.kind is Kind.OPAQUE and is_random(stage)]
-        session.random_graph_counts.update({identify_functions(stage.functions) for stage in stages})
-
-    def list_opaque_calls(self) -> dict[Node, Ref]:
-        return {stage.root: self._refs[stage] for stage in self._stages if stage.root.kind is Kind.OPAQUE}
-
-    def find_unserializable_nodes(self) -> list[Node]:
-        """Wait for every task. Return the nodes with a result or an input that cannot be transferred."""
-        errors = {stage.root: Future(self._refs[stage]).exception() for stage in self._stages}
-        return [node for node, error in errors.items() if isinstance(error, SerializationError)]
+        calls = (stage for stage in self._builder.stages if stage.root.kind is Kind.OPAQUE)
+        sample_counts.increment_counts(
+            map(identify_functions, {call.functions for call in calls if is_random(call)})
+        )
 
     def _submit_stages(self) -> None:
         batches: defaultdict[tuple[Any, ...], list[Stage]] = defaultdict(list)
-        for stage in sorted(self._stages, key=lambda stage: stage.depth):
-            batches[stage.depth, stage.functions, stage.packages].append(stage)
+        for stage in sorted(self._builder.stages, key=lambda stage: stage.depth):
+            if stage not in self._refs:
+                batches[stage.depth, stage.functions, stage.packages].append(stage)
         for (_, functions, packages), stages in batches.items():
             runner = ProgramRunner(
                 tuple(function.argument for function in functions),
@@ -122,3 +165,32 @@ class Submission:
             if isinstance(source, Stage) and source.mode is ResultMode.DIGEST
         }
         return recipes or None
+
+
+def _is_task_step(node: Node) -> bool:
+    return Kind.LITERAL < node.kind < Kind.LOCAL
+
+
+def _report_local_fallback(reason: object) -> None:
+    get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {reason}")
+
+
+def _wait_for_failure(refs: Iterable[Ref]) -> bool:
+    """Wait for `refs` in order. Return True at the first that fails."""
+    return any(RefList([ref]).wait() and has_failed(ref) for ref in refs)
+
+
+def _find_fallback_reason(error: BaseException) -> Exception | None:
+    """Return the exception of the task that failed with `error`, if this process would not raise it."""
+    if isinstance(error, DeferredFailure) and error.failure.exception:
+        with contextlib.suppress(SerializationError):
+            exception = deserialize(get_session().store.get([error.failure.exception])[0])
+            if isinstance(exception, MutationError | SerializationError):
+                error.is_read = True
+                if error.failure.has_modified_in_place:
+                    raise TaskError(
+                        f"{error.task_name} must run in this process, but has modified a file in place: "
+                        f'{exception}. Compute the graph with scheduler="threads"'
+                    )
+                return exception
+    return None

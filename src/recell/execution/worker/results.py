@@ -125,7 +125,12 @@ class ResultWriter:
         if details.missing_digests:
             return MissingInput(task_id, details.missing_digests)
         if details.failure is not None:
-            failure = msgspec.structs.replace(details.failure, stdout=details.stdout, stderr=details.stderr)
+            failure = msgspec.structs.replace(
+                details.failure,
+                stdout=details.stdout,
+                stderr=details.stderr,
+                has_modified_in_place=has_modified_in_place,
+            )
             return TaskFailure(task_id, failure, can_retry=not has_modified_in_place)
         trace = resolve_trace(details.log, group.view, self._digests, _get_outputs(record))
         try:

@@ -4,6 +4,7 @@ A library keeps the answer to `try: import bottleneck`, so all later work that u
 that answer, although only the first asks. The hooks that report here stay active between observations.
 """
 
+import collections
 import functools
 import sys
 from collections.abc import Container, Iterable, Iterator
@@ -63,6 +64,7 @@ def add_module(name: str, is_package_executing: bool) -> None:
     """Record that the module `name` starts to execute."""
     if not is_package_executing and name.count(".") == 1 and get_package(name) in _MODULAR_PACKAGES:
         _separate_subpackages.add(name)
+        _get_unit.cache_clear()
     _usages.clear()
 
 
@@ -90,28 +92,37 @@ def take_imports() -> list[tuple[str, str]]:
 
     The importer is "" for compiled code that user code called.
     """
-    imports, is_user_code = [], functools.cache(is_user_module)
+    entries_by_importer = collections.defaultdict(list)
     while pending_imports:
         importer, name, is_kept = pending_imports.pop()
-        if not isinstance(importer, str) or not isinstance(name, str):
-            continue
+        if isinstance(importer, str) and isinstance(name, str):
+            entries_by_importer[importer].append((name, is_kept))
+    imports = []
+    for importer, entries in entries_by_importer.items():
         package = get_package(importer)
         if package == "recell":
-            imports += [] if is_kept else [(importer, name)]
+            imports += [(importer, name) for name, is_kept in entries if not is_kept]
         elif package in sys.stdlib_module_names or importer in _INCIDENTAL_IMPORTERS:
             continue
-        elif package not in _MODULAR_PACKAGES and is_user_code(importer):
-            imports.append(("" if is_kept is False else importer, name))
-        elif _is_ignored(package, get_package(name)) or _get_unit(name) == (unit := _get_unit(importer)):
+        elif package not in _MODULAR_PACKAGES and is_user_module(importer):
+            imports += [("" if is_kept is False else importer, name) for name, is_kept in entries]
+        else:
+            imports += [(importer, name) for name in _add_library_imports(importer, entries)]
+    return imports
+
+
+def _add_library_imports(importer: str, entries: list[tuple[str, bool | None]]) -> list[str]:
+    """Record the imports that the library module `importer` may keep, and return the other modules."""
+    package, unit, names = get_package(importer), _get_unit(importer), []
+    for name, is_kept in entries:
+        if name in VERSIONLESS_PACKAGES or _get_unit(name) == unit or _is_ignored(package, get_package(name)):
             continue
-        elif (
-            package in _MODULAR_PACKAGES if is_kept is None else not is_kept or importer == get_package(name)
-        ):
-            imports.append((importer, name))
+        if package in _MODULAR_PACKAGES if is_kept is None else not is_kept or importer == get_package(name):
+            names.append(name)
         elif name not in _imports_by_unit.setdefault(unit, set()):
             _imports_by_unit[unit].add(name)
             _usages.clear()
-    return imports
+    return names
 
 
 def find_usage(module_names: frozenset[str]) -> Usage:
@@ -144,10 +155,11 @@ def _compute_usage(module_names: frozenset[str]) -> Usage:
     subjects: set[Subject] = set()
     names, visited = set(module_names), set[str]()
     while True:
-        environment = get_environment(names)
-        packages = {*map(get_package, names)} - VERSIONLESS_PACKAGES
+        named_units = set(map(_get_unit, names))
+        packages = {*map(get_package, named_units)} - VERSIONLESS_PACKAGES
+        environment = get_environment(packages)
         required = {package for name in environment for package in get_packages(name)} & sys.modules.keys()
-        units = {*packages, *required, *map(_get_unit, names)} - VERSIONLESS_PACKAGES - visited
+        units = {*packages, *required, *named_units} - VERSIONLESS_PACKAGES - visited
         if not units:
             break
         visited |= units
@@ -165,6 +177,7 @@ def _compute_usage(module_names: frozenset[str]) -> Usage:
     )
 
 
+@functools.cache
 def _get_unit(module_name: str) -> str:
     parts = module_name.split(".", 2)
     return subpackage if (subpackage := ".".join(parts[:2])) in _separate_subpackages else parts[0]

@@ -1,7 +1,4 @@
-"""Keeping Python's cyclic garbage collector out of code that allocates many long-lived objects.
-
-It takes a sixth of the time of importing the scientific libraries (journal/edit-latency.md).
-"""
+"""Keeping Python's cyclic garbage collector away from long-lived objects (journal/kernel-overhead.md)."""
 
 import contextlib
 import gc
@@ -9,13 +6,17 @@ from collections.abc import Iterator
 
 MIN_PROMOTED_OBJECT_COUNT = 10_000
 
+_has_frozen_objects = False
+
 
 @contextlib.contextmanager
-def pause_cyclic_gc() -> Iterator[None]:
-    """Disable the collector. If many new objects survive, move them to the oldest generation unscanned.
+def pause_cyclic_gc(freezes_objects: bool = False) -> Iterator[None]:
+    """Disable the collector. If many new objects survive, move them to the oldest generation.
 
     They stay collectable, and the collector's thresholds are not changed for user code.
+    If `freezes_objects`, no later collection scans or frees them, or any other object that exists by then.
     """
+    global _has_frozen_objects
     if not gc.isenabled():
         yield
         return
@@ -23,7 +24,16 @@ def pause_cyclic_gc() -> Iterator[None]:
     try:
         yield
     finally:
-        if gc.get_count()[0] >= MIN_PROMOTED_OBJECT_COUNT:
-            gc.freeze()
-            gc.unfreeze()
-        gc.enable()
+        try:
+            if gc.get_count()[0] < MIN_PROMOTED_OBJECT_COUNT:
+                pass
+            elif freezes_objects:
+                _has_frozen_objects = True
+                gc.freeze()
+            elif _has_frozen_objects:
+                gc.collect(1)
+            else:  # This promotes the objects without a scan.
+                gc.freeze()
+                gc.unfreeze()
+        finally:
+            gc.enable()

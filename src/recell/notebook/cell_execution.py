@@ -2,6 +2,7 @@
 
 import ast
 import os
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
 from recell.formats.module_names import get_package
@@ -73,8 +74,9 @@ class CellExecution:
         take_imports()
         runtime.shell.namespace.set_listener(self.tracker)
 
-    def prepare_statement(self, statement: ast.stmt) -> None:
+    def prepare_statement(self, statement: ast.stmt) -> AbstractContextManager[None]:
         self._setup.prepare_statement(statement)
+        return self._runtime.freezer.prepare_statement(statement)
 
     def handle_statement(self, statement: ast.stmt) -> None:
         self._runtime.modules.record_initial_data()

@@ -21,6 +21,7 @@ from recell.notebook.external_variables import (
     get_open_figures,
     set_open_figures,
 )
+from recell.notebook.frozen_libraries import LibraryFreezer
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.lazy_arrays import LazyArrayMonitor, fill_cache
 from recell.notebook.library_options import LibraryOptions
@@ -39,11 +40,11 @@ from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.value_description import hash_live_values
 from recell.tracing.environment_variables import is_session_variable
+from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.library_caches import LibraryCaches
 from recell.tracing.scope import is_recording, suspend_tracing
 
-_AUDITED_EVENTS = frozenset({"exec", "pickle.find_class", "sys._getframe", "os.putenv", "os.unsetenv"})
 _ENVIRON_MODULES = frozenset({__name__, "os"})
 # These modules execute code only in namespaces of their own.
 _CODE_GENERATORS = frozenset({"importlib._bootstrap", "_frozen_importlib", "collections", "dataclasses"})
@@ -74,6 +75,7 @@ class Runtime:
         self._store = store
         self.imports = DeferredImports()
         self.variables = self._create_variables()
+        self.freezer = LibraryFreezer(self.variables.collect_namespace_values)
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
         self.random_states = create_random_states()
@@ -250,22 +252,24 @@ class Runtime:
             self.on_assignment(name)
 
     def _install_hooks(self) -> None:
-        namespace, audited_events = self.shell.namespace, _AUDITED_EVENTS
+        namespace = self.shell.namespace
 
-        def handle_event(event: str, arguments: tuple[Any, ...]) -> None:
-            if event not in audited_events or type(tracker := namespace.listener) is not AccessTracker:
-                return
-            if event == "sys._getframe":
-                tracker.resume_observing()
-            elif event == "pickle.find_class":
-                self.modules.record_dynamic_import(arguments[0])
-            elif event != "exec":
-                if not is_library_import():
-                    self._handle_assignment(arguments[0].decode(errors="replace"))
-            elif isinstance(arguments[0], CodeType):
-                caller = str(dict.get(sys._getframe(1).f_globals, "__name__"))
+        def handle_frame_access(frame: object = None) -> None:
+            namespace.listener.resume_observing()
+
+        def handle_unpickling(module_name: str, name: str) -> None:
+            if type(namespace.listener) is AccessTracker:
+                self.modules.record_dynamic_import(module_name)
+
+        def handle_assignment(name: bytes, value: bytes = b"") -> None:
+            if type(namespace.listener) is AccessTracker and not is_library_import():
+                self._handle_assignment(name.decode(errors="replace"))
+
+        def handle_code(code: object) -> None:
+            if type(tracker := namespace.listener) is AccessTracker and isinstance(code, CodeType):
+                caller = str(dict.get(sys._getframe(2).f_globals, "__name__"))
                 if caller not in _CODE_GENERATORS and not is_library_import():
-                    tracker.handle_code(arguments[0], has_separate_locals=not caller.startswith("IPython."))
+                    tracker.handle_code(code, has_separate_locals=not caller.startswith("IPython."))
                     self.prepare_modules(tracker.imports | find_accessor_modules(tracker.attributes))
 
         def prepare_fork() -> None:
@@ -276,7 +280,11 @@ class Runtime:
                 if caller == "multiprocessing.popen_fork":
                     namespace.listener.load_functions()
 
-        sys.addaudithook(handle_event)
+        set_audit_handler("sys._getframe", handle_frame_access)
+        set_audit_handler("pickle.find_class", handle_unpickling)
+        set_audit_handler("os.putenv", handle_assignment)
+        set_audit_handler("os.unsetenv", handle_assignment)
+        set_audit_handler("exec", handle_code)
         os.register_at_fork(
             before=prepare_fork, after_in_child=lambda: namespace.set_listener(self.shell.passive_listener)
         )

@@ -22,39 +22,16 @@ from recell.tracing.scope import add_note, mark_volatile, suspend_tracing
 _SINGLE_LINE = re.compile(r"\s*(\w+).*\s*")
 # Magics that act on the front end, the installation or the shell's history.
 _SESSION_MAGICS = {
-    *(
-        "conda",
-        "connect_info",
-        "debug",
-        "edit",
-        "hist",
-        "history",
-        "load",
-        "mamba",
-        "micromamba",
-        "pdb",
-        "pdef",
-    ),
-    *(
-        "pdoc",
-        "pfile",
-        "pinfo",
-        "pinfo2",
-        "pip",
-        "psearch",
-        "psource",
-        "pycat",
-        "recall",
-        "rerun",
-        "tb",
-        "uv",
-    ),
+    *("connect_info", "debug", "edit", "load", "pdb", "pycat", "tb"),
+    *("pdef", "pdoc", "pfile", "pinfo", "pinfo2", "psearch", "psource"),
+    *("conda", "mamba", "micromamba", "pip", "uv"),
+    *("hist", "history", "recall", "rerun"),
 }
 
 
 class StatementObserver(Protocol):
-    def prepare_statement(self, statement: ast.stmt) -> None:
-        """Is called before a top-level `statement` executes."""
+    def prepare_statement(self, statement: ast.stmt) -> contextlib.AbstractContextManager[None]:
+        """Is called before a top-level `statement` executes, which it does in the returned context."""
 
     def handle_statement(self, statement: ast.stmt) -> None:
         """Is called after a top-level `statement` succeeded."""
@@ -186,10 +163,12 @@ class TrackedShell(InteractiveShell):
     async def run_code(self, *arguments: Any, **options: Any) -> Any:
         statements, self._magic_statements = self._statements[-1:], []
         del self._statements[-1:]
+        context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         if self._observer is not None and statements:
             with self._hide_accesses():
-                self._observer.prepare_statement(statements[0])
-        has_failed = await super().run_code(*arguments, **options)  # type: ignore[no-untyped-call]
+                context = self._observer.prepare_statement(statements[0])
+        with context:
+            has_failed = await super().run_code(*arguments, **options)  # type: ignore[no-untyped-call]
         statements, self._magic_statements = self._magic_statements + statements, []
         if self._observer is not None and not has_failed:
             with self._hide_accesses():

@@ -3,11 +3,11 @@
 import os
 import sys
 from collections.abc import Iterable
-from types import FrameType
 from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.library_state.packages import is_audited
 from recell.tracing.library_state.watch import LibraryWatch
@@ -48,13 +48,7 @@ class LibraryCaches:
         self._miss_counts: dict[str, int] = {}
         self._packages_by_path: dict[str, set[str]] = {}
         self._observations_by_package: dict[str, set[Observation]] = {}
-        record_open = self._record_open
-
-        def handle_event(event: str, arguments: tuple[Any, ...]) -> None:
-            if event == "open" and not isinstance(arguments[0], int) and is_recording():
-                record_open(arguments[0], sys._getframe().f_back)
-
-        sys.addaudithook(handle_event)
+        set_audit_handler("open", self._record_open)
 
     def inherit_observations(
         self, packages: frozenset[str], observations: Iterable[Observation], view: View
@@ -86,10 +80,13 @@ class LibraryCaches:
         previous_count, self._miss_counts[package] = self._miss_counts.get(package, 0), miss_count
         return miss_count != previous_count and not is_audited(package)
 
-    def _record_open(self, path: Any, frame: FrameType | None) -> None:
+    def _record_open(self, path: Any, *options: object) -> None:
+        if isinstance(path, int) or not is_recording():
+            return
         if (path := os.path.normpath(make_absolute(path))).endswith(".dist-info/entry_points.txt"):
             return  # A search for plugins opens hundreds of these, and is observed as a whole.
         packages = self._packages_by_path.setdefault(path, set())
+        frame = sys._getframe(1).f_back
         while frame and is_library_code(frame.f_code):
             package = get_package(frame.f_globals.get("__name__"))
             if package not in _NON_CACHING_PACKAGES:

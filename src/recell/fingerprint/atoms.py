@@ -1,6 +1,7 @@
 """Pickle opcodes for atoms: None, bool, int, float, str and bytes."""
 
 import itertools
+import math
 import pickle
 import struct
 import sys
@@ -69,7 +70,8 @@ ATOM_ENCODERS: dict[type, Callable[[Any], bytes]] = {
     bytes: encode_bytes,
 }
 CONTAINER_TYPES = frozenset({tuple, list, dict})
-_UNSIZED_TYPES = frozenset({type(None), bool, int, float})
+UNSIZED_TYPES = frozenset({type(None), bool, int, float})
+_UNCHECKED_TYPES = UNSIZED_TYPES - {float}
 _FLAT_TYPES = frozenset({*ATOM_ENCODERS, tuple})
 _PLAIN_TYPES = _FLAT_TYPES | CONTAINER_TYPES
 
@@ -83,32 +85,31 @@ def find_plain_containers(
     It is examined level by level, so that there is no call per item.
     """
     containers: dict[int, object] = {}
-    for _ in range(_MAX_PLAIN_DEPTH):
+    levels = [(items, 1)]
+    while levels:
+        items, depth = levels.pop()
         item_types = set(map(type, items))
-        if not item_types <= allowed_types:
+        if depth > _MAX_PLAIN_DEPTH or not item_types <= allowed_types:
             return None
-        if float in item_types and any(constant in items for _, constant in _list_nan_constants()):
-            return None
-        if item_types <= _UNSIZED_TYPES:
-            return None if id(sys.path) in containers else containers
-        children: list[Any] = []
-        for item_type in item_types - _UNSIZED_TYPES:
+        for item_type in item_types - _UNCHECKED_TYPES:
             group: Any = (
                 items if len(item_types) == 1 else [item for item in items if type(item) is item_type]
             )
-            if item_type in (list, dict):
+            if item_type is float:
+                if math.isnan(sum(group)) and any(constant in group for _, constant in _list_nan_constants()):
+                    return None
+            elif item_type in (list, dict):
                 expected_count = len(containers) + len(group)
                 containers.update(zip(iterate_ids(group), group, strict=True))
                 if len(containers) != expected_count:
                     return None
             elif max(map(len, group)) > MAX_REPEATED_SIZE:
                 return None
-            if item_type not in (str, bytes):
-                children += itertools.chain.from_iterable(group)
+            if item_type in CONTAINER_TYPES:
+                levels.append((list(itertools.chain.from_iterable(group)), depth + 1))
             if item_type is dict:
-                children += itertools.chain.from_iterable(map(dict.values, group))
-        items = children
-    return None
+                levels.append((list(itertools.chain.from_iterable(map(dict.values, group))), depth + 1))
+    return None if containers and id(sys.path) in containers else containers
 
 
 def is_flat(items: Collection[Any]) -> bool:

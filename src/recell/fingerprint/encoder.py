@@ -5,25 +5,18 @@ Unlike pickle's, its output depends only on the value and on sharing among mutab
 
 import collections
 import copy
-import functools
 import pickle
-import sys
 from collections.abc import Callable, Collection, Iterable
-from typing import Any, ClassVar
+from typing import Any
 
 from recell.fingerprint.atoms import (
     ATOM_ENCODERS,
-    CONSTANT_OPCODES,
     CONTAINER_TYPES,
-    HEADER,
-    MAX_REPEATED_SIZE,
-    encode_bytearray,
     encode_flat_container,
-    encode_string,
     find_plain_containers,
-    is_flat,
 )
-from recell.fingerprint.context import EncodingContext, Findings
+from recell.fingerprint.context import EncodingContext
+from recell.fingerprint.pickle_writer import PickleWriter, encode_memo_lookup
 from recell.fingerprint.registry import (
     NEW_OBJECT,
     Reducer,
@@ -34,31 +27,22 @@ from recell.fingerprint.registry import (
     make_call,
 )
 from recell.fingerprint.set_order import OrderedFrozenSet, OrderedSet, reduce_ordered_set
-from recell.formats.content import Links, Payload
-from recell.formats.digest import Digest, hash_parts, split_digests
+from recell.formats.content import Links
+from recell.formats.digest import Digest, split_digests
 from recell.formats.errors import SerializationError
 
-# Buffers of at least this many bytes become frames of their own, without a copy.
-MIN_FRAME_SIZE = 4096
-_MIN_FLAT_LENGTH = 12
-_MAX_CACHED_KEY_LENGTH = 64
-
-_encode_key = functools.lru_cache(4096)(encode_string)
+_ALIASED = Sharing.ALIASED
 
 
-class Encoder:
+class Encoder(PickleWriter):
     """Encodes one payload. `reduce` handles every type other than atoms and built-in containers."""
 
     def __init__(self, reduce: Reducer, context: EncodingContext) -> None:
+        super().__init__()
         self.context = context
-        self.findings = Findings()
         self._reduce = reduce
-        self._output = bytearray(HEADER)
-        self._buffers: list[memoryview] = []
-        # id of a mutable object, or encoding of an immutable one -> (GET opcode, object kept alive)
-        self._memo: dict[int | bytes | Reference, tuple[bytes, object]] = {}
-        # id of an importable object -> (its reference, the object kept alive)
-        self._references: dict[int, tuple[Reference, object]] = {}
+        # id of an importable object -> (the opcode that pushes it, the object kept alive)
+        self._references: dict[int, tuple[bytes, object]] = {}
         self._statements: collections.deque[tuple[Reduction, str]] = collections.deque()
         self._retained: dict[int, object] = {}
         self._statement_keys: set[object] = set()
@@ -71,33 +55,27 @@ class Encoder:
         return self._class_depth > 0
 
     def encode(self, value: Any) -> None:
-        """Append opcodes that push `value`."""
         value_type = type(value)
-        if encode_atom := ATOM_ENCODERS.get(value_type):
-            encoded = encode_atom(value)
-            self._output += encoded
-            if len(encoded) > MAX_REPEATED_SIZE:
-                self._deduplicate(encoded)
-        elif value_type is tuple:
-            self._encode_tuple(value)
-        elif entry := self._memo.get(key := id(value)):
-            self._output += entry[0]
-        elif encode_structure := self._STRUCTURE_ENCODERS.get(value_type):
-            encode_structure(self, value)
-        elif known := self._references.get(key):
-            self._encode_reference(known[0])
-        else:
-            reduction = self._reduce(value, self)
-            if isinstance(reduction, Reference):
-                self._references[key] = reduction, value
-                self._encode_reference(reduction)
-                return
+        if value_type in _VALUE_ENCODERS:
+            _VALUE_ENCODERS[value_type](self, value)
+        elif (key := id(value)) in self._references:
+            self._output += self._references[key][0]
+        elif key in self._memo:
+            self._output += encode_memo_lookup(self._memo[key][0])
+        elif value_type is dict or value_type is list:
+            self._encode_container(value, key)
+        elif value_type is set or value_type is OrderedSet:
+            self._encode_set(value, key)
+        elif isinstance(reduction := self._reduce(value, self), Reduction):
             is_class = issubclass(value_type, type)
             self._class_depth += is_class
-            self._encode_reduction(reduction, value)
+            self._encode_reduction(reduction, value, key)
             self._class_depth -= is_class
             if self._statements and not self._class_depth and not self._is_flushing:
                 self._flush_statements()
+        else:
+            self._encode_reference(reduction)
+            self._references[key] = encode_memo_lookup(self._memo[reduction][0]), value
 
     def encode_root(self, value: Any) -> None:
         """As `encode`, for the last value of a payload. Nothing can refer back into it."""
@@ -134,18 +112,9 @@ class Encoder:
         findings.objects[key] = self._retained[key] = attributes
         return key in self.context.shared_dict_ids
 
-    def has_encoded(self, value: object) -> bool:
-        return id(value) in self._memo
-
     def find_shared_dict_ids(self) -> set[int]:
         findings = self.findings
         return findings.repeated_dict_ids | {key for key in findings.attribute_dict_ids if key in self._memo}
-
-    def build_payload(self) -> Payload:
-        return Payload([b"".join((self._output, pickle.STOP)), *self._buffers], b"".join(self.findings.links))
-
-    def compute_digest(self) -> Digest:
-        return hash_parts(self._output, *self._buffers)  # type: ignore[arg-type]
 
     def create_sibling(self, context: EncodingContext) -> "Encoder":
         """Return an empty encoder with the same reducer."""
@@ -168,24 +137,6 @@ class Encoder:
             setattr(clone, name, getattr(self, name).copy())
         return clone
 
-    def _memoize(self, key: int | bytes | Reference, value: object = None) -> None:
-        index = len(self._memo)
-        opcode = b"h%c" % index if index < 256 else pickle.LONG_BINGET + index.to_bytes(4, "little")
-        self._memo[key] = (opcode, value)
-        self._output += pickle.MEMOIZE
-
-    def _memoize_mutable(self, value: object) -> None:
-        key = id(value)
-        self._memoize(key, value)
-        self.findings.objects[key] = value
-
-    def _deduplicate(self, encoded: bytes) -> None:
-        """Replace `encoded`, which ends the output, with a reference to an earlier equal encoding."""
-        if entry := self._memo.get(encoded):
-            self._output[-len(encoded) :] = entry[0]
-        else:
-            self._memoize(encoded)
-
     def _flush_statements(self) -> None:
         self._is_flushing = True
         while self._statements:
@@ -196,69 +147,19 @@ class Encoder:
                 raise SerializationError(f"{error}{subject and f' (reached through {subject})'}") from error
         self._is_flushing = False
 
-    def _encode_items(self, items: Iterable[Any], opcode: bytes) -> None:
-        self._output += pickle.MARK
-        encode = self.encode
-        for item in items:
-            encode(item)
-        self._output += opcode
-
-    def _encode_pairs(self, pairs: Iterable[tuple[Any, Any]]) -> None:
-        # Attribute names and constants are most of an object graph, so they do not go through `encode`.
-        output, encode = self._output, self.encode
-        output += pickle.MARK
-        for key, item in pairs:
-            if type(key) is str and len(key) <= _MAX_CACHED_KEY_LENGTH:
-                output += _encode_key(key)
-            else:
-                encode(key)
-            if item is None or type(item) is bool:
-                output += CONSTANT_OPCODES[item]
-            else:
-                encode(item)
-        output += pickle.SETITEMS
-
-    def _encode_tuple(self, value: tuple[Any, ...]) -> None:
-        start, memo_size = len(self._output), len(self._memo)
-        if len(value) >= _MIN_FLAT_LENGTH and is_flat(value):
-            self._output += encode_flat_container(value)
-        else:
-            self._encode_items(value, pickle.TUPLE)
-        # A tuple that defined no memo entry has the same encoding wherever it occurs from here on.
-        if len(self._output) - start > MAX_REPEATED_SIZE and len(self._memo) == memo_size:
-            self._deduplicate(bytes(self._output[start:]))
-
-    def _encode_list(self, value: list[Any]) -> None:
-        if value is sys.path:
-            self._encode_reference(Reference("sys", "path"))
-        elif len(value) >= _MIN_FLAT_LENGTH and is_flat(value):
-            self._output += encode_flat_container(value)
-            self._memoize_mutable(value)
-        else:
-            self._output += pickle.EMPTY_LIST
-            self._memoize_mutable(value)
-            self._encode_items(value, pickle.APPENDS)
-
-    def _encode_dict(self, value: dict[Any, Any]) -> None:
-        if len(value) >= _MIN_FLAT_LENGTH and is_flat(value.values()) and is_flat(value):
-            self._output += encode_flat_container(value)
-            self._memoize_mutable(value)
-        else:
-            self._output += pickle.EMPTY_DICT
-            self._memoize_mutable(value)
-            self._encode_pairs(value.items())
-
-    def _encode_set(self, value: set[Any]) -> None:
+    def _encode_set(self, value: set[Any], key: int) -> None:
         if reduction := reduce_ordered_set(value, self):
-            self._encode_reduction(reduction, value)
+            self._encode_reduction(reduction, value, key)
             return
         self._output += pickle.EMPTY_SET
-        self._memoize_mutable(value)
-        self._encode_items(self.sort_items(value), pickle.ADDITEMS)
+        self._memoize(key, value)
+        self.findings.objects[key] = value
+        if value:
+            self._encode_items(self.sort_items(value), pickle.ADDITEMS)
 
     def _encode_frozenset(self, value: frozenset[Any]) -> None:
         if reduction := reduce_ordered_set(value, self):
-            self._encode_reduction(reduction, value)
+            self._encode_reduction(reduction)
         else:
             self._encode_items(self.sort_items(value), pickle.FROZENSET)
 
@@ -284,17 +185,6 @@ class Encoder:
             self._memo.popitem()
         return encoder.compute_digest()
 
-    def _encode_buffer(self, value: pickle.PickleBuffer) -> None:
-        """Push a writable copy of the bytes."""
-        data = value.raw()
-        if len(data) < MIN_FRAME_SIZE:
-            self._output += encode_bytearray(data)
-        else:
-            self._buffers.append(data)
-            self._output += pickle.NEXT_BUFFER
-        # The entry keeps enclosing tuples from being deduplicated.
-        self._memoize(id(value), value)
-
     def _encode_links(self, value: Links) -> None:
         self.findings.links.update(dict.fromkeys(split_digests(value.digests)))
         self.encode(make_call(Links))
@@ -308,15 +198,8 @@ class Encoder:
             reported[1].update(findings.objects)
         findings.objects, findings.borrowed, findings.arrays = reported
 
-    def _encode_reference(self, reference: Reference) -> None:
-        if entry := self._memo.get(reference):
-            self._output += entry[0]
-            return
-        self.findings.modules.add(reference.module_name)
-        self._output += encode_string(reference[0]) + encode_string(reference[1]) + pickle.STACK_GLOBAL
-        self._memoize(reference)
-
-    def _encode_reduction(self, reduction: Reduction, value: object = None) -> None:
+    def _encode_reduction(self, reduction: Reduction, value: object = None, key: int = id(None)) -> None:
+        """Encode the `reduction` of `value`, whose id is `key`."""
         function, arguments, state, list_items, dict_items, state_setter, sharing = reduction
         if state is not None and state_setter is not None:
             self.encode(apply_state)
@@ -327,15 +210,14 @@ class Encoder:
             self.encode(function)
             self._encode_items(arguments, pickle.TUPLE + pickle.REDUCE)
         if sharing:
-            if entry := self._memo.get(id(value)):
+            if entry := self._memo.get(key):
                 # The arguments led back to `value`, which is therefore already built.
                 pop_count = 1 + (state is not None and state_setter is not None)
-                self._output += pickle.POP * pop_count + entry[0]
+                self._output += pickle.POP * pop_count + encode_memo_lookup(entry[0])
                 return
-            if sharing is Sharing.ALIASED:
-                self._memoize_mutable(value)
-            else:
-                self._memoize(id(value), value)
+            self._memoize(key, value)
+            if sharing is _ALIASED:
+                self.findings.objects[key] = value
         if list_items is not None:
             self._encode_items(list_items, pickle.APPENDS)
         if dict_items is not None:
@@ -344,7 +226,7 @@ class Encoder:
             if type(state) is dict:
                 # The object copies its state, so the identity of this dict is not part of the value.
                 self._output += pickle.EMPTY_DICT
-                self._encode_pairs(list(state.items()))
+                self._encode_pairs(state.copy().items())
             else:
                 self.encode(state)
             if state_setter is None:
@@ -353,19 +235,19 @@ class Encoder:
                 self.encode(state_setter)
                 self._output += pickle.TUPLE3 + pickle.REDUCE
 
-    _STRUCTURE_ENCODERS: ClassVar[dict[type, Callable[["Encoder", Any], None]]] = {
-        list: _encode_list,
-        dict: _encode_dict,
-        set: _encode_set,
-        OrderedSet: _encode_set,
-        frozenset: _encode_frozenset,
-        OrderedFrozenSet: _encode_frozenset,
-        pickle.PickleBuffer: _encode_buffer,
-        Links: _encode_links,
-        Unaliased: _encode_unaliased,
-        Reference: _encode_reference,
-        Reduction: _encode_reduction,
-    }
+
+# The types whose identity does not select their encoding.
+_VALUE_ENCODERS: dict[type, Callable[[Encoder, Any], None]] = {
+    **dict.fromkeys(ATOM_ENCODERS, Encoder._encode_atom),
+    tuple: Encoder._encode_tuple,
+    frozenset: Encoder._encode_frozenset,
+    OrderedFrozenSet: Encoder._encode_frozenset,
+    pickle.PickleBuffer: Encoder._encode_buffer,
+    Links: Encoder._encode_links,
+    Unaliased: Encoder._encode_unaliased,
+    Reference: Encoder._encode_reference,
+    Reduction: Encoder._encode_reduction,
+}
 
 
 def apply_state(value: Any, state: Any, state_setter: Callable[[Any, Any], Any]) -> Any:

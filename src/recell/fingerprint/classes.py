@@ -118,11 +118,13 @@ def set_class_state(cls: Any, state: tuple[None, tuple[tuple[str, Any], ...], fr
 
 
 @register_reducer(enum.Enum, subclasses=True)
-def _reduce_enum_member(member: Any, encoder: Encoder) -> Reduction:
+def _reduce_enum_member(member: Any, encoder: Encoder) -> Reduction | Reference:
     cls = type(member)
     if cls._member_map_.get(member._name_) is not member:
         return make_call(cls, member._value_)
-    if reduce_importable(cls, encoder):
+    if isinstance(reference := reduce_importable(cls, encoder), Reference) and member._name_.isidentifier():
+        return Reference(reference.module_name, f"{reference.qualified_name}.{member._name_}")
+    if reference:
         return make_call(getattr, cls, member._name_)
     has_data = cls._member_type_ is not object and hasattr(member, "__getnewargs__")
     attributes = tuple(item for item in vars(member).items() if item[0] != "_inverted_")

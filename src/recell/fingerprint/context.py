@@ -38,6 +38,7 @@ class EncodingContext(msgspec.Struct):
     digests: dict[int, tuple[Digest, set[str], object]] = {}
     probes: dict[int, tuple[bool, object]] = {}
     scopes: dict[int, object] = {}
+    reducers: dict[type, Any] = {}
     # The reference of each bare `object()` that is a global of a library.
     library_sentinels: dict[object, Any] | None = None
 

@@ -15,6 +15,7 @@ from recell.fingerprint.context import DecodingContext, EncodingContext, decode_
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
+    Reducer,
     Reduction,
     Reference,
     Sharing,
@@ -104,8 +105,11 @@ def _encode_deep_value(
 
 def reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
     cls = type(value)
+    reducers: dict[type, Reducer] = encoder.context.reducers
     try:
-        return (find_reducer(cls) or _reduce_instance)(value, encoder)
+        if cls not in reducers:
+            reducers[cls] = find_reducer(cls) or _create_instance_reducer(cls)
+        return reducers[cls](value, encoder)
     except (RecellError, MemoryError):
         raise
     except Exception as error:
@@ -125,43 +129,51 @@ def _count_frames(traceback: types.TracebackType | None) -> int:
     return frame_count
 
 
-def _reduce_instance(value: Any, encoder: Encoder) -> Reduction | Reference:
-    cls: Any = type(value)
-    if value is encoder.context.namespace:
-        raise TypeError("it is the notebook's namespace")
+def _create_instance_reducer(cls: Any) -> Reducer:
+    """Return a reducer by the pickle protocol, which is valid until `cls` changes."""
     is_user_class = is_user_module(cls.__module__)
-    if not is_user_class and (sentinel := _find_sentinel(value)):
-        return sentinel
-    is_immutable = getattr(cls, "__recell_immutable__", False)
-    reduction = reduce_by_protocol(value, Sharing.IGNORED if is_immutable else Sharing.ALIASED)
-    if isinstance(reduction, Reference):
-        return _check_reference(value, reduction)
-    if isinstance(value, set | frozenset) and cls.__reduce__ in (set.__reduce__, frozenset.__reduce__):
-        reduction = reduction._replace(arguments=(encoder.sort_items(value),))
-    elif _is_value_record(value):
-        reduction = reduction._replace(sharing=Sharing.IGNORED)
-    elif reduction.sharing and _has_default_state(value) and encoder.is_attribute_dict_shared(vars(value)):
-        reduction = reduction._replace(state=(vars(value),), state_setter=set_instance_dict)
+    sharing = Sharing.IGNORED if getattr(cls, "__recell_immutable__", False) else Sharing.ALIASED
+    can_be_sentinel = not is_user_class and cls.__new__ is object.__new__
+    is_set = issubclass(cls, set | frozenset) and cls.__reduce__ in (set.__reduce__, frozenset.__reduce__)
+    can_be_record = issubclass(cls, tuple) or _is_frozen_dataclass(cls)
+    has_default_state = _has_default_state(cls)
     is_familiar = not is_user_class and get_package(cls.__module__) in _FAMILIAR_PACKAGES
     # Discarding a test-loaded copy would run `__del__`, which may release what the original owns.
-    if not is_familiar and _has_custom_pickling(cls) and not hasattr(cls, "__del__"):
-        encoder.findings.unfamiliar_types.add(cls)
-    return reduction
+    needs_test_load = not is_familiar and _has_custom_pickling(cls) and not hasattr(cls, "__del__")
+
+    def reduce_instance(value: Any, encoder: Encoder) -> Reduction | Reference:
+        if value is encoder.context.namespace:
+            raise TypeError("it is the notebook's namespace")
+        if can_be_sentinel and (sentinel := _find_sentinel(value)):
+            return sentinel
+        reduction = reduce_by_protocol(value, sharing)
+        if isinstance(reduction, Reference):
+            return _check_reference(value, reduction)
+        if is_set:
+            reduction = reduction._replace(arguments=(encoder.sort_items(value),))
+        elif can_be_record and _is_value_record(value):
+            reduction = reduction._replace(sharing=Sharing.IGNORED)
+        elif sharing and has_default_state and encoder.is_attribute_dict_shared(vars(value)):
+            reduction = reduction._replace(state=(vars(value),), state_setter=set_instance_dict)
+        if needs_test_load:
+            encoder.findings.unfamiliar_types.add(cls)
+        return reduction
+
+    return reduce_instance
 
 
 def set_instance_dict(value: object, state: tuple[dict[str, Any]]) -> None:
     object.__setattr__(value, "__dict__", state[0])
 
 
-def _has_default_state(value: object) -> bool:
-    cls: Any = type(value)
+def _has_default_state(cls: Any) -> bool:
     return bool(
         cls.__dictoffset__
         and cls.__reduce_ex__ is object.__reduce_ex__
         and cls.__reduce__ is object.__reduce__
         and cls.__getstate__ is object.__getstate__
         and not hasattr(cls, "__setstate__")
-        and not getattr(cls, "__slotnames__", None)
+        and not copyreg._slotnames(cls)  # type: ignore[attr-defined]
         and cls not in copyreg.dispatch_table
     )
 
@@ -179,7 +191,7 @@ def _check_reference(value: object, reference: Reference) -> Reduction | Referen
 def _find_sentinel(value: object) -> Reference | None:
     """Return a reference to `value` if it has no state and is a global of its class's module."""
     cls = type(value)
-    if cls.__new__ is not object.__new__ or getattr(value, "__dict__", None) or object.__getstate__(value):
+    if getattr(value, "__dict__", None) or object.__getstate__(value):
         return None
     for name, candidate in getattr(sys.modules.get(cls.__module__), "__dict__", {}).items():
         if candidate is value:
@@ -187,13 +199,16 @@ def _find_sentinel(value: object) -> Reference | None:
     return None
 
 
+def _is_frozen_dataclass(cls: type) -> bool:
+    """Return whether `cls` is a frozen dataclass that compares by value."""
+    parameters = vars(cls).get("__dataclass_params__")
+    return parameters is not None and parameters.frozen and parameters.eq
+
+
 def _is_value_record(value: Any) -> bool:
-    """Return whether `value` is a named tuple, or a frozen dataclass of atoms that compares by value."""
+    """Return whether the tuple or frozen dataclass `value` is a named tuple, or has only atoms."""
     if isinstance(value, tuple):
         return not hasattr(value, "__dict__")
-    parameters = vars(type(value)).get("__dataclass_params__")
-    if parameters is None or not (parameters.frozen and parameters.eq):
-        return False
     fields = [getattr(value, name, None) for name in value.__dataclass_fields__]
     return is_flat([*fields, *getattr(value, "__dict__", {}).values()])
 

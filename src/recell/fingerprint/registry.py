@@ -56,6 +56,7 @@ Reducer: TypeAlias = Callable[[Any, "Encoder"], Reduction | Reference]
 ReducerT = TypeVar("ReducerT", bound=Reducer)
 
 NEW_OBJECT = copyreg.__newobj__  # type: ignore[attr-defined]
+_IGNORED = Sharing.IGNORED
 
 # Top-level module of a class -> the module under adapters/ that registers its reducers.
 _ADAPTED_PACKAGES = {
@@ -80,14 +81,14 @@ _resolved_reducers: "weakref.WeakKeyDictionary[type, Reducer | None]" = weakref.
 
 def make_call(function: Callable[..., Any], *arguments: Any) -> Reduction:
     """Return a reduction with ignored sharing. Inside another reduction it stands for the call's result."""
-    return Reduction(function, arguments, sharing=Sharing.IGNORED)
+    return Reduction(function, arguments, None, None, None, None, _IGNORED)
 
 
 def convert_reduction(value: Any, reduced: Any, sharing: Sharing) -> Reduction | Reference:
     """Convert `reduced`, a result of the pickle protocol for `value`."""
     if isinstance(reduced, str):
         return Reference(getattr(value, "__module__", None) or _find_module_name(value, reduced), reduced)
-    return Reduction._make((*reduced, *[None] * (6 - len(reduced)), sharing))
+    return Reduction(*reduced, sharing=sharing)  # type: ignore[misc]
 
 
 def reduce_by_protocol(value: Any, sharing: Sharing = Sharing.ALIASED) -> Reduction | Reference:

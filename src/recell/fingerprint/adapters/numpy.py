@@ -68,7 +68,7 @@ def restore_scalar(dtype: str, data: bytes) -> Any:
 def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
     cls = type(array)
     if cls is numpy.ndarray:
-        return Reduction(*_reduce_array_use(ArrayUse(array, False), encoder)[:-1], Sharing.ALIASED)
+        return _reduce_array_use(ArrayUse(array, False), encoder, Sharing.ALIASED)
     if any(
         getattr(cls, name) is not getattr(numpy.ndarray, name) for name in ("__reduce__", "__reduce_ex__")
     ):
@@ -91,7 +91,7 @@ def _report_memory(use: ArrayUse, encoder: Encoder) -> None:
 
 
 @register_reducer(ArrayUse)
-def _reduce_array_use(use: ArrayUse, encoder: Encoder) -> Reduction:
+def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharing.IGNORED) -> Reduction:
     array = use.array
     dtype, flags = _describe_dtype(array.dtype), array.flags
     is_writable = use.is_borrowed or bool(flags.num & _WRITABLE_FLAG)
@@ -109,16 +109,18 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder) -> Reduction:
         ):
             raise TypeError("overlapping views of an object array cannot be restored as views")
         state = (array.ravel().tolist(), is_writable)
-        arguments = (array.shape, dtype, "F" if flags.fnc else "C")
-        return Reduction(numpy.empty, arguments, state, state_setter=fill_array, sharing=Sharing.IGNORED)
+        arguments: tuple[Any, ...] = (array.shape, dtype, "F" if flags.fnc else "C")
+        return Reduction(numpy.empty, arguments, state, state_setter=fill_array, sharing=sharing)
     if memory is not None:
         offset = get_address(array) - memory.start
-        return make_call(restore_array, memory, dtype, array.shape, is_writable, array.strides, offset)
+        arguments = (memory, dtype, array.shape, is_writable, array.strides, offset)
+        return Reduction(restore_array, arguments, sharing=sharing)
     strides = None
     if not flags.c_contiguous:
         array, strides = _compact_array(array)
     data: Any = _clear_padding(array).reshape(-1).view(numpy.uint8) if array.nbytes else b""
-    return make_call(restore_array, pickle.PickleBuffer(data), dtype, use.array.shape, is_writable, strides)
+    arguments = (pickle.PickleBuffer(data), dtype, use.array.shape, is_writable, strides)
+    return Reduction(restore_array, arguments, sharing=sharing)
 
 
 def restore_array(

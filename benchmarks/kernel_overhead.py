@@ -8,6 +8,7 @@ import collections
 import random
 import statistics
 import time
+from pathlib import Path
 
 from benchmarks.harness import check_equal, print_record, start_cluster, summarize_samples
 from tests.support.kernels import start_kernel
@@ -47,50 +48,61 @@ CELLS = {
 }
 
 
-def run_cells(kernel_name, root, seed):
-    """Return each cell's duration and output."""
+def run_cells(kernel_name, root, seed, launcher, samples):
+    """Return each cell's output. Add its durations to `samples[kernel_name, cell]`, by stage."""
     directory = root / f"{kernel_name}-{seed}"
     directory.mkdir()
-    results = {}
-    with start_kernel(
-        directory, {"RECELL_CLUSTER": str(root / "cluster" / "cluster.toml")}, kernel_name
-    ) as kernel:
+    environment = {"RECELL_CLUSTER": str(root / "cluster" / "cluster.toml")}
+    outputs, times = {}, [time.perf_counter()]
+
+    def add_sample(name, seconds_by_stage):
+        times.append(time.perf_counter())
+        samples[kernel_name, name].append({"wall": times[-1] - times[-2], **seconds_by_stage})
+
+    with start_kernel(directory, environment, kernel_name, launcher) as kernel:
+        add_sample("kernel_start", {})
         for name, (source, _, _) in CELLS.items():
-            start_time = time.perf_counter()
-            text = kernel.execute_cell(f"{seed};\n{source.format(seed=seed)}").text
-            results[name] = time.perf_counter() - start_time, text
-    return results
+            execution = kernel.execute_cell(f"{seed};\n{source.format(seed=seed)}")
+            add_sample(name, execution.reply.get("seconds_by_stage", {}))
+            outputs[name] = execution.text
+    samples[kernel_name, "all_cells"].append({"wall": times[-1] - times[1]})
+    return outputs
+
+
+def summarize_stages(samples):
+    """Return the median milliseconds of each stage, longest first."""
+    stages = set().union(*samples) - {"wall"}
+    medians = {stage: statistics.median(sample.get(stage, 0) for sample in samples) for stage in stages}
+    ranked = collections.Counter(medians).most_common()
+    return {stage: milliseconds for stage, seconds in ranked if (milliseconds := round(1000 * seconds))}
+
+
+def print_cell(name, peer_samples, own_samples):
+    peer, own = (summarize_samples([item["wall"] for item in items]) for items in (peer_samples, own_samples))
+    fields = {"cell": name, "ipykernel_s": peer, "recell_s": own}
+    if name in CELLS:
+        _, written_size, read_size = CELLS[name]
+        allowance = 1.1 * peer["median"] + 0.02 + 2.7e-9 * written_size + 0.3e-9 * read_size
+        fields["allowed_s"] = round(allowance, 3)
+    if stages := summarize_stages(own_samples):
+        fields |= {"ipykernel_ms": summarize_stages(peer_samples), "recell_ms": stages}
+    print_record("kernel_overhead", **fields)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=5)
-    durations = collections.defaultdict(list)
-    repeat_count = parser.parse_args().repeats
+    parser.add_argument("--timeline", action="store_true", help="also report the time in each stage")
+    options = parser.parse_args()
+    launcher = Path(__file__).with_name("kernel_timeline.py") if options.timeline else None
+    samples = collections.defaultdict(list)
     with start_cluster(3, 1) as root:
-        for _ in range(repeat_count):
+        for _ in range(options.repeats):
             seed = random.randrange(10**6)
-            results = {
-                kernel_name: run_cells(kernel_name, root, seed) for kernel_name in ("python3", "recell")
-            }
-            for name in CELLS:
-                check_equal(name, results["recell"][name][1], results["python3"][name][1])
-                for kernel_name, cells in results.items():
-                    durations[name, kernel_name].append(cells[name][0])
-    for name, (_, written_size, read_size) in CELLS.items():
-        allowance = (
-            1.1 * statistics.median(durations[name, "python3"])
-            + 0.02
-            + 2.7e-9 * written_size
-            + 0.3e-9 * read_size
-        )
-        print_record(
-            "kernel_overhead",
-            cell=name,
-            ipykernel_s=summarize_samples(durations[name, "python3"]),
-            recell_s=summarize_samples(durations[name, "recell"]),
-            allowed_s=round(allowance, 3),
-        )
+            expected = run_cells("python3", root, seed, launcher, samples)
+            check_equal("outputs", run_cells("recell", root, seed, launcher, samples), expected)
+    for name in ("kernel_start", *CELLS, "all_cells"):
+        print_cell(name, samples["python3", name], samples["recell", name])
 
 
 if __name__ == "__main__":

@@ -72,11 +72,21 @@ def _instrument_function(qualified_name: str, stage: str, module: object) -> Non
     setattr(owner, name, call_function)
 
 
-if __name__ == "__main__":
-    for target, stage in STAGES.items():
+def take_durations() -> dict[str, float]:
+    """Return the seconds in each stage since the last call."""
+    _charge_current_stage()
+    return {stage: seconds_by_stage.pop(stage) for stage in list(seconds_by_stage)}
+
+
+def instrument_stages(stages: dict[str, str]) -> None:
+    for target, stage in stages.items():
         module_name, _, qualified_name = target.partition(":")
         call_after_import(
             f"recell.{module_name}", functools.partial(_instrument_function, qualified_name, stage)
         )
+
+
+if __name__ == "__main__":
+    instrument_stages(STAGES)
     atexit.register(lambda: print(json.dumps(seconds_by_stage)))
     main()

@@ -83,8 +83,9 @@ class Kernel:
 
 @contextlib.contextmanager
 def start_kernel(
-    directory: Path, environment: dict[str, str], kernel_name: str = "recell"
+    directory: Path, environment: dict[str, str], kernel_name: str = "recell", launcher: Path | None = None
 ) -> Iterator[Kernel]:
+    """Yield a ready kernel. The script `launcher`, if given, runs the kernel's module."""
     specifications = KernelSpecManager(kernel_dirs=[str(JUPYTER_DATA_DIRECTORY / "kernels")])
     with tempfile.TemporaryDirectory() as socket_directory:
         manager = KernelManager(
@@ -93,6 +94,9 @@ def start_kernel(
             transport="ipc",
             ip=f"{socket_directory}/kernel",
         )
+        if launcher:
+            command = manager.kernel_spec.argv
+            command[1 : command.index("-m") + 1] = ["-P", str(launcher)]
         manager.start_kernel(cwd=str(directory), env={**os.environ, **environment})
         kernel = Kernel(manager)
         try:

@@ -1,11 +1,15 @@
 """Fixtures that start real clusters."""
 
+import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
 from tests.support.cluster import LocalCluster
+
+# Otherwise every process that imports numpy spins one idle OpenBLAS thread per core for 0.1 s.
+os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
 
 
 @pytest.fixture(scope="session", autouse=True)

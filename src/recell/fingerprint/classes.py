@@ -13,8 +13,9 @@ from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, find_live_definition, resolve_token
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
-from recell.fingerprint.modules import MAIN_MODULE, is_user_module
+from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, Unaliased, make_call, register_reducer
+from recell.formats.class_keys import make_class_key
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import SerializationError
 
@@ -50,12 +51,11 @@ def _reduce_class(cls: type, encoder: Encoder) -> Reduction | Reference:
     structure_key = b""
     if encoder.context.namespace is None:
         structure_key = b"" if encoder.context.is_digest_only else _find_structure_key(cls)
-    elif cls.__module__ == MAIN_MODULE and "<" not in cls.__qualname__:
-        # The variable that holds the class has its present attributes.
-        findings.global_names.add(cls.__qualname__.partition(".")[0])
     header = {"__module__": cls.__module__, "__qualname__": cls.__qualname__}
     header |= {name: vars(cls)[name] for name in ("__slots__", "__orig_bases__") if name in vars(cls)}
     token = assign_token(cls, encoder)
+    if encoder.context.namespace is not None:
+        findings.global_names.add(make_class_key(cls, token[0]))
     attributes = _get_attributes(cls)
     # Special methods come first, because data attributes may hash instances of the class.
     special_names = sorted(name for name in attributes if name.startswith("__") and name.endswith("__"))

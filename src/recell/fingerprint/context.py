@@ -1,9 +1,10 @@
 """The inputs and side outputs of encoding, and the ambient state of decoding."""
 
+import contextlib
 import contextvars
 import pickle
 import types
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -96,6 +97,17 @@ class DecodingContext(msgspec.Struct):
 
 _decoding_context: contextvars.ContextVar[DecodingContext] = contextvars.ContextVar("decoding_context")
 get_decoding_context = _decoding_context.get
+copies_arrays = contextvars.ContextVar("copies_arrays", default=False)
+
+
+@contextlib.contextmanager
+def copy_loaded_arrays() -> Iterator[None]:
+    """Make the arrays that are decoded meanwhile own their memory, unless they share it."""
+    token = copies_arrays.set(True)
+    try:
+        yield
+    finally:
+        copies_arrays.reset(token)
 
 
 def decode_frames(frames: Sequence[Buffer], context: DecodingContext) -> Any:

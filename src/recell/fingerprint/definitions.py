@@ -13,6 +13,7 @@ from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute
 from recell.fingerprint.scopes import hash_definition
+from recell.formats.class_keys import make_class_key
 from recell.formats.digest import Digest
 
 _first_tokens: "weakref.WeakKeyDictionary[Any, Digest]" = weakref.WeakKeyDictionary()
@@ -70,6 +71,20 @@ def resolve_token(token: Digest, replaces_attributes: bool, create: Callable[[],
         context.reused_ids.add(id(definition))
     context.resolved_tokens.add(token)
     return definition
+
+
+def list_saved_classes() -> list[tuple[str, type]]:
+    """Return each live class that a variable was saved or loaded with, after its key."""
+    tokens = list(_first_tokens.items())
+    return [(make_class_key(cls, token), cls) for cls, token in tokens if isinstance(cls, type)]
+
+
+def has_token(definition: object) -> bool:
+    return definition in _first_tokens
+
+
+def set_token(definition: object, token: Digest) -> None:
+    _first_tokens[definition] = token
 
 
 def mark_outdated(definition: object) -> None:

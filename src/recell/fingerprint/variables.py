@@ -11,7 +11,8 @@ from recell.fingerprint.context import DecodingContext, EncodingContext, decode_
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
 from recell.fingerprint.library_objects import AddressFinder, encode_with_addresses
 from recell.fingerprint.modules import is_local_module
-from recell.fingerprint.objects import verify_loadable
+from recell.fingerprint.objects import create_encoder, verify_loadable
+from recell.fingerprint.scopes import hash_definition
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
@@ -24,7 +25,7 @@ class SerializedVariables(msgspec.Struct):
     `objects` has, by id, the mutable objects and owners of array memory that the group reaches, and
     `borrowed` the owners of its copy-on-write memory. Two groups are aliases if the `objects` of one
     meet the `objects` or `borrowed` of the other. `global_names` are the variables that its notebook
-    functions use, and those that hold its notebook classes. `indexes` has its pandas indexes and xarray
+    functions use, and the keys of its notebook classes. `indexes` has its pandas indexes and xarray
     index coordinates in the order of the payload; they are not part of `objects`.
     """
 
@@ -75,6 +76,14 @@ def deserialize_variables(
 ) -> dict[str, Any]:
     """Invert `serialize_variables`. Functions get `namespace` as their globals; it is not modified."""
     return dict(decode_frames(frames, DecodingContext(namespace, code_objects=load_sidecar(sidecar))))
+
+
+def hash_class(cls: type, namespace: dict[str, Any]) -> bytes:
+    """Return a digest of the present attributes of `cls`, or b"" if they cannot be serialized."""
+    try:
+        return hash_definition(cls, create_encoder(EncodingContext(namespace)), namespace)
+    except (RuntimeError, SerializationError):
+        return b""
 
 
 def _list_submodules(package_names: set[str]) -> list[str]:

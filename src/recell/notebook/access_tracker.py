@@ -53,6 +53,8 @@ class AccessTracker:
         self.reads: set[str] = set()
         self.probes: set[str] = set()
         self.writes: set[str] = set()
+        # Read variables whose earlier values recell no longer references, and so cannot compare.
+        self.released_names: set[str] = set()
         self.lists_names = False
         self.attributes: set[str] = set()
         self.imports: set[str] = set()

@@ -28,6 +28,7 @@ from recell.notebook.records import (
     ReadKind,
     get_owner_module,
 )
+from recell.notebook.resizable_arrays import find_resized_variables
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder
 from recell.notebook.state import State
@@ -60,6 +61,8 @@ class CellExecution:
         predicted_names = state.find_global_closure(loaded_names - bound_names, bound_names)
         state.wait_until_saved(predicted_names)
         runtime.variables.load_variables(predicted_names | state.list_library_classes())
+        resized_names = find_resized_variables(state, source.text, predicted_names)
+        released_names = runtime.variables.reload_for_resizing(resized_names) if resized_names else set()
         runtime.process_settings.take_snapshot()
         runtime.assigned_environment.clear()
         runtime.modules.record_initial_data()
@@ -70,7 +73,8 @@ class CellExecution:
         runtime.on_assignment = self._setup.record_assignment
         runtime.libraries.start_listening(self._setup)
         runtime.lazy_arrays.begin_cell()
-        self.tracker.read_variables(runtime.background_work.exposed_names)
+        self.tracker.read_variables(released_names.union(runtime.background_work.exposed_names))
+        self.tracker.released_names = released_names
         take_imports()
         runtime.shell.namespace.set_listener(self.tracker)
 

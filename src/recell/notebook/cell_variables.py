@@ -4,8 +4,10 @@ import sys
 from typing import Any
 
 from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.dependencies import has_equal_class
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
 from recell.notebook.lazy_arrays import get_cached_digest, identify_backend, is_array_cache
+from recell.notebook.live_classes import distinguish_class
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.records import (
     CellRecord,
@@ -34,6 +36,9 @@ class CellVariables:
     ) -> VariableChanges:
         """Fill in the variables of `record`, for a cell that could use `local_modules`."""
         tracker = self._tracker
+        tracker.writes |= tracker.released_names
+        self._reads.update(Read(ReadKind.ALIASES, name) for name in tracker.released_names)
+        self._distinguish_new_classes()
         self._rewrite_holders(self._find_library_object_holders())
         changes = self._capture_variables(local_modules, uses_plots)
         if self._rewrite_holders(self._find_definition_holders(changes) | self._find_index_holders(changes)):
@@ -45,8 +50,19 @@ class CellVariables:
         record.cached_arrays = self._capture_array_caches(indexes, changes)
         record.groups, record.deleted_names = changes.groups, changes.deleted_names
         record.temporary_directories = take_new_directories()
-        record.inherited_names = [] if record.temporary_directories else changes.inherited_names
+        can_rebase = not (record.temporary_directories or tracker.released_names)
+        record.inherited_names = changes.inherited_names if can_rebase else []
         return changes
+
+    def _distinguish_new_classes(self) -> None:
+        def is_held(key: str) -> bool:
+            self._reads.add(Read(ReadKind.EQUAL_CLASS, key))
+            return has_equal_class(self._state, key)
+
+        namespace = self._runtime.variables.namespace
+        for name in sorted(self._tracker.writes):
+            if issubclass(type(value := namespace.get(name)), type):
+                distinguish_class(value, namespace.globals, is_held)
 
     def _rewrite_holders(self, holders: set[str]) -> bool:
         """Count `holders`, saved with a copy of a changed object, as written. Return whether any is new."""
@@ -124,17 +140,11 @@ class CellVariables:
 
     def _find_definition_holders(self, changes: VariableChanges) -> set[str]:
         """Return the variables that may hold a class or function that the cell mutated."""
-        variables, namespace = self._state.get_variables(), self._runtime.variables.namespace
-        holders: set[str] = set()
+        variables, live = self._state.get_variables(), self._runtime.variables
+        class_keys = live.classes.find_mutated_classes() if changes.mutated_names else ()
+        holders = {name for key in class_keys for name in self._list_holders(key)}
         for name in sorted(changes.mutated_names & variables.keys()):
-            value = self._runtime.variables.get_loaded_values()[name]
-            if not variables[name].is_definition:
-                continue
-            if isinstance(value, type) and (
-                value.__qualname__ == name or namespace.get(value.__qualname__) is value
-            ):
-                holders.update(self._list_holders(value.__qualname__))
-            else:
+            if variables[name].is_definition and not isinstance(live.get_loaded_values()[name], type):
                 self._setup.record_unrestorable_change(f"set an attribute of {name}")
                 holders.update(other for other, item in variables.items() if item.has_notebook_code)
         return holders

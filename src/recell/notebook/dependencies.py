@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
+from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
 from recell.notebook.process_settings import use_search_path
 from recell.notebook.records import Dependency, Read, ReadKind
@@ -10,6 +11,19 @@ from recell.notebook.state import State
 MAX_LISTED_CHANGES = 3
 
 _PRESENT = b"\x01"
+
+
+_merges_equal_classes = False
+
+
+def merge_equal_classes() -> None:
+    """Treat an unchanged class that is defined again as the same, so that a second "Run All" restores."""
+    global _merges_equal_classes
+    _merges_equal_classes = True
+
+
+def has_equal_class(state: State, key: str) -> bool:
+    return not _merges_equal_classes and bool(state.list_holders(key))
 
 
 def resolve_reads(state: State, reads: Iterable[Read]) -> list[Dependency]:
@@ -60,6 +74,8 @@ def _resolve_read(state: State, read: Read) -> Dependency:
         case ReadKind.ARRAY_CACHE:
             name, position = read.name.rsplit(" ", 1)
             return Dependency(read, _PRESENT if state.is_array_cached(name, int(position)) else b"")
+        case ReadKind.EQUAL_CLASS:
+            return Dependency(read, _PRESENT if has_equal_class(state, read.name) else b"")
         case ReadKind.SETTING:
             value = state.settings.get(read.name)
             return Dependency(read, hash_parts(value) if value else b"")
@@ -93,9 +109,14 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
         case ReadKind.NAMES:
             return f"state of module {name} changed" if name else "the set of variables changed"
         case ReadKind.HOLDERS:
-            return f"the {'instances of' if name.isidentifier() else 'variables that hold'} {name} changed"
+            class_name = get_class_name(name)
+            return (
+                f"the {'instances of' if class_name else 'variables that hold'} {class_name or name} changed"
+            )
         case ReadKind.INDEX_HOLDERS:
             return f"the variables that share an index with {name.split()[0]} changed"
+        case ReadKind.EQUAL_CLASS:
+            return f"an earlier definition of {get_class_name(name)} was added or removed"
         case ReadKind.ARRAY_CACHE:
             return f"other variables of {name.split()[0]} are in memory"
         case ReadKind.SETTING:

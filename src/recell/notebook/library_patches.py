@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from recell.fingerprint.variables import serialize_variables
+from recell.formats.class_keys import get_class_name
 from recell.formats.errors import SerializationError
 from recell.notebook.library_history import LibraryHistory
 from recell.notebook.packed_values import unpack_values
@@ -31,7 +32,9 @@ def create_patch(changes: list[Change], history: LibraryHistory, namespace: dict
         serialized = serialize_variables({"items": items}, namespace, history.find_data_address)
     except SerializationError:
         return None
-    global_names = sorted(filter(str.isidentifier, serialized.global_names))
+    global_names = sorted(
+        name for name in serialized.global_names if name.isidentifier() or get_class_name(name)
+    )
     return Patch(msgspec.msgpack.encode(serialized.payload.frames), tuple(global_names))
 
 

@@ -5,15 +5,16 @@ import threading
 from collections.abc import Iterable
 from typing import Any, Protocol
 
-from recell.fingerprint.definitions import mark_outdated
+from recell.fingerprint.context import copy_loaded_arrays
 from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
 from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.external_variables import install_external_values
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.lazy_arrays import is_filled
+from recell.notebook.live_classes import LiveClasses, find_class_variables
 from recell.notebook.namespace import Namespace
-from recell.notebook.records import get_owner_module
+from recell.notebook.records import Variable, get_owner_module
 from recell.notebook.shared_indexes import SharedIndexes
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.value_description import hash_live_values
@@ -64,6 +65,7 @@ class LiveVariables:
         self.namespace = namespace
         self.imports = imports
         self.indexes = SharedIndexes()
+        self.classes = LiveClasses(namespace.globals)
         self.state = State()
         self._shell_values = shell_values
         self._store = store
@@ -85,12 +87,7 @@ class LiveVariables:
             self.indexes.retain_variables(self._values)
             self.state = state
             loaded = self.get_loaded_values()
-            # Restored cells may have mutated a class and rebound its name, so that only instances reload it.
-            loaded_ids = set(map(id, loaded.values()))
-            for members in candidates.values():
-                for value in members.values():
-                    if issubclass(type(value), type) and id(value) not in loaded_ids:
-                        mark_outdated(value)
+            self.classes.reset_classes(self._list_variables(self._values))
             for name in self.collect_namespace_values().keys() - loaded.keys():
                 self.namespace.discard(name)
             self.namespace.update(
@@ -133,6 +130,11 @@ class LiveVariables:
     def load_variables(self, names: Iterable[str], overwritten_names: Iterable[str] = ()) -> None:
         """Load the groups of `names` into the namespace, except the members in `overwritten_names`."""
         bindings = dict.fromkeys(self.state.bindings[name] for name in names if name in self.state.bindings)
+        for binding in (pending := list(bindings)):
+            for name in find_class_variables(self.state, self._list_variables([binding])):
+                if self.state.bindings[name] not in bindings:
+                    bindings[self.state.bindings[name]] = None
+                    pending.append(self.state.bindings[name])
         modules = {
             name
             for item in bindings
@@ -143,11 +145,34 @@ class LiveVariables:
             self._restorer.prepare_modules(modules)
         else:
             self._load_groups(list(bindings), modules, overwritten_names)
+        self.classes.watch_classes(self._list_variables(bindings))
         if cached_arrays := self.state.cached_arrays:
             members = [name for binding in bindings for name in self.state.list_members(binding)]
             for _, (cache, token, _) in self.indexes.iterate_indexes(self.state, members):
                 if token in cached_arrays and not is_filled(cache):
                     self._restorer.fill_cache(cache, *cached_arrays[token])
+
+    def reload_for_resizing(self, names: Iterable[str]) -> set[str]:
+        """Load the groups of `names` again, with arrays that own their memory.
+
+        Return the variables that are arrays. Only the namespace references them, so the cell must save them.
+        """
+        bindings = {self.state.bindings[name] for name in names}
+        members = [name for binding in bindings for name in self.state.list_members(binding)]
+        self.discard_values(bindings)
+        for name in members:
+            self.namespace.discard(name)
+        with copy_loaded_arrays():
+            self.load_variables(members)
+        released_names: set[str] = set()
+        for binding in bindings:
+            if all(item.type_name == "numpy.ndarray" for item in self._list_variables([binding])):
+                released_names.update(self._values[binding])
+                self._values[binding].clear()
+        return released_names
+
+    def _list_variables(self, bindings: Iterable[Binding]) -> list[Variable]:
+        return [item.group.variables[name] for item in bindings for name in self.state.list_members(item)]
 
     def _load_groups(
         self, bindings: list[Binding], modules: set[str], overwritten_names: Iterable[str]

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 
+from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
 from recell.notebook.records import CellRecord, Group, IndexLink, SetupAction, Variable, get_owner_module
 from recell.tracing.library_state.packages import is_audited
@@ -116,16 +117,16 @@ class State:
                     pending += variable.global_names
         return closure
 
-    def list_holders(self, class_name: str) -> list[str]:
-        """Return the saved variables whose contents may include the attributes of the class `class_name`."""
+    def list_holders(self, key: str) -> list[str]:
+        """Return the saved variables that contain the class or library object with `key`."""
         variables = self.get_variables().items()
-        return sorted(name for name, item in variables if class_name in item.global_names and not item.error)
+        return sorted(name for name, item in variables if key in item.global_names and not item.error)
 
     def list_library_classes(self) -> set[str]:
         """Return the variables with a class that an unaudited library holds, and can use without its name."""
         actions = (action for action in self.setup if not all(map(is_audited, action.packages)))
-        names = {name for action in actions for name in action.global_names}
-        return {name for name in names if (item := self.get_variable(name)) and name in item.global_names}
+        names = {get_class_name(key) for action in actions for key in action.global_names}
+        return names & self.bindings.keys()
 
     def list_index_holders(self, name: str, position: int) -> list[tuple[str, int]]:
         """Return each variable and position that has the same index as `name` has at `position`."""

@@ -16,6 +16,7 @@ from recell.fingerprint.adapters.array_memory import (
     make_layout_key,
 )
 from recell.fingerprint.adapters.standard_library import register_singletons
+from recell.fingerprint.context import copies_arrays
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_file
 from recell.fingerprint.registry import (
@@ -129,9 +130,12 @@ def restore_array(
     shape: tuple[int, ...],
     is_writable: bool,
     strides: tuple[int, ...] | None,
-    offset: int = 0,
+    offset: int | None = None,
 ) -> Array:
-    array: Array = numpy.ndarray(shape, dtype, ensure_writable(buffer), offset, strides)
+    """`offset` is given only if other arrays share `buffer`."""
+    array: Array = numpy.ndarray(shape, dtype, ensure_writable(buffer), offset or 0, strides)
+    if offset is None and copies_arrays.get() and array.flags.forc:
+        array = array.copy("A")
     if not is_writable:
         array.flags.writeable = False
     return array

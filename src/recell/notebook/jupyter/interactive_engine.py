@@ -12,6 +12,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import get_default_name
+from recell.notebook.dependencies import merge_equal_classes
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.early_reads import EarlyReads
@@ -55,6 +56,7 @@ class InteractiveEngine:
         self, shell: KernelShell, session: Session, directory: str, supervisor: Supervisor | None
     ) -> None:
         session.on_notice = self._add_notice
+        merge_equal_classes()
         self.notebook = SavedNotebook(directory)
         self.name = os.environ.get("RECELL_NAME") or get_default_name(session, self.notebook.path)
         document = self.notebook.load_document()

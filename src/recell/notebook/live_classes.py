@@ -1,0 +1,70 @@
+"""Notebook classes, which every variable that references one is saved with.
+
+Such a holder has the class's key in its `global_names`. Its digest covers the class's attributes, so reading
+an instance does not read the variable that names the class. A cell that mutates a class saves all of its
+holders again. See journal/shared-objects.md.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from recell.fingerprint.definitions import has_token, list_saved_classes, mark_outdated, set_token
+from recell.fingerprint.modules import MAIN_MODULE
+from recell.fingerprint.variables import hash_class
+from recell.formats.class_keys import get_class_name, make_class_key
+from recell.formats.digest import hash_parts
+from recell.notebook.records import Variable
+from recell.notebook.state import State
+
+
+class LiveClasses:
+    """Compares the classes that one cell can reach with their digests before it used them."""
+
+    def __init__(self, namespace: dict[str, Any]) -> None:
+        self._namespace = namespace
+        self._digests: dict[tuple[str, type], bytes] = {}
+
+    def reset_classes(self, loaded_variables: Iterable[Variable]) -> None:
+        """Begin a new state. Restored cells may have mutated any class that is not in `loaded_variables`."""
+        self._digests.clear()
+        if classes := list_saved_classes():
+            held_keys = _collect_keys(loaded_variables)
+            for key, cls in classes:
+                if key not in held_keys:
+                    mark_outdated(cls)
+
+    def watch_classes(self, variables: Iterable[Variable]) -> None:
+        """Record the digests of the classes in the loaded `variables`."""
+        keys = _collect_keys(variables)
+        for key, cls in list_saved_classes() if keys else ():
+            if key in keys and (key, cls) not in self._digests:
+                self._digests[key, cls] = hash_class(cls, self._namespace)
+
+    def find_mutated_classes(self) -> set[str]:
+        """Return the keys of the watched classes that have changed."""
+        digests = list(self._digests.items())
+        return {key for (key, cls), digest in digests if hash_class(cls, self._namespace) != digest}
+
+
+def distinguish_class(cls: type, namespace: dict[str, Any], is_held: Callable[[str], bool]) -> None:
+    """Give the new `cls` a key for which `is_held` is false, so that an equal, older class stays distinct."""
+    if not has_token(cls) and cls.__module__ == MAIN_MODULE and (token := hash_class(cls, namespace)):
+        while is_held(make_class_key(cls, token)):
+            token = hash_parts(token)
+        set_token(cls, token)
+
+
+def find_class_variables(state: State, variables: Iterable[Variable]) -> list[str]:
+    """Return the variables that still name a class in `variables`.
+
+    They are loaded with those, because loading one later would reset the attributes of its class.
+    """
+    return [
+        get_class_name(key)
+        for key in sorted(_collect_keys(variables))
+        if (variable := state.get_variable(get_class_name(key))) and key in variable.global_names
+    ]
+
+
+def _collect_keys(variables: Iterable[Variable]) -> set[str]:
+    return {key for variable in variables for key in variable.global_names if get_class_name(key)}

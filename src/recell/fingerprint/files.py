@@ -19,6 +19,9 @@ class FileResolver(Protocol):
     def get_file_state(self, path: str, /) -> bytes:
         """Return bytes that identify the content of the file at `path`, or its absence."""
 
+    def get_file_signature(self, path: str, /) -> bytes:
+        """Return bytes that any later write to the file at `path` changes, or b"" if there are none."""
+
 
 class PortablePath(str):
     """An absolute path that is serialized relative to its root, and loads as a plain string."""
@@ -37,6 +40,9 @@ class _AbsolutePathResolver:
 
     def get_file_state(self, path: str) -> bytes:
         return hash_file(path) if os.path.isfile(path) else b""
+
+    def get_file_signature(self, path: str) -> bytes:
+        return b""
 
 
 _resolver: FileResolver = _AbsolutePathResolver()
@@ -70,6 +76,10 @@ def reduce_file(path: str, encoder: Encoder) -> Reduction:
 
 def get_logical_path(path: str) -> str:
     return _resolver.get_logical_path(path)
+
+
+def get_file_signature(path: str) -> bytes:
+    return _resolver.get_file_signature(path)
 
 
 def restore_path(logical_path: str, is_retained: bool = True) -> str:

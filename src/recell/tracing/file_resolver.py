@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import ABSENT
+from recell.tracing.file_states import ABSENT, get_signature, is_settled
 from recell.tracing.path_origins import LITERAL, find_origin
 from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper
 from recell.tracing.scope import locate_output, state, suspend_tracing
@@ -33,6 +33,11 @@ class ViewFileResolver:
         path = self._mapper.require_path(logical_path)
         _record_origin(path, logical_path, is_retained)
         return path
+
+    def get_file_signature(self, path: str) -> bytes:
+        with suspend_tracing():
+            status = os.stat(locate_output(path))
+        return get_signature(status) if is_settled(status) else b""
 
     def get_file_state(self, path: str) -> bytes:
         """Return the content digest of a file or directory tree, assumed or ABSENT if it is missing."""

@@ -4,14 +4,18 @@ While that data is unmodified, it is encoded as if it had not been read. The ker
 restores the cache separately (see notebook/lazy_arrays.py).
 """
 
+import contextlib
+import os
 from collections.abc import Callable
 from typing import Any
 
 import numpy
+from xarray.backends.file_manager import CachingFileManager
 from xarray.core.indexing import ExplicitlyIndexed, MemoryCachedArray, NumpyIndexingAdapter
 
 from recell.fingerprint.adapters.array_memory import ArrayUse, find_memory_owner, make_layout_key
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import get_file_signature
 from recell.fingerprint.registry import Reduction, make_call, reduce_with_state, register_reducer
 from recell.fingerprint.values import hash_value, serialize
 from recell.formats.content import get_digest
@@ -21,11 +25,13 @@ from recell.formats.merkle import build_tree
 class CachedData(NumpyIndexingAdapter):
     """An `array` that was read from the lazy `source`. Construction raises SerializationError."""
 
-    __slots__ = ("digest", "last_request", "source", "source_digest")
+    __slots__ = ("digest", "last_request", "source", "source_digest", "source_signature")
 
     def __init__(self, array: Any, source: object) -> None:
         super().__init__(array)  # type: ignore[no-untyped-call]
-        self.source, self.source_digest = source, hash_value(source)
+        self.source, self.source_signature = source, _get_file_signature(source)
+        # Most caches are freed before their cell ends, so a file with a signature is hashed only on demand.
+        self.source_digest = b"" if self.source_signature else hash_value(source)
         self.digest = hash_array(array)
         self.last_request: object = None
 
@@ -43,7 +49,10 @@ class CachedData(NumpyIndexingAdapter):
 
     def equals_source(self) -> bool:
         """Return whether neither the array nor the files behind `source` have changed."""
-        return hash_value(self.source) == self.source_digest and hash_array(self.array) == self.digest
+        digest = hash_value(self.source)
+        if not self.source_digest and _get_file_signature(self.source) == self.source_signature:
+            self.source_digest = digest
+        return digest == self.source_digest and hash_array(self.array) == self.digest
 
 
 class CachedSelection(NumpyIndexingAdapter):
@@ -68,6 +77,17 @@ class CachedSelection(NumpyIndexingAdapter):
         except (OSError, LookupError, RuntimeError):  # The file was removed or replaced.
             return False
         return (data.dtype, data.shape, data.tobytes()) == (self.dtype, self.shape, self.array.tobytes())
+
+
+def _get_file_signature(source: Any) -> bytes:
+    """Return a signature that changes with the netCDF file behind `source`, or b"" if there is none."""
+    while isinstance(source, ExplicitlyIndexed) and hasattr(source, "array"):
+        source = source.array
+    manager = getattr(getattr(source, "datastore", None), "_manager", None)
+    if type(manager) is CachingFileManager and manager._mode == "r":
+        with contextlib.suppress(LookupError, OSError, TypeError, ValueError):
+            return get_file_signature(os.fspath(manager._args[0]))
+    return b""
 
 
 def hash_array(array: Any) -> bytes:

@@ -48,6 +48,11 @@ def test_equal_values_have_equal_digests(first, second):
         ),
         ("pd.Series([1], pd.MultiIndex.from_tuples([(1, 'a')]))", "value.loc[1], value.unstack()"),
         ("pd.Series(pd.Categorical(['a']), pd.period_range('2000', periods=1))", "value.iloc[0], value[:1]"),
+        (
+            "xr.DataArray([1, 2], {'x': [0, 0]}).groupby('x')",
+            "value.groups, value.sizes, value.dims, value.mean()",
+        ),
+        ("pd.Series([1.0, 2.0]).rolling(2)", "value.mean()"),
         ("scipy.sparse.csr_array(np.eye(2))", "value.has_canonical_format, value @ value"),
         ("np.ma.array([1.0], mask=[1])", "value.fill_value, value[:], value.sum()"),
         ("cftime.DatetimeNoLeap(2000, 1, 1)", "value.dayofyr"),

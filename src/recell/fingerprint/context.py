@@ -40,6 +40,8 @@ class EncodingContext(msgspec.Struct):
     probes: dict[int, tuple[bool, object]] = {}
     scopes: dict[int, object] = {}
     reducers: dict[type, Any] = {}
+    # One stand-in for each group of equal library constants, by content.
+    constants: dict[object, object] = {}
     # The reference of each bare `object()` that is a global of a library.
     library_sentinels: dict[object, Any] | None = None
 
@@ -60,6 +62,7 @@ class Findings(msgspec.Struct):
     repeated_dict_ids: set[int] = set()
     # ids of mutable library defaults, which unrelated values share.
     default_ids: set[int] = set()
+    layer_names: list[str] = []
     links: dict[Digest, None] = {}
     modules: set[str] = set()
     module_objects: set[str] = set()

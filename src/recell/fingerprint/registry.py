@@ -71,6 +71,7 @@ _ADAPTED_PACKAGES = {
     "regionmask",
     "scipy",
     "sklearn",
+    "statsmodels",
     "xarray",
     "zarr",
 }

@@ -9,6 +9,7 @@ import msgspec
 from recell.fingerprint.code import encode_sidecar, load_sidecar
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
+from recell.fingerprint.graph_names import normalize_graph_names
 from recell.fingerprint.library_objects import AddressFinder, encode_with_addresses
 from recell.fingerprint.modules import is_local_module
 from recell.fingerprint.objects import create_encoder, verify_loadable
@@ -26,7 +27,8 @@ class SerializedVariables(msgspec.Struct):
     `borrowed` the owners of its copy-on-write memory. Two groups are aliases if the `objects` of one
     meet the `objects` or `borrowed` of the other. `global_names` are the variables that its notebook
     functions use, and the keys of its notebook classes. `indexes` has its pandas indexes and xarray
-    index coordinates in the order of the payload; they are not part of `objects`.
+    index coordinates in the order of the payload; they are not part of `objects`. A `normalized_pickle`
+    stands for the first frame of `payload` in the identity.
     """
 
     payload: Payload
@@ -38,6 +40,7 @@ class SerializedVariables(msgspec.Struct):
     modules: set[str]
     local_modules: set[str]
     indexes: list[Any]
+    normalized_pickle: bytes | None
 
 
 def serialize_variables(
@@ -58,8 +61,9 @@ def serialize_variables(
     if findings.unfamiliar_types:
         verify_loadable(encoder)
     local_modules = set(filter(is_local_module, findings.modules))
+    payload = encoder.build_payload()
     return SerializedVariables(
-        encoder.build_payload(),
+        payload,
         encode_sidecar(findings, _list_submodules(findings.module_objects)),
         findings.objects,
         findings.borrowed,
@@ -68,6 +72,7 @@ def serialize_variables(
         findings.modules - local_modules,
         local_modules,
         findings.indexes,
+        normalize_graph_names(bytes(payload.frames[0]), findings),
     )
 
 

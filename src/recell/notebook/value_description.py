@@ -96,8 +96,11 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
         return _describe_unserializable(values[0], "it holds a live widget")
     tree = build_tree(serialized.payload)
     size = get_size(tree.content)
+    digest = get_digest(tree.content)
+    if serialized.normalized_pickle:
+        digest = hash_parts(serialized.normalized_pickle, *serialized.payload.frames[1:])  # type: ignore[arg-type]
     variable = Variable(
-        get_digest(tree.content),
+        digest,
         _get_type_name(values[0]),
         size,
         _create_preview(values[0]) if size <= _MAX_PREVIEWED_SIZE else "",

@@ -19,6 +19,7 @@ MAX_PACKED_ARRAY_SIZE = 4096
 # A longer container may be shared by many tasks, and the pickle would repeat it for each.
 MAX_PACKED_CONTAINER_LENGTH = 256
 
+_TOKEN_LENGTH = 32
 _ATOM_TYPES = frozenset({bool, bytes, float, int, str, type(None), slice, *GRAPH_NODE_REDUCERS})
 
 
@@ -92,11 +93,15 @@ class _TaskPickler(pickle.Pickler):
         self.fast = True  # Without a memo, the bytes do not depend on object identity.
         self.root = root
         self.objects: list[Any] = []
+        self._names: dict[str, str] = {}
         self._indices = {id(value): index for index, value in enumerate(_CONSTRUCTORS, -len(_CONSTRUCTORS))}
 
     def persistent_id(self, value: Any) -> int | None:
         value_type = type(value)
-        if value_type in _ATOM_TYPES:
+        if value_type is str and len(value) > _TOKEN_LENGTH:
+            # Many tasks repeat a layer's name. Stored once, it is also normalized once (graph_names.py).
+            value = self._names.setdefault(value, value)
+        elif value_type in _ATOM_TYPES:
             return None
         if value_type is tuple or value_type is list or value_type is dict:
             if len(value) <= MAX_PACKED_CONTAINER_LENGTH or value is self.root:

@@ -16,6 +16,7 @@ _packed_tasks: dict[int, Mapping[Any, Any]] = {}
 
 def register_dask_reducers() -> None:
     register_reducer("dask._expr.Expr", subclasses=True)(_reduce_expression)
+    register_reducer(*(f"dask._task_spec.{name}" for name in ("List", "Task", "Tuple")))(_reduce_task)
     register_reducer("dask.highlevelgraph.HighLevelGraph")(_reduce_graph)
     register_reducer("dask.highlevelgraph.Layer", subclasses=True)(_reduce_layer)
     register_reducer("dask.utils.SerializableLock")(_reduce_lock)
@@ -34,13 +35,32 @@ def _reduce_open_file(file: Any, encoder: Encoder) -> Reduction:
 
 
 def _reduce_graph(graph: Any, encoder: Encoder) -> Reduction:
-    return Reduction(type(graph), (graph.layers, graph.dependencies), sharing=Sharing.PRESERVED)
+    """Dependencies are saved as positions, because the order of a set depends on the names in it."""
+    encoder.findings.layer_names += filter(lambda name: type(name) is str, graph.layers)
+    positions = {name: position for position, name in enumerate(graph.layers)}
+    try:
+        dependencies = tuple(
+            tuple(sorted(positions[item] for item in graph.dependencies[name])) for name in positions
+        )
+    except KeyError:
+        return Reduction(type(graph), (graph.layers, graph.dependencies), sharing=Sharing.PRESERVED)
+    return Reduction(restore_graph, (type(graph), graph.layers, dependencies), sharing=Sharing.PRESERVED)
+
+
+def restore_graph(cls: type, layers: dict[Any, Any], dependencies: tuple[tuple[int, ...], ...]) -> Any:
+    names = list(layers)
+    return cls(
+        layers,
+        {name: {names[item] for item in items} for name, items in zip(names, dependencies, strict=True)},
+    )
 
 
 def _reduce_layer(layer: Any, encoder: Encoder) -> Reduction:
     from recell.client.dask.internals import get_layer_state
 
     state = get_layer_state(layer)
+    if type(token := state.get("token")) is str:
+        encoder.findings.layer_names.append(f"-{token}")
     is_array_layer = "chunksize" in (layer.collection_annotations or ())
     if is_array_layer and len(state.get("mapping", ())) >= MIN_PACKED_TASK_COUNT:
         from recell.client.dask.packed_tasks import pack_tasks
@@ -50,6 +70,13 @@ def _reduce_layer(layer: Any, encoder: Encoder) -> Reduction:
             weakref.finalize(layer, _packed_tasks.pop, id(layer))
         state["mapping"] = _packed_tasks[id(layer)]
     return reduce_with_state(layer, state, Sharing.PRESERVED)
+
+
+def _reduce_task(task: Any, encoder: Encoder) -> Reduction:
+    from recell.client.dask.internals import GRAPH_NODE_REDUCERS
+
+    function, arguments = GRAPH_NODE_REDUCERS[type(task)](task)
+    return Reduction(function, arguments, sharing=Sharing.PRESERVED)
 
 
 def _reduce_expression(expression: Any, encoder: Encoder) -> Reduction:

@@ -4,6 +4,7 @@ import itertools
 from typing import Any
 
 import matplotlib
+from matplotlib.transforms import Affine2D, TransformNode
 
 from recell.fingerprint.adapters.standard_library import register_singletons
 from recell.fingerprint.encoder import Encoder
@@ -12,22 +13,43 @@ from recell.fingerprint.registry import (
     Reference,
     Sharing,
     Unaliased,
+    make_call,
+    reduce_by_protocol,
     reduce_with_state,
     register_reducer,
 )
+from recell.fingerprint.scopes import select_first
 
 register_singletons("matplotlib.RcParams", Reference("matplotlib", "rcParams"))
 
 
 @register_reducer("matplotlib.transforms.TransformNode", subclasses=True)
 def _reduce_transform(node: Any, encoder: Encoder) -> Reduction:
+    """A parent that holds `node` links itself on loading. Many parents are uncollected garbage."""
     state = node.__getstate__()
-    state["_parents"] = tuple(parent for parent in state["_parents"].values() if parent is not None)
-    return reduce_with_state(node, state)._replace(state_setter=set_transform_state)
+    if (
+        state.get("_mtx") is not None and type(node) is not Affine2D
+    ):  # A cache, which may be a child's matrix.
+        state["_mtx"] = state["_mtx"].copy()
+    parents = (parent for parent in state.pop("_parents").values() if parent is not None)
+    others = tuple(parent for parent in parents if not any(item is node for item in vars(parent).values()))
+    children = tuple(
+        item
+        for item in state.values()
+        if isinstance(item, TransformNode) and id(node) in vars(item)["_parents"]
+    )
+    reduction = reduce_with_state(node, state | {"_parents": (others, children)})
+    return reduction._replace(state_setter=set_transform_state)
 
 
 def set_transform_state(node: Any, state: dict[str, Any]) -> None:
-    node.__setstate__({**state, "_parents": {id(parent): parent for parent in state["_parents"]}})
+    parents, children = state.pop("_parents")
+    vars(node).update(state)
+    for item in (node, *children):  # A child may be unfinished.
+        vars(item).setdefault("_parents", {})
+    node.set_children(*children)
+    for parent in parents:
+        parent.set_children(node)
 
 
 @register_reducer("matplotlib.cbook.CallbackRegistry")
@@ -39,26 +61,66 @@ def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
     return reduce_with_state(registry, dict(sorted(state.items())))
 
 
+@register_reducer("matplotlib.artist.Artist", subclasses=True)
+def _reduce_artist(artist: Any, encoder: Encoder) -> Reduction | Reference:
+    reduction = reduce_by_protocol(artist)
+    if isinstance(reduction, Reduction) and type(reduction.state) is dict:
+        return reduction._replace(state=_normalize_artist_state(reduction.state))
+    return reduction
+
+
+def _normalize_artist_state(state: dict[str, Any]) -> dict[str, Any]:
+    """Unlike a new artist, a restored one neither propagates `stale` nor shares a list with `rcParams`."""
+    return state | {"_stale": True} | ({"_path_effects": []} if state.get("_path_effects") == [] else {})
+
+
 @register_reducer("matplotlib.figure.Figure", subclasses=True)
 def _reduce_figure(figure: Any, encoder: Encoder) -> Reduction:
     """Loading a figure does not open it in pyplot, whose list of figures is process state."""
     encoder.findings.default_ids.update(map(id, dict.values(matplotlib.rcParams)))
-    state = figure.__getstate__()
+    state = _normalize_artist_state(figure.__getstate__())
     state.pop("_restore_to_pylab", None)
+    if figure.canvas.device_pixel_ratio == 1:
+        state["_dpi"] = figure.dpi  # `__getstate__` discards the effect of `set_dpi`.
     return reduce_with_state(figure, dict(sorted(state.items())))._replace(state_setter=set_figure_state)
 
 
 def set_figure_state(figure: Any, state: dict[str, Any]) -> None:
     # `__setstate__` resets this transform, which invalidates transforms that may still be unfinished.
     transform = state["dpi_scale_trans"]
-    figure.__setstate__({**state, "dpi_scale_trans": type(transform)()})
-    vars(figure).update(dpi_scale_trans=transform, _stale=state["_stale"])
+    dpi = state.get("_original_dpi", state["_dpi"])
+    figure.__setstate__({**state, "_dpi": dpi, "dpi_scale_trans": type(transform)()})
+    vars(figure).update(dpi_scale_trans=transform, _dpi=state["_dpi"])
 
 
 @register_reducer("matplotlib.path.Path")
 def _reduce_path(path: Any, encoder: Encoder) -> Reduction:
-    """All figures share the paths of markers."""
-    return reduce_with_state(path, Unaliased(dict(vars(path))), Sharing.PRESERVED)
+    """All figures share the paths of markers. Equal ones are saved as one, restored or not."""
+    state = dict(vars(path))
+    if state["_codes"] is not None and not state["_codes"].flags.writeable:
+        state["_codes"] = state["_codes"].view()
+    reduction = reduce_with_state(path, Unaliased(state), Sharing.PRESERVED)
+    if len(path) and not path.readonly:
+        return reduction
+    key = tuple(item.tobytes() if hasattr(item, "tobytes") else item for item in state.values())
+    return make_call(select_first, encoder.context.constants.setdefault(key, _SharedValue(reduction)))
+
+
+class _SharedValue:
+    """Stands for the result of `reduction`, which is encoded only at its first use."""
+
+    def __init__(self, reduction: Reduction) -> None:
+        self.reduction = reduction
+
+
+register_reducer(_SharedValue)(lambda value, encoder: value.reduction)
+
+
+@register_reducer("matplotlib.tri._triangulation.Triangulation")
+def _reduce_triangulation(triangulation: Any, encoder: Encoder) -> Reduction:
+    """Plotting creates native objects, which cannot be pickled and are created again on demand."""
+    caches = dict.fromkeys(("_cpp_triangulation", "_edges", "_neighbors", "_trifinder"))
+    return reduce_with_state(triangulation, vars(triangulation) | caches)
 
 
 @register_reducer("matplotlib.colors.LinearSegmentedColormap", "matplotlib.colors.ListedColormap")

@@ -127,6 +127,7 @@ def set_metadata(value: Any, metadata: tuple[Any, ...]) -> None:
     "pandas.core.groupby.groupby.BaseGroupBy",
     "pandas.core.groupby.ops.BaseGrouper",
     "pandas.core.groupby.grouper.Grouping",
+    "pandas.core.window.rolling.BaseWindow",
     subclasses=True,
 )
 def _reduce_grouping(grouping: Any, encoder: Encoder) -> Reduction:

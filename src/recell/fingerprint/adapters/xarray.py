@@ -146,6 +146,14 @@ def _is_in_memory(value: Any) -> bool:
     )
 
 
+@register_reducer("xarray.core.groupby.GroupBy", subclasses=True)
+def _reduce_grouping(grouping: object, encoder: Encoder) -> Reduction:
+    """Three fields are derived from the labels and the dimensions on first use."""
+    fields = _get_fields(grouping)
+    caches = dict.fromkeys(fields.keys() & {"_dims", "_groups", "_sizes"})
+    return reduce_with_state(grouping, (None, fields | caches))
+
+
 @register_reducer(AbstractDataStore, subclasses=True)
 def _reduce_data_store(store: object, encoder: Encoder) -> Reduction | Reference:
     if get_package(type(store).__module__) != "xarray":

@@ -1,4 +1,4 @@
-"""Background asyncio tasks with an owner."""
+"""Background asyncio tasks: their owner, and the timer of periodic ones."""
 
 import asyncio
 import logging
@@ -6,6 +6,15 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 _logger = logging.getLogger(__name__)
+
+
+async def wait_for_tick(interval: float) -> None:
+    """Sleep for 0.5 to 1.5 times `interval`, until a multiple of it on the event loop's clock.
+
+    Waking a process costs more than most periodic checks, so they share their wake-ups.
+    """
+    now = asyncio.get_running_loop().time()
+    await asyncio.sleep((round(now / interval) + 1) * interval - now)
 
 
 class BackgroundTasks:

@@ -25,7 +25,7 @@ from recell.rpc.errors import (
 )
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Method, Request, Response
-from recell.rpc.tcp import enable_keepalive, measure_stall
+from recell.rpc.tcp import configure_keepalive, measure_stall
 
 DEFAULT_TIMEOUT = 60.0
 
@@ -86,6 +86,7 @@ class Connection(asyncio.BufferedProtocol):
         self._close_error: RecellError | None = None
         self._active_request_bytes = 0
         self._is_reading = True
+        self._is_waiting = self._may_be_stalled = False
         self._writable = asyncio.Event()
         self._writable.set()
 
@@ -100,6 +101,15 @@ class Connection(asyncio.BufferedProtocol):
     def measure_stall(self) -> float:
         """Return the seconds since the peer's machine last answered if an answer is overdue, otherwise 0."""
         return 0.0 if self.transport.is_closing() else measure_stall(self.transport.get_extra_info("socket"))
+
+    def poll_link(self, is_expecting_push: bool) -> bool:
+        """Return whether the link is stalled. While a message is expected, it is probed every few seconds."""
+        is_waiting = is_expecting_push or bool(self._pending_calls)
+        if is_waiting != self._is_waiting and not self.transport.is_closing():
+            self._is_waiting = is_waiting
+            configure_keepalive(self.transport.get_extra_info("socket"), is_waiting=is_waiting)
+        self._may_be_stalled = (is_waiting or self._may_be_stalled) and self.measure_stall() > 0
+        return self._may_be_stalled
 
     async def call(
         self, method: Method[Request, Response], request: Request, timeout: float | None = DEFAULT_TIMEOUT
@@ -162,7 +172,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         self.address = join_address(*remote[:2])
         self.transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
-        enable_keepalive(transport.get_extra_info("socket"), self._server_side)
+        configure_keepalive(transport.get_extra_info("socket"), is_waiting=False)
         binding = compute_binding(remote, local) if self._server_side else compute_binding(local, remote)
         self._channel = SecureChannel(self._credential, self._server_side, binding)
         if not self._server_side:
@@ -219,6 +229,7 @@ class Connection(asyncio.BufferedProtocol):
         header = frames.encode_header(kind, request_id, method_name, len(body))
         if self.transport.is_closing():
             return
+        self._may_be_stalled = True
         encrypt_data = self._channel.encrypt_data
         if len(body) < _COALESCE_BYTES:
             self.transport.writelines(encrypt_data(header + body))

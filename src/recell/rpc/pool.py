@@ -7,7 +7,7 @@ import random
 from collections.abc import Callable
 
 from recell.formats.errors import AuthenticationError, RecellError
-from recell.rpc.background import BackgroundTasks
+from recell.rpc.background import BackgroundTasks, wait_for_tick
 from recell.rpc.connection import DEFAULT_TIMEOUT, Connection
 from recell.rpc.credential import Credential, Role, create_tls_context
 from recell.rpc.errors import ConnectionLostError, RpcTimeoutError
@@ -36,6 +36,8 @@ class ConnectionPool(HandlerTable):
         self.credential = credential
         self.list_relays: Callable[[str], list[str]] = lambda address: []
         """Returns the servers that may relay to an address that this process cannot reach."""
+        self.is_expecting_push: Callable[[], bool] = lambda: True
+        """Returns whether the failure of a connection with no pending call must be noticed promptly."""
         self._server_roles = server_roles
         self._failure_times: dict[str, float] = {}
         self._monitors = BackgroundTasks()
@@ -130,15 +132,14 @@ class ConnectionPool(HandlerTable):
         return random.SystemRandom().choice(connected or relays) if relays else None
 
     async def _monitor_stalls(self) -> None:
-        get_time, interval = asyncio.get_running_loop().time, STALL_POLL_INTERVAL
         poll_counts: dict[tuple[str, Connection], int] = {}
         while True:
-            # Waking an idle process costs more than polling, so all pools wake at the same times.
-            await asyncio.sleep((round(get_time() / interval) + 1) * interval - get_time())
+            await wait_for_tick(STALL_POLL_INTERVAL)
+            is_expecting_push = self.is_expecting_push()
             poll_counts = {
                 item: poll_counts.get(item, 0) + 1
                 for item in self._connections.items()
-                if item[1].measure_stall()
+                if item[1].poll_link(is_expecting_push)
             }
             for (address, connection), poll_count in poll_counts.items():
                 if poll_count % STALL_POLL_COUNT == 0:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from recell.rpc.connection import Connection
 from recell.rpc.method import Method
-from recell.rpc.tcp import connect_socket, enable_keepalive
+from recell.rpc.tcp import configure_keepalive, connect_socket
 
 # Takes the server's address. After the response, the socket carries that server's bytes.
 OPEN_RELAY = Method("rpc.open_relay", str, None)
@@ -20,7 +20,7 @@ async def relay_connection(client: Connection, address: str) -> None:
     server_transport = await connect_socket(address, _Forwarder(client.transport, client.close))
     client.add_close_callback(server_transport.close)
     client.raise_if_closed()
-    enable_keepalive(server_transport.get_extra_info("socket"), server_side=False)
+    configure_keepalive(server_transport.get_extra_info("socket"), is_waiting=True)
     client.transport.set_protocol(_Forwarder(server_transport, client.close))
 
 

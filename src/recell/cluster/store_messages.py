@@ -11,8 +11,6 @@ from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.method import Method
 
-# A node answers WATCH_ROUTES after this many seconds if the routing table has not changed.
-WATCH_INTERVAL = 1.0
 # The blob data in one message stops at the first blob that reaches this size.
 BLOB_BATCH_BYTES = 4 << 20
 
@@ -45,6 +43,13 @@ class PutBlobsRequest(msgspec.Struct, array_like=True):
     blobs: list[Blob]
 
 
+class WatchRequest(msgspec.Struct, array_like=True):
+    """Asks for a routing table newer than `version`. The answer is None after `duration` seconds."""
+
+    version: int
+    duration: float
+
+
 class MemberRequest(msgspec.Struct, array_like=True):
     node_id: NodeId
     action: MemberAction
@@ -59,8 +64,9 @@ GET_CHILDREN = Method("store.get_children", NamesRequest, list[bytes | None])
 PUT_BLOBS = Method("store.put_blobs", PutBlobsRequest, None)
 # Answers a non-empty prefix of the digests, of about BLOB_BATCH_BYTES.
 GET_BLOBS = Method("store.get_blobs", list[Digest], list[Blob | None])
-# Takes the caller's version. Returns a newer table, or None after WATCH_INTERVAL.
-WATCH_ROUTES: Method[int, RoutingTable | None] = Method("store.watch_routes", int, RoutingTable | None)
+WATCH_ROUTES: Method[WatchRequest, RoutingTable | None] = Method(
+    "store.watch_routes", WatchRequest, RoutingTable | None
+)
 GET_PLACEMENT = Method("store.get_placement", None, Placement)
 CHANGE_MEMBER = Method("store.change_member", MemberRequest, None)
 

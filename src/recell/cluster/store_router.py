@@ -11,7 +11,7 @@ from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.config import ClusterConfig
 from recell.cluster.node_connections import NodeConnections
 from recell.cluster.placement import ObjectName, RoutingTable, get_partition_indexes
-from recell.cluster.store_messages import WATCH_INTERVAL, WATCH_ROUTES
+from recell.cluster.store_messages import WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 from recell.rpc.connection import DEFAULT_TIMEOUT
 from recell.rpc.errors import ConnectionLostError
@@ -22,6 +22,9 @@ RETRY_TIMEOUT = 120.0
 DISCOVERY_TIMEOUT = 20.0
 # Discovery ends this early if no address accepts a connection.
 REFUSAL_TIMEOUT = 3.0
+# A long poll for the routing table lasts this long, so that a failed node is replaced within a failover.
+WATCH_DURATION = 1.0
+REDUNDANT_WATCH_DURATION = 15.0
 
 _DISCOVERY_CONCURRENCY = 4
 _DISCOVERY_STAGGER = 0.25
@@ -55,6 +58,7 @@ class StoreRouter:
         self._callbacks: list[Callable[[], object]] = []
         self._routes_changed = Notifier()
         self._watcher: asyncio.Task[None] | None = None
+        self._watch_duration = WATCH_DURATION
         self._is_closed = False
 
     async def discover_routes(self, timeout: float = DISCOVERY_TIMEOUT) -> None:
@@ -103,6 +107,17 @@ class StoreRouter:
         """Follow the routing table in the background. Requests wait until there is one."""
         if self._watcher is None:
             self._watcher = asyncio.create_task(self._watch_routes())
+
+    async def watch_second_node(self) -> None:
+        """Poll another node too, until cancelled. No single failure hides a change, so polls can be rare."""
+        self._watch_duration = REDUNDANT_WATCH_DURATION
+        try:
+            while True:
+                addresses = self.list_relays(self._preferred_address)
+                if not (addresses and await self._poll_routes(self._random.choice(addresses))):
+                    await self._routes_changed.wait(WATCH_DURATION)
+        finally:
+            self._watch_duration = WATCH_DURATION
 
     def close(self) -> None:
         """Close every connection. Requests in progress raise ClusterError."""
@@ -224,14 +239,22 @@ class StoreRouter:
     async def _watch_routes(self) -> None:
         while True:
             address = self._preferred_address or self._replace_preferred_address("")
-            try:
-                await self._fetch_routes(address)
-            except RecellError:
+            if not await self._poll_routes(address):
                 self._replace_preferred_address(address)
                 await asyncio.sleep(self._random.uniform(0.02, 0.2))
 
+    async def _poll_routes(self, address: str) -> bool:
+        """Return whether the node at `address` answered."""
+        try:
+            await self._fetch_routes(address)
+        except RecellError:
+            return False
+        return True
+
     async def _fetch_routes(self, address: str) -> None:
-        routes = await self.connections.call(address, WATCH_ROUTES, self.routes.version, 2 * WATCH_INTERVAL)
+        duration = self._watch_duration if address in self.routes.addresses.values() else WATCH_DURATION
+        request = WatchRequest(self.routes.version, duration)
+        routes = await self.connections.call(address, WATCH_ROUTES, request, duration + WATCH_DURATION)
         if routes is None or routes.version <= self.routes.version:
             return
         for failed_address in sorted({*self.routes.addresses.values()} - {*routes.addresses.values()}):

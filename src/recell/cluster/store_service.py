@@ -204,10 +204,10 @@ class StoreService:
     def _update_routes(self) -> None:
         self._routes = self.placement.build_routing_table()
 
-    async def _watch_routes(self, version: int, peer: Connection) -> RoutingTable | None:
-        if self._routes.version <= version:
-            await self._tracker.changed.wait(messages.WATCH_INTERVAL)
-        if self._routes.version > version:
+    async def _watch_routes(self, request: messages.WatchRequest, peer: Connection) -> RoutingTable | None:
+        if self._routes.version <= request.version:
+            await self._tracker.changed.wait(request.duration)
+        if self._routes.version > request.version:
             return self._routes
         if self._tracker.is_outdated or not self._election.has_contact:
             raise ClusterUnavailableError(f"{self.node_id} cannot reach the controller or the coordinator")

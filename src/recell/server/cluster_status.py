@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.processes import get_node_pid
-from recell.cluster.store_messages import WATCH_ROUTES
+from recell.cluster.store_messages import WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.pool import ConnectionPool
 from recell.server.etcd_member import is_member_healthy
@@ -27,7 +27,7 @@ async def fetch_cluster_status(config: ClusterConfig, pool: ConnectionPool) -> l
             for status in await pool.call(address, LIST_STATUSES, None, STATUS_TIMEOUT):
                 if status.id not in statuses or statuses[status.id].state in ("down", "unresponsive"):
                     statuses[status.id] = status
-            if routes := await pool.call(address, WATCH_ROUTES, -1, STATUS_TIMEOUT):
+            if routes := await pool.call(address, WATCH_ROUTES, WatchRequest(-1, 0), STATUS_TIMEOUT):
                 live_addresses.update(routes.addresses.values())
 
     async def query_etcd(node: NodeConfig) -> None:

@@ -8,7 +8,7 @@ import pytest
 
 from recell.cluster.store_client import StoreClient
 from recell.execution.messages import Call, TaskGroup
-from recell.execution.protocol import TaskResult, VolatileResult, WorkerInfo
+from recell.execution.protocol import LEASE_DURATION, TaskResult, VolatileResult, WorkerInfo
 from recell.execution.queue_client import QueueClient
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
@@ -68,11 +68,15 @@ class Workload:
             process.spawn(run_lease(lease))
 
         def request_leases():
-            links.request_leases(1 - len(running))
+            links.request_leases(1 - len(running), LEASE_DURATION)
 
         pool = type(client.pool)(self.cluster.network, process, Identity(name, "worker"))
         listener = QueueListener(
-            start_lease, lambda task_ids: links.claims.release_claims(task_ids), request_leases, lambda: True
+            start_lease,
+            lambda task_ids: links.claims.release_claims(task_ids),
+            lambda: None,
+            request_leases,
+            lambda: True,
         )
         links = QueueLinks(client, pool, WorkerInfo(name, 1, {}), listener, self.cluster.random)
         process.spawn(links.run())

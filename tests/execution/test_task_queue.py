@@ -29,6 +29,7 @@ class QueueDriver:
         self.outcomes = defaultdict(list)
         self.revocations = {}
         self.wakes = []
+        self.preemptions = []
         self.batch_count = 0
 
     def submit_calls(
@@ -66,6 +67,7 @@ class QueueDriver:
         self.lookups.append(outbox.lookup)
         self.revocations |= outbox.revocations
         self.wakes += outbox.wakes
+        self.preemptions += outbox.preemptions
         for batch, update in outbox.updates.items():
             for name in update.outcomes.__struct_fields__:
                 self.outcomes[batch.client] += getattr(update.outcomes, name)
@@ -291,9 +293,23 @@ def test_cost_from_one_worker_sizes_the_leases_and_wakes_of_all(driver):
 
 def test_long_backlog_gets_longer_leases_until_another_user_waits(driver):
     driver.submit_calls("alice", range(1000))
-    assert len(driver.pull_tasks("worker", size=10)) == 40
+    assert len(driver.pull_tasks("worker", size=10)) == 250
     driver.submit_calls("bob", range(1000, 2000))
     assert [len(driver.pull_tasks("worker")) for _ in range(3)] == [10, 10, 10]
+
+
+def test_new_map_preempts_one_worker_per_lease_only_behind_a_single_backlog(driver):
+    driver.submit_calls("alice", range(1000))
+    for index in range(10):
+        driver.pull_tasks(f"worker-{index}", size=1)
+    driver.submit_calls("alice", range(1000, 2000))
+    driver.submit_calls("bob", range(5000, 5003), group_id=b"edit")
+    driver.answer_lookups()
+    assert len(set(driver.preemptions)) == len(driver.preemptions) == 3
+    for user, start in (("carol", 6000), ("dave", 7000)):
+        driver.submit_calls(user, range(start, start + 100), group_id=user.encode())
+        driver.answer_lookups()
+        assert len(driver.preemptions) == 3 + 10
 
 
 def test_released_tasks_of_an_overrun_lease_are_leased_singly(driver):

@@ -270,3 +270,23 @@ def test_upgrade_under_a_running_worker_reruns_tasks_that_use_the_package(
         assert read_output(client.start_script(f"import importlib, units\nprint({call}.result())")) == str(
             version
         )
+
+
+def test_tasks_of_preempted_leases_run_once(create_client):
+    _, client = create_client(stores=1, workers=1)
+    client.open_gate()
+    source = """
+        @recell.task
+        def sleep_briefly(index):
+            wait_for_gate(index)
+            time.sleep(0.02)
+            return index
+
+        refs = sleep_briefly.map(range(200))
+        for index in (30, 70):
+            refs[index].result()
+            wait_for_gate.submit(index).result()
+        print(refs.result() == list(range(200)))
+    """
+    assert read_output(client.start_script(source)) == "True"
+    assert client.count_starts() == 202

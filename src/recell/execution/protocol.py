@@ -20,8 +20,8 @@ HEARTBEAT_INTERVAL = 1.0
 CLAIM_TIMEOUT = 4.0
 # A lease should occupy a slot for this long: enough to amortize its round trips and fsyncs.
 LEASE_DURATION = 0.1
-# The limit for a long backlog that has its queue to itself.
-MAX_LEASE_DURATION = 0.4
+# The limit for a long backlog that has its queue to itself. A worker crash loses this much work per slot.
+MAX_LEASE_DURATION = 5.0
 MIN_LOCAL_INPUT_SIZE = 1024 * 1024
 MAX_LEASE_SIZE = 2048
 
@@ -119,11 +119,13 @@ class WorkerInfo(msgspec.Struct, frozen=True):
 class PullRequest(msgspec.Struct, array_like=True):
     """Ask for up to `lease_count` leases. Zero declines a wake-up.
 
-    `queue_count` is the number of queues that share the workers.
+    `queue_count` is the number of queues that share the workers. `max_duration` limits each lease of
+    several tasks, in seconds.
     """
 
     lease_count: int
     queue_count: int = 1
+    max_duration: float = MAX_LEASE_DURATION
 
 
 class Lease(msgspec.Struct, array_like=True):
@@ -229,6 +231,8 @@ SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
 WAKE = Method("worker.wake", None, None)
+PREEMPT = Method("worker.preempt", None, None)
+"""Asks a busy worker to release the unstarted tasks of its long leases, and to pull from the sender next."""
 GRANT = Method("worker.grant", Grant, None)
 OFFER = Method("worker.offer", Lease, None)
 REVOKE = Method("worker.revoke", list[TaskId], None)

@@ -170,6 +170,8 @@ class QueueService:
             self._background.start_task(self._look_up_tasks(outbox.lookup))
         for worker in outbox.wakes:
             cast(Connection, worker).notify(protocol.WAKE, None)
+        for worker in outbox.preemptions:
+            cast(Connection, worker).notify(protocol.PREEMPT, None)
         for worker, lease in outbox.offers:
             cast(Connection, worker).notify(protocol.OFFER, lease)
         updates: dict[Connection, list[protocol.BatchUpdate]] = {}

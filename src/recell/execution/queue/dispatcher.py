@@ -4,15 +4,10 @@ import math
 from collections import Counter
 from collections.abc import Hashable
 
-from recell.execution.protocol import (
-    Grant,
-    Lease,
-    PullRequest,
-    TaskId,
-)
+from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, Grant, Lease, PullRequest, TaskId
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Lane, TaskState, WorkerRecord
-from recell.execution.queue.task_costs import TaskCosts
+from recell.execution.queue.task_costs import LONG_LEASE_COUNT, TaskCosts
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 
@@ -43,7 +38,7 @@ class Dispatcher:
         self._workers.unpark_worker(worker)
         leases: list[Lease] = []
         while (lane := self._lanes.find_lane(worker)) and len(leases) < request.lease_count:
-            leases.append(self._create_lease(lane, worker, self._get_lease_size(lane)))
+            leases.append(self._create_lease(lane, worker, self._get_lease_size(lane, request.max_duration)))
         if lane is None:
             self._workers.park_worker(worker)
         elif not self._is_probing(lane):
@@ -77,6 +72,8 @@ class Dispatcher:
         """Wake workers for `task_count` newly queued tasks of `lane`."""
         lease_count = self._count_leases(lane, min(task_count, lane.queued_count))
         self._wake_workers(lane, lease_count, prefers_home=self._is_probing(lane))
+        if lane.queued_count <= task_count and self._is_behind_long_leases(lane):
+            self._outbox.preemptions += self._workers.choose_peers(lane, lease_count)
 
     def repeat_wakes(self) -> None:
         """Replace unanswered wake-ups."""
@@ -97,11 +94,19 @@ class Dispatcher:
             lane.group.id not in self.costs and lane.queued_count > PROBING_BACKLOG * self._get_slot_share()
         )
 
-    def _get_lease_size(self, lane: Lane) -> int:
+    def _is_behind_long_leases(self, lane: Lane) -> bool:
+        """Return whether one long backlog had this queue, and so probably all queues, until `lane` came."""
+        backlog_count, slot_count = self._table.queued_count - lane.queued_count, self._get_slot_share()
+        return backlog_count > LONG_LEASE_COUNT * slot_count and any(
+            other is not lane and backlog_count - other.queued_count < slot_count for other in self._lanes
+        )
+
+    def _get_lease_size(self, lane: Lane, max_duration: float = MAX_LEASE_DURATION) -> int:
         slot_count = self._get_slot_share()
-        is_contended = self._table.queued_count - lane.queued_count >= slot_count
+        if self._table.queued_count - lane.queued_count >= slot_count:
+            max_duration = LEASE_DURATION
         return self.costs.get_lease_size(
-            lane.group.id, math.ceil(lane.queued_count / slot_count), is_contended
+            lane.group.id, math.ceil(lane.queued_count / slot_count), max_duration
         )
 
     def _count_leases(self, lane: Lane, task_count: int) -> int:

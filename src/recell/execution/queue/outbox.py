@@ -16,6 +16,7 @@ class Outbox(msgspec.Struct):
     lookup: Lookup = msgspec.field(default_factory=Lookup)
     updates: dict[Batch, BatchUpdate] = {}
     wakes: list[Hashable] = []
+    preemptions: list[Hashable] = []
     offers: list[tuple[Hashable, Lease]] = []
     revocations: dict[Hashable, list[TaskId]] = {}
     expired_workers: list[Hashable] = []

@@ -2,13 +2,13 @@
 
 from collections import OrderedDict
 
-from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, MAX_LEASE_SIZE, GroupId
+from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_SIZE, GroupId
 
 MAX_GROUP_COUNT = 4096
 # A short backlog is spread over the workers, but not in leases that cost more to send than to run.
 MIN_LEASE_DURATION = 0.02
 # A lease exceeds LEASE_DURATION only while each slot has this many more to come, so that all end together.
-LONG_LEASE_COUNT = 8
+LONG_LEASE_COUNT = 4
 
 
 class TaskCosts:
@@ -34,21 +34,15 @@ class TaskCosts:
     def discard_cost(self, group_id: GroupId) -> None:
         self._totals.pop(group_id, None)
 
-    def get_lease_size(self, group_id: GroupId, even_share: int, is_contended: bool) -> int:
-        """Return 1 for a group of unknown cost.
-
-        `even_share` is the group's backlog per worker slot. `is_contended` means that other groups have
-        a task for every slot.
-        """
+    def get_lease_size(self, group_id: GroupId, even_share: int, max_duration: float) -> int:
+        """Return 1 for a group of unknown cost. `even_share` is the group's backlog per worker slot."""
         if group_id not in self._totals:
             return 1
         total_duration, total_count = self._totals[group_id]
         task_cost = total_duration / total_count
         share_duration = even_share * task_cost
-        if is_contended:
-            duration = LEASE_DURATION
-        elif share_duration < LEASE_DURATION:
+        if share_duration < LEASE_DURATION:
             duration = max(share_duration, MIN_LEASE_DURATION)
         else:
-            duration = min(max(share_duration / LONG_LEASE_COUNT, LEASE_DURATION), MAX_LEASE_DURATION)
+            duration = min(max(share_duration / LONG_LEASE_COUNT, LEASE_DURATION), max_duration)
         return max(1, min(round(duration / task_cost), MAX_LEASE_SIZE))

@@ -1,7 +1,7 @@
 """The workers that are registered with a task queue."""
 
 import random
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -76,6 +76,10 @@ class WorkerRegistry:
         other_count = min(count - len(peers), pending_limit - len(self.pending_wakes))
         return peers + self._wake_random_workers(self._parked_others, lane, other_count)
 
+    def choose_peers(self, lane: Lane, count: int) -> list[Hashable]:
+        """Return the peers of up to `count` random workers that can run `lane`."""
+        return [worker.peer for worker in self._choose_workers(self, lane, count)]
+
     def explain_blockage(self, lane: Lane) -> tuple[str, bool] | None:
         """If no worker can run `lane`, return the reason and whether it is an environment mismatch."""
         if any(worker.can_run(lane) for worker in self):
@@ -97,12 +101,17 @@ class WorkerRegistry:
     def _wake_random_workers(
         self, parked: dict[WorkerRecord, None], lane: Lane, count: int
     ) -> list[Hashable]:
-        candidates = list(parked) if count > 0 else []
-        peers: list[Hashable] = []
-        while candidates and len(peers) < count:
+        workers = self._choose_workers(parked, lane, count)
+        for worker in workers:
+            del parked[worker]
+        self.pending_wakes.update(workers)
+        return [worker.peer for worker in workers]
+
+    def _choose_workers(self, workers: Iterable[WorkerRecord], lane: Lane, count: int) -> list[WorkerRecord]:
+        candidates = list(workers) if count > 0 else []
+        chosen: list[WorkerRecord] = []
+        while candidates and len(chosen) < count:
             worker = candidates.pop(self._generator.randrange(len(candidates)))
             if worker.can_run(lane):
-                del parked[worker]
-                self.pending_wakes.add(worker)
-                peers.append(worker.peer)
-        return peers
+                chosen.append(worker)
+        return chosen

@@ -19,11 +19,14 @@ from recell.formats.content import Content, get_digest, get_size
 from recell.formats.errors import ContentMissingError
 from recell.rpc.connection import Connection
 
-# A lease that is this much late reports its finished tasks and returns the unstarted ones to their queue.
+# A lease that is late by both of these reports its finished tasks and releases the unstarted ones.
 OVERRUN_DURATION = 2 * LEASE_DURATION
+OVERRUN_FRACTION = 0.25
 LIMIT_CHECK_INTERVAL = 0.16
 MIN_TASK_COST = 1e-6
 MAX_LEASE_INPUT_SIZE = 64 * 1024 * 1024
+# Results stay in memory until their lease ends. Leases become shorter when one exceeds this size.
+MAX_LEASE_RESULT_SIZE = 4 * 1024 * 1024
 
 
 class WorkerResources(msgspec.Struct):
@@ -49,6 +52,7 @@ class LeaseRun:
         self._report = Report(lease.group_id, resources.store.client.gc_epoch)
         self._process: TaskProcess | None = None
         self._finished_count = 0
+        self._expected_duration = 0.0
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
@@ -60,9 +64,10 @@ class LeaseRun:
             self._report.group = group.definition
             contents = await self._fetch_inputs()
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
+            self._expected_duration = min(expected_duration or 0.0, MAX_LEASE_DURATION)
             input_size = sum(map(get_size, contents.keys() - self._list_shared_contents()))
             if await resources.slots.acquire_slot(self, expected_duration, input_size):
-                await self._run_batches(contents, expected_duration or 0.0)
+                await self._run_batches(contents)
         except ContentMissingError as error:
             self._report_missing_inputs(set(error.digests))
         except Exception as error:
@@ -86,6 +91,15 @@ class LeaseRun:
             process.kill()
         self._resources.claims.release_claims(task_ids.intersection(self._lease.task_ids))
         self._lease.remove_tasks(task_ids)
+
+    def preempt_tasks(self) -> None:
+        """End a long lease after its present task."""
+        if self._expected_duration <= LEASE_DURATION + OVERRUN_DURATION:
+            return
+        if self._process:
+            self._release_unstarted(self._process)
+        elif len(self._lease.calls) > 1:
+            self._release_last(len(self._lease.calls) - 1)
 
     def set_blocked(self, is_blocked: bool) -> None:
         if is_blocked:
@@ -113,12 +127,11 @@ class LeaseRun:
                 )
             self._release_last(len(calls) // 2)
 
-    async def _run_batches(
-        self, contents: dict[Content, channel.LocalContent], expected_duration: float
-    ) -> None:
+    async def _run_batches(self, contents: dict[Content, channel.LocalContent]) -> None:
         """Use as many processes as necessary: one that is not reusable stops before the end of its batch."""
         group, processes = self._group, self._resources.processes
-        time_limit = min(max(expected_duration, LEASE_DURATION), MAX_LEASE_DURATION) + OVERRUN_DURATION
+        time_limit = max(self._expected_duration, LEASE_DURATION)
+        time_limit += max(OVERRUN_DURATION, OVERRUN_FRACTION * time_limit)
         start_time = None
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
             process = processes.acquire_process(group.id, group.definition)
@@ -149,6 +162,8 @@ class LeaseRun:
             kill_reason = await self._supervise_batch(process, overrun_time)
             process.revoke_unstarted()
             self._collect_records(process)
+            if process.spool_offset > MAX_LEASE_RESULT_SIZE:
+                self._resources.slots.shorten_leases()
         if process.has_died and self._lease.calls:
             failure = process.describe_death(
                 self._lease.task_ids[0], self._group.definition.name, kill_reason
@@ -159,7 +174,7 @@ class LeaseRun:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""
         timeout, memory_limit = self._group.definition.timeout, self._resources.memory_limit
         task_start_time, finished_count = self._loop.time(), self._finished_count
-        while not (await asyncio.wait([process.idle], timeout=self._get_check_interval()))[0]:
+        while not (await asyncio.wait([process.idle], timeout=self._get_check_interval(overrun_time)))[0]:
             now = self._loop.time()
             self._collect_records(process)
             if self._finished_count > finished_count:
@@ -179,11 +194,13 @@ class LeaseRun:
                     return reason
         return ""
 
-    def _get_check_interval(self) -> float | None:
+    def _get_check_interval(self, overrun_time: float) -> float | None:
         """Return None if the last task is running, with no limit to enforce and nothing to report."""
-        has_limit = self._group.definition.timeout or self._resources.memory_limit
-        has_report = self._report.records or self._report.attempts
-        return LIMIT_CHECK_INTERVAL if has_limit or has_report or len(self._lease.calls) > 1 else None
+        if self._group.definition.timeout or self._resources.memory_limit:
+            return LIMIT_CHECK_INTERVAL
+        if self._report.records or self._report.attempts or len(self._lease.calls) > 1:
+            return max(overrun_time - self._loop.time(), LIMIT_CHECK_INTERVAL)
+        return None
 
     def _collect_records(self, process: TaskProcess) -> bool:
         records = process.read_records()
@@ -224,6 +241,7 @@ class LeaseRun:
             self._release_last(count)
 
     def _release_last(self, count: int) -> None:
+        self._resources.slots.shorten_leases()
         self._resources.claims.release_claims(self._lease.task_ids[-count:])
         del self._lease.task_ids[-count:], self._lease.calls[-count:]
 

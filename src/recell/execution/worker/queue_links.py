@@ -14,7 +14,7 @@ from recell.execution import protocol
 from recell.execution.protocol import Lease, TaskId
 from recell.execution.worker.claims import Claims
 from recell.formats.errors import ClusterUnavailableError, RecellError
-from recell.rpc.background import BackgroundTasks
+from recell.rpc.background import BackgroundTasks, wait_for_tick
 from recell.rpc.connection import Connection
 from recell.rpc.pool import ConnectionPool
 
@@ -26,10 +26,11 @@ _logger = logging.getLogger(__name__)
 
 
 class QueueListener(msgspec.Struct):
-    """`on_change` is called when pulling may have become possible."""
+    """`on_preemption` is called when new work arrives, and `on_change` when pulling may be possible."""
 
     on_lease: Callable[[Lease, Connection], None]
     on_revocation: Callable[[set[TaskId]], None]
+    on_preemption: Callable[[], None]
     on_change: Callable[[], None]
     has_free_slot: Callable[[], bool]
 
@@ -60,7 +61,11 @@ class QueueLinks:
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
         self.claims = Claims(store, self._connections, listener.on_revocation)
         pool.list_relays = store.list_relays
+        # A busy worker waits for no wake-up, and probing two connections per store node would slow its tasks.
+        pool.is_expecting_push = lambda: listener.has_free_slot() and not self._pulls
+        store.pool.is_expecting_push = lambda: False
         pool.register(protocol.WAKE, self._handle_wake)
+        pool.register(protocol.PREEMPT, self._handle_preemption)
         pool.register(protocol.GRANT, self._handle_grant)
         pool.register(protocol.OFFER, self._handle_offer)
         pool.register(protocol.REVOKE, lambda task_ids, _: listener.on_revocation(set(task_ids)))
@@ -72,15 +77,16 @@ class QueueLinks:
     async def run(self) -> None:
         self._store.add_placement_callback(self._follow_placement)
         self._follow_placement()
+        self._background.start_task(self._store.watch_second_node())
         try:
             while True:
-                await asyncio.sleep(protocol.HEARTBEAT_INTERVAL)
+                await wait_for_tick(protocol.HEARTBEAT_INTERVAL)
                 self.claims.send_heartbeats()
         finally:
             self._background.cancel_tasks()
             self._node_connections.close()
 
-    def request_leases(self, lease_count: int) -> None:
+    def request_leases(self, lease_count: int, max_duration: float) -> None:
         """Pull until `lease_count` leases are on their way, or every queue is known to be empty."""
         lease_count -= sum(count for count, _ in self._pulls.values())
         while lease_count > 0 and self._with_work:
@@ -90,7 +96,9 @@ class QueueLinks:
             self._remove_pull(connection)
             timer = asyncio.get_running_loop().call_later(PULL_TIMEOUT, self._expire_pull, connection)
             self._pulls[connection] = (count, timer)
-            connection.notify(protocol.PULL, protocol.PullRequest(count, len(self._connections)))
+            connection.notify(
+                protocol.PULL, protocol.PullRequest(count, len(self._connections), max_duration)
+            )
             lease_count -= count
 
     def announce_environment(self, environment: dict[str, str]) -> None:
@@ -104,9 +112,15 @@ class QueueLinks:
         connections = list(self._with_work | {connection: None})
         self._generator.shuffle(connections)
         self._with_work = dict.fromkeys(connections)
+        self._listener.on_preemption()
         self._listener.on_change()
         if connection in self._with_work:
             connection.notify(protocol.PULL, protocol.PullRequest(lease_count=0))
+
+    def _handle_preemption(self, request: None, connection: Connection) -> None:
+        self._with_work = {connection: None} | self._with_work
+        self._listener.on_preemption()
+        self._listener.on_change()
 
     def _handle_grant(self, grant: protocol.Grant, connection: Connection) -> None:
         self._remove_pull(connection)

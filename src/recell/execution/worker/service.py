@@ -1,6 +1,5 @@
 """Assembles a worker."""
 
-import asyncio
 import os
 import random
 from collections import Counter
@@ -22,7 +21,7 @@ from recell.execution.worker.scratch import create_cluster_file, create_scratch_
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import StoreAccess
 from recell.fingerprint.environment import get_installed_versions
-from recell.rpc.background import BackgroundTasks
+from recell.rpc.background import BackgroundTasks, wait_for_tick
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool
@@ -58,6 +57,7 @@ class Worker:
         self._background = BackgroundTasks()
         self._changed = Notifier()
         self._is_draining = False
+        self._last_group_id = b""
         self._environment = EnvironmentWatcher()
         scratch_directory = create_scratch_directory()
         # Tasks that submit tasks connect with the worker's credential.
@@ -71,6 +71,7 @@ class Worker:
         listener = QueueListener(
             self._start_lease,
             self._revoke_tasks,
+            self._preempt_leases,
             self._request_leases,
             lambda: self._resources.slots.free_count > 0,
         )
@@ -103,6 +104,7 @@ class Worker:
     async def drain(self) -> None:
         """Accept no more tasks, and return when the running ones are saved."""
         self._is_draining = True
+        self._preempt_leases()
         while self._runs or self._resources.reporter.pending_count:
             await self._changed.wait()
 
@@ -122,7 +124,7 @@ class Worker:
 
     async def _watch_environment(self) -> None:
         while True:
-            await asyncio.sleep(ENVIRONMENT_CHECK_INTERVAL)
+            await wait_for_tick(ENVIRONMENT_CHECK_INTERVAL)
             self._check_environment()
             self._resources.processes.remove_replaced_servers()
 
@@ -136,7 +138,7 @@ class Worker:
         self._changed.notify_all()
         has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
         if not (self._is_draining or has_backlog or resources.store.uploader.is_saturated):
-            self._links.request_leases(resources.slots.free_count)
+            self._links.request_leases(resources.slots.free_count, resources.slots.max_lease_duration)
 
     def _start_lease(self, lease: Lease, queue: Connection) -> None:
         if self._is_draining:
@@ -144,6 +146,9 @@ class Worker:
             return
         self._check_environment()
         self._client.gc_epoch = max(self._client.gc_epoch, lease.gc_epoch)
+        if lease.group_id != self._last_group_id:
+            self._last_group_id = lease.group_id
+            self._resources.slots.shorten_leases()
         run = LeaseRun(lease, self._resources)
         self._runs.add(run)
         self._resources.slots.add_lease(run)
@@ -152,6 +157,11 @@ class Worker:
     def _remove_run(self, run: LeaseRun) -> None:
         self._runs.remove(run)
         self._changed.notify_all()
+
+    def _preempt_leases(self) -> None:
+        self._resources.slots.shorten_leases()
+        for run in self._runs:
+            run.preempt_tasks()
 
     def _revoke_tasks(self, task_ids: set[TaskId]) -> None:
         for run in self._runs:

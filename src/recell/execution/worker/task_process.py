@@ -57,7 +57,7 @@ class TaskProcess:
         self.fork_client = fork_client
         self._listener: BatchListener | None = None
         self._process_id = 0
-        self._spool_offset = 0
+        self.spool_offset = 0
         self._token_reader, self._token_writer = os.pipe()
         os.set_blocking(self._token_reader, False)
         self._spool, self._stdout, self._stderr = (_create_anonymous_file() for _ in range(3))
@@ -74,9 +74,9 @@ class TaskProcess:
         """Requires an idle, reusable process whose records have all been read."""
         if group_id == self.group_id:
             batch.group_data = b""
-        if self._spool_offset > _MAX_RETAINED_SPOOL_SIZE:
+        if self.spool_offset > _MAX_RETAINED_SPOOL_SIZE:
             os.ftruncate(self._spool, 0)
-        self.group_id, self._listener, self._spool_offset = group_id, listener, 0
+        self.group_id, self._listener, self.spool_offset = group_id, listener, 0
         self.idle = asyncio.get_running_loop().create_future()
         os.lseek(self._spool, 0, os.SEEK_SET)
         os.write(self._token_writer, bytes(len(batch.argument_lists)))
@@ -92,8 +92,8 @@ class TaskProcess:
     def read_records(self) -> list[channel.TaskRecord]:
         """Return the records of the tasks that finished since the last call, in order."""
         # The process shares the file offset. Pages beyond it are kept, to be overwritten without a fault.
-        size = os.lseek(self._spool, 0, os.SEEK_CUR) - self._spool_offset
-        data = memoryview(os.pread(self._spool, size, self._spool_offset))
+        size = os.lseek(self._spool, 0, os.SEEK_CUR) - self.spool_offset
+        data = memoryview(os.pread(self._spool, size, self.spool_offset))
         records, offset = [], 0
         while (start := offset + channel.HEADER_SIZE) <= len(data):
             end = start + int.from_bytes(data[offset:start], "little")
@@ -101,7 +101,7 @@ class TaskProcess:
                 break
             records.append(_RECORD_DECODER.decode(data[start:end]))
             offset = end
-        self._spool_offset += offset
+        self.spool_offset += offset
         return records
 
     def get_memory_usage(self) -> int:

@@ -2,11 +2,15 @@
 
 import contextlib
 import fcntl
+import functools
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from recell.formats.digest import Buffer
+
+# Each system call releases the GIL, and retaking it from a busy event loop costs more than a copy.
+WRITE_BUFFER_SIZE = 1024 * 1024
 
 
 def sync_file(descriptor: int) -> None:
@@ -56,7 +60,7 @@ def write_file_durably(path: str | Path, parts: Iterable[Buffer], mode: int) -> 
     """Replace `path` atomically with a file of exactly `mode`, which the page cache does not retain."""
     with (
         stage_replacement(path) as temporary_path,
-        open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file,
+        open(temporary_path, "xb", WRITE_BUFFER_SIZE, opener=functools.partial(os.open, mode=mode)) as file,
     ):
         if os.fstat(file.fileno()).st_mode & mode != mode:  # The umask removed permissions.
             os.fchmod(file.fileno(), mode)

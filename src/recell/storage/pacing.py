@@ -23,9 +23,10 @@ class Pacer:
         self._request_time = asyncio.get_running_loop().time()
 
     async def pause(self) -> None:
-        get_time, duration = asyncio.get_running_loop().time, MIN_PAUSE
+        """Yield to the event loop, for longer if the node has had a request recently."""
+        get_time, duration = asyncio.get_running_loop().time, 0.0
         if get_time() - self._request_time < ACTIVITY_TIMEOUT:
-            duration += min(PAUSE_RATIO * (get_time() - self._resume_time), MAX_PAUSE)
+            duration = MIN_PAUSE + min(PAUSE_RATIO * (get_time() - self._resume_time), MAX_PAUSE)
         await asyncio.sleep(duration)
         self._resume_time = get_time()
 

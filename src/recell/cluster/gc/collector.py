@@ -81,7 +81,7 @@ class Collector:
         async with self._cycle_lock:
             placement = await self._fetch_clean_placement()
             roots = await read_roots(self._coordinator)
-            async with self._create_driver(placement, roots) as driver:
+            async with self._create_driver(placement, roots, reports_missing_blobs=True) as driver:
                 await driver.run_phase(Phase.VERIFY)
                 await driver.trace_marks(roots.list_marks())
                 await driver.run_phase(Phase.COMPARE_REPLICAS)
@@ -96,8 +96,7 @@ class Collector:
             runs_by_user[run.name.partition("/")[0] if "/" in run.name else run.user].add(run)
 
         async def measure_runs(name: str, runs: set[Run]) -> Usage:
-            # Every mark is optional, so that no blob is traced under two tags and counted twice.
-            async with self._create_driver(placement, roots, tolerates_missing_blobs=True) as driver:
+            async with self._create_driver(placement, roots) as driver:
                 await driver.trace_marks(
                     marks.make_content_mark(marks.OPTIONAL_CHECKPOINT, run.checkpoint, run.namespace)
                     for run in runs

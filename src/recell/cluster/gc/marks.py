@@ -79,10 +79,13 @@ class MarkSet:
         return [mark for _, mark in rows]
 
     def select_marked(self, names: Sequence[bytes], *tags: bytes) -> set[bytes]:
-        """Return the `names` that are marked with any of `tags`."""
-        marks = [tag + name for tag in tags for name in names]
-        query = f"SELECT mark FROM marks WHERE mark IN ({','.join('?' * len(marks))})"
-        return {mark[1:] for (mark,) in self._database.execute(query, marks)}
+        """Return the `names` that are marked with any of `tags`. Pass the most common tag first."""
+        marked: set[bytes] = set()
+        for tag in tags:
+            marks = [tag + name for name in names if name not in marked]
+            query = f"SELECT mark FROM marks WHERE mark IN ({','.join('?' * len(marks))})"
+            marked.update([mark[1:] for (mark,) in self._database.execute(query, marks)])
+        return marked
 
     def scan_names(self, tag: bytes, after: bytes, limit: int) -> list[bytes]:
         """Return, in order, the first `limit` names marked with `tag` that follow `after`."""

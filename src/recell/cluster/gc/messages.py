@@ -73,13 +73,15 @@ class Phase(enum.Enum):
 class TraversalPlan(msgspec.Struct, frozen=True):
     """One traversal, valid while the placement has `placement_version`.
 
-    `tolerates_missing_blobs` makes the blobs of entries optional. The sweeps follow `request`, and spare
+    Without `reports_missing_blobs` every blob is optional, so none is traced under two tags. The blobs of
+    entries are also optional if the cluster `has_attached_imports`. The sweeps follow `request`, and spare
     what is stamped at `horizon` or above.
     """
 
     traversal_id: str
     placement_version: int
-    tolerates_missing_blobs: bool
+    has_attached_imports: bool
+    reports_missing_blobs: bool = False
     request: GcRequest = GcRequest(is_dry_run=True)
     horizon: int = 0
 

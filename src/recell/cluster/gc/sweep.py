@@ -40,7 +40,7 @@ class Sweeper:
         for prefixes in traversal.list_primary_prefixes():
             async for locations in iterate_locations(traversal.store.storage, prefixes):
                 sizes = {digest: location.size for digest, location in locations.items()}
-                marked = traversal.marks.select_marked(list(sizes), marks.BLOB, marks.OPTIONAL_BLOB)
+                marked = traversal.marks.select_marked(list(sizes), marks.OPTIONAL_BLOB, marks.BLOB)
                 garbage = self._select_garbage(traversal, sizes, marked, "blobs")
                 if garbage and not traversal.plan.request.is_dry_run:
                     await traversal.store.delete([], sorted(garbage))

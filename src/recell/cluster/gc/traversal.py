@@ -13,9 +13,10 @@ from recell.cluster.content_client import ContentClient
 from recell.cluster.gc import marks, messages
 from recell.cluster.gc.marks import Mark, MarkSet, make_blob_marks, make_reference_marks
 from recell.cluster.gc.messages import PhaseResult, Problem, TraversalPlan
+from recell.cluster.pipeline import map_concurrently
 from recell.cluster.placement import Placement
 from recell.cluster.replication.records import decode_records
-from recell.cluster.store_client import StoreClient
+from recell.cluster.store_client import PIPELINE_DEPTH, StoreClient
 from recell.cluster.store_service import StoreService
 from recell.formats.batches import split_by_size
 from recell.formats.checkpoint import Checkpoint
@@ -60,6 +61,7 @@ class Traversal:
         self.marks = MarkSet()
         self.counts: Counter[str] = Counter()
         self._problems: list[Problem] = []
+        self._blob_tag = marks.BLOB if plan.reports_missing_blobs else marks.OPTIONAL_BLOB
         self._contents = ContentClient(store.client)
 
     def check_placement(self) -> None:
@@ -83,10 +85,15 @@ class Traversal:
         return result
 
     async def send_marks(self, new_marks: Iterable[Mark]) -> None:
-        for batch in split_by_size(new_marks, lambda mark: 1, MARKS_PER_STEP):
+        async def send_batch(batch: list[Mark]) -> int:
             await send_marks(self.store.client, self.placement, self.plan.traversal_id, batch)
-            if len(batch) == MARKS_PER_STEP:
-                await self.store.storage.pacer.pause()
+            return len(batch)
+
+        batches = split_by_size(new_marks, lambda mark: 1, MARKS_PER_STEP)
+        async with contextlib.aclosing(map_concurrently(send_batch, batches, PIPELINE_DEPTH)) as mark_counts:
+            async for mark_count in mark_counts:
+                if mark_count == MARKS_PER_STEP:
+                    await self.store.storage.pacer.pause()
 
     async def trace_marks(self) -> None:
         """Mark what each new mark references, until this node has no new marks."""
@@ -113,9 +120,11 @@ class Traversal:
         for key, entries in zip(
             keys, decode_records(self.store.storage.engine.get_records(keys)), strict=True
         ):
-            is_optional = self.plan.tolerates_missing_blobs or key[0] == EntryKind.RETIRED
+            is_optional = self.plan.has_attached_imports or key[0] == EntryKind.RETIRED
             for entry in entries:
-                new_marks += make_reference_marks(entry, marks.OPTIONAL_BLOB if is_optional else marks.BLOB)
+                new_marks += make_reference_marks(
+                    entry, marks.OPTIONAL_BLOB if is_optional else self._blob_tag
+                )
         await self.send_marks(new_marks)
 
     async def _trace_blobs(self, digests: list[Digest], tag: bytes) -> None:
@@ -162,7 +171,7 @@ class Traversal:
             yield from _expand_task_tree(io.BytesIO(frames[0]), namespace)
             return
         checkpoint = decode_record(frames, Checkpoint)
-        tag = marks.BLOB if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
+        tag = self._blob_tag if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
         yield from make_blob_marks(tag, [content])
         # A run under an import uses shared entries too.
         yield marks.make_content_mark(mark[:1], content)

@@ -67,6 +67,8 @@ class RoutingTable(msgspec.Struct, array_like=True, frozen=True):
     """The address of each partition's primary, or None while the partition is unavailable."""
     readers: dict[int, list[str]] = {}
     """For each unavailable partition, the addresses of the live nodes that may hold its blobs."""
+    backups: dict[int, list[str]] = {}
+    """For each clean partition, the addresses of its backups."""
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -102,7 +104,12 @@ class Placement(msgspec.Struct, frozen=True):
             for index, partition in enumerate(self.partitions)
             if not partition.replicas
         }
-        return RoutingTable(self.version, addresses, primaries, readers)
+        backups = {
+            index: [addresses[node_id] for node_id in partition.backups]
+            for index, partition in enumerate(self.partitions)
+            if partition.is_clean
+        }
+        return RoutingTable(self.version, addresses, primaries, readers, backups)
 
 
 def create_placement(partition_count: int, replica_count: int) -> Placement:

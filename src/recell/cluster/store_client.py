@@ -20,6 +20,8 @@ from recell.rpc.method import Method, Request
 MAX_BATCH_SIZE = 4096
 # The requests of one operation that may be in flight to one node.
 PIPELINE_DEPTH = 4
+# Chunks are read a few at a time, from the least busy replica (journal/bulk-transfers.md).
+MAX_BALANCED_BLOB_COUNT = 16
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -101,13 +103,21 @@ class StoreClient(StoreRouter):
             request_size = MAX_BATCH_SIZE
             while len(blobs) < len(batch):
                 request = batch[len(blobs) : len(blobs) + request_size]
-                response = await self.connections.call(address, messages.GET_BLOBS, request)
+                self._pending_blob_counts[address] += len(request)
+                try:
+                    response = await self.connections.call(address, messages.GET_BLOBS, request)
+                finally:
+                    self._pending_blob_counts[address] -= len(request)
                 request_size = min(2 * len(response), MAX_BATCH_SIZE)
                 blobs += response
             return blobs
 
         unique = list(dict.fromkeys(digests))
-        found = await self.route_items(unique, unique, fetch_batch, allow_readers=True)
+        # A backup that lacks a blob raises NotPrimaryError, so only the primary reports absence.
+        replicas = self._choose_replicas(unique) if len(unique) <= MAX_BALANCED_BLOB_COUNT else ()
+        found = await self.route_items(
+            unique, unique, fetch_batch, allow_readers=True, first_addresses=replicas
+        )
         return list(map(dict(zip(unique, found, strict=True)).__getitem__, digests))
 
     async def fetch_placement(self) -> Placement:

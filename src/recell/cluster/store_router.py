@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import random
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
@@ -53,6 +54,7 @@ class StoreRouter:
         self.routes = RoutingTable(primaries=[None])
         self.retry_timeout = RETRY_TIMEOUT
         """Seconds from the first failure of a request until it raises ClusterUnavailableError."""
+        self._pending_blob_counts: Counter[str] = Counter()
         self._random = rng or random.Random()
         self._preferred_address = ""
         self._callbacks: list[Callable[[], object]] = []
@@ -166,11 +168,12 @@ class StoreRouter:
         send_batch: Callable[[str, list[Item]], Awaitable[list[Result]]],
         *,
         allow_readers: bool = False,
+        first_addresses: Sequence[str | None] = (),
     ) -> list[Result]:
         """Send each item to the primary of its name, and return the results in the order of `items`.
 
         `send_batch(address, items)` must be idempotent. With `allow_readers`, the items of an unavailable
-        partition go to one of its live holders.
+        partition go to one of its live holders. `first_addresses` override the primaries for one attempt.
         """
         results: list[Any] = [None] * len(items)
         failures: list[tuple[list[int], ClusterUnavailableError]] = []
@@ -187,10 +190,9 @@ class StoreRouter:
                     results[index] = result
 
         remaining: Sequence[int] = range(len(items))
-        remaining_names = names
         failure_time = None
+        addresses = first_addresses or self._choose_addresses(names, allow_readers)
         while True:
-            addresses = self._choose_addresses(remaining_names, allow_readers)
             groups: dict[str | None, list[int]] = {address: [] for address in dict.fromkeys(addresses)}
             for index, address in zip(remaining, addresses, strict=True):
                 groups[address].append(index)
@@ -199,7 +201,7 @@ class StoreRouter:
                 return results
             failure_time = await self._wait_for_retry(failures[0][1], failure_time)
             remaining = [index for indexes, _ in failures for index in indexes]
-            remaining_names = [names[index] for index in remaining]
+            addresses = self._choose_addresses([names[index] for index in remaining], allow_readers)
             failures.clear()
 
     def _choose_addresses(self, names: Sequence[ObjectName], allow_readers: bool) -> list[str | None]:
@@ -209,6 +211,17 @@ class StoreRouter:
         for index, readers in self.routes.readers.items():
             addresses[index] = self._random.choice(readers) if readers else None
         return [addresses[index] for index in get_partition_indexes(names, len(addresses))]
+
+    def _choose_replicas(self, digests: Sequence[ObjectName]) -> list[str | None]:
+        """Return, for each digest, the replica from which this client awaits the fewest blobs."""
+        indexes = get_partition_indexes(digests, len(self.routes.primaries))
+        get_count = self._pending_blob_counts.__getitem__
+        return [
+            address and min([address, *self.routes.backups.get(index, ())], key=get_count)
+            for index, address in zip(
+                indexes, self._choose_addresses(digests, allow_readers=True), strict=True
+            )
+        ]
 
     async def _wait_for_retry(self, error: ClusterUnavailableError, failure_time: float | None) -> float:
         """Back off, and return the time of the request's first failure. Raises after `retry_timeout`."""

@@ -1,0 +1,36 @@
+"""Reads that go to a backup while the primary is busy."""
+
+import asyncio
+
+from recell.storage.node_storage import MIN_THREADED_BLOB_SIZE
+from tests.support.simulation.cluster import SimulatedCluster
+from tests.support.simulation.loop import simulated
+from tests.support.simulation.store_workload import create_blob
+
+
+async def start_slow_read(cluster):
+    """Return a client, a stored blob, and a read of that blob which waits for the primary's disk."""
+    client = await cluster.connect_client()
+    blob = create_blob(cluster.random, MIN_THREADED_BLOB_SIZE)
+    await client.put_blobs([blob])
+    cluster.get_replicas(blob.digest)[0].disk_delay = 5.0
+    slow_read = asyncio.create_task(client.get_blobs([blob.digest]))
+    await asyncio.sleep(0.01)
+    return client, blob, slow_read
+
+
+@simulated
+async def test_backup_answers_while_the_primary_is_busy():
+    async with SimulatedCluster() as cluster:
+        client, blob, slow_read = await start_slow_read(cluster)
+        assert await client.get_blobs([blob.digest]) == [blob]
+        assert not slow_read.done()
+        assert await slow_read == [blob]
+
+
+@simulated
+async def test_blob_that_the_backup_lacks_is_read_from_the_primary():
+    async with SimulatedCluster() as cluster:
+        client, blob, slow_read = await start_slow_read(cluster)
+        cluster.get_replicas(blob.digest)[1].storage.engine.delete_blobs([blob.digest])
+        assert await client.get_blobs([blob.digest]) == await slow_read == [blob]

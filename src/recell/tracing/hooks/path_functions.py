@@ -6,9 +6,11 @@ import re
 from collections.abc import Iterator
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.tracing.access_log import NoteKind
-from recell.tracing.hooks.callers import is_user_call
+from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
+from recell.tracing.library_state.packages import is_audited
 from recell.tracing.path_origins import DIRECTORY_ONLY, LITERAL, find_origin
 from recell.tracing.paths import HOME_ROOT, NOTEBOOK_ROOT, is_notebook_relative, iterate_ancestors
 from recell.tracing.scope import add_note, add_path_note, is_recording, make_absolute, state, suspend_tracing
@@ -61,7 +63,21 @@ def _get_working_directory(original: Function) -> Any:
         add_note(NoteKind.WORKING_DIRECTORY)
         if is_user_call(_PATHLIB_MODULES):
             add_note(NoteKind.LOCATION)
+        else:
+            _note_library_path()
     return original()
+
+
+def _note_library_path() -> None:
+    """Search the outputs for the notebook's directory if an unaudited library has learned it."""
+    module_name, is_library = find_caller()
+    if (
+        state.view
+        and module_name
+        and is_library
+        and not (is_audited(get_package(module_name)) or is_library_import())
+    ):
+        add_note(NoteKind.ABSOLUTE_PATH, state.view.directory)
 
 
 def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
@@ -85,6 +101,8 @@ def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
             add_note(NoteKind.LOCATION)
         else:
             add_note(NoteKind.ABSOLUTE_PATH, os.path.basename(base))
+    else:
+        _note_library_path()
     return result
 
 

@@ -9,6 +9,9 @@ def main() -> None:
     subcommand = _find_subcommand(sys.argv[1:])
     if subcommand in ("run", "plan") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
+    if subcommand == "run":
+        # By default, each idle thread of OpenBLAS spins for 2**28 cycles (journal/edit-latency.md).
+        os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "22")
 
     from recell.formats.cyclic_gc import pause_cyclic_gc
     from recell.formats.frame_stack import call_with_large_stack

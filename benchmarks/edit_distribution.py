@@ -6,6 +6,7 @@ so is the total number of executions. Each edit is credited with the mean unavoi
 
 import argparse
 import random
+import statistics
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.edit_overhead import BASE_THRESHOLD, summarize_edits
@@ -20,7 +21,11 @@ def measure_edits(project: HeatwaveProject, options: argparse.Namespace) -> None
     users = [f"user{index}" for index in range(options.users)]
     for user in ["author", *users]:
         project.add_user(user)
-    project.run_notebook("author", BASE_THRESHOLD)
+    check_equal(
+        "answer",
+        project.run_notebook("author", BASE_THRESHOLD).answer,
+        project.compute_answer(BASE_THRESHOLD),
+    )
     project.take_executions()
     thresholds = iter([random.uniform(28, 34) for _ in range(options.edits)])
 
@@ -38,7 +43,13 @@ def measure_edits(project: HeatwaveProject, options: argparse.Namespace) -> None
         check_equal("answer", run.answer, expected_answer)
     task_seconds = sum(executions["count_heatwave_days"]) / options.workers / options.edits
     edits = [(run, run.seconds - task_seconds) for run in runs.values()]
-    print_record("edit_distribution", files=options.files, users=options.users, **summarize_edits(edits))
+    import_seconds = statistics.median(project.time_local_cells()[1] for _ in range(3))
+    print_record(
+        "edit_distribution",
+        files=options.files,
+        users=options.users,
+        **summarize_edits(edits, import_seconds),
+    )
 
 
 if __name__ == "__main__":

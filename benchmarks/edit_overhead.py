@@ -2,9 +2,9 @@
 
 The overhead is the wall time of `recell run` minus the unavoidable task time: the larger of the affected
 tasks' CPU time divided by the worker count, and the longest of them. It includes the user's library
-imports and plotting. `without_imports_s` subtracts the time that each run spent importing libraries.
-`local_cells` is a plain Python script with those imports and cells 11 to 15, and `timeline` has the stages
-of further, instrumented edits.
+imports and plotting. `local_cells` is a plain Python script with cells 11 to 15, which alternates with the
+edits. `without_imports_s` subtracts the median time of that script's imports, and `without_own_imports_s`
+the time that each edit itself spent importing libraries. `timeline` has the stages of instrumented edits.
 """
 
 import argparse
@@ -77,7 +77,10 @@ def run_scenarios(
         check_equal("statuses above the edit", set(run.statuses[: EDITED_CELL - 1]), {"restored"})
         return run, check_runs("edit", [run], threshold, edit_counts)
 
-    edits = [run_edit(RECELL_COMMAND) for _ in range(edit_count)]
+    edits, local_times = [], []
+    for _ in range(edit_count):
+        edits.append(run_edit(RECELL_COMMAND))
+        local_times.append(project.time_local_cells())
     instrumented_runs = [run_edit(TIMELINE_COMMAND)[0] for _ in range(timeline_count)]
 
     report_runs("revert", [project.run_notebook("bob", BASE_THRESHOLD)], BASE_THRESHOLD, {})
@@ -95,16 +98,29 @@ def run_scenarios(
 
     if instrumented_runs:
         print_timeline(instrumented_runs)
-    print_record("local_cells", wall_s=summarize_samples([project.time_local_cells() for _ in range(3)]))
+    wall_seconds, import_seconds = zip(*local_times, strict=True)
+    print_record(
+        "local_cells", wall_s=summarize_samples(wall_seconds), imports_s=summarize_samples(import_seconds)
+    )
     print_record("edit_samples", overhead_s=[round(overhead, 3) for _, overhead in edits])
-    print_record("edit", files=file_count, executed=edit_counts, **summarize_edits(edits))
+    print_record(
+        "edit",
+        files=file_count,
+        executed=edit_counts,
+        **summarize_edits(edits, statistics.median(import_seconds)),
+    )
 
 
-def summarize_edits(edits: list[tuple[Run, float]]) -> dict[str, dict[str, float]]:
+def summarize_edits(
+    edits: list[tuple[Run, float]], plain_import_seconds: float
+) -> dict[str, dict[str, float]]:
     """Summarize pairs of a run and its overhead."""
     return {
         "overhead_s": summarize_samples([overhead for _, overhead in edits]),
-        "without_imports_s": summarize_samples([overhead - run.import_seconds for run, overhead in edits]),
+        "without_imports_s": summarize_samples([overhead - plain_import_seconds for _, overhead in edits]),
+        "without_own_imports_s": summarize_samples(
+            [overhead - run.import_seconds for run, overhead in edits]
+        ),
     }
 
 

@@ -36,6 +36,17 @@ def log_execution(function):
         return result
     return wrapper
 """
+_IMPORT_TIMER = """
+import importlib.machinery, time
+
+def execute_module(loader, module, original=importlib.machinery.SourceFileLoader.exec_module):
+    global import_seconds
+    start = time.perf_counter() - import_seconds
+    original(loader, module)
+    import_seconds = time.perf_counter() - start
+
+import_seconds, importlib.machinery.SourceFileLoader.exec_module = 0.0, execute_module
+"""
 _ANSWER_STATEMENT = "\nnp.save('heatwave_days.npy', heatwave_days)"
 _ANSWER_FILES = ("heatwave_days.npy", "heatwave_decades.csv")
 _MINIMUM_POOL_CALL_COUNT = 2000
@@ -119,8 +130,8 @@ class HeatwaveProject:
     def compute_answers(self, thresholds: list[float]) -> list[list[bytes]]:
         return _call_in_processes([functools.partial(self.compute_answer, item) for item in thresholds])
 
-    def time_local_cells(self) -> float:
-        """Return the wall time of the cells after the last fan-out, with their imports, in plain Python."""
+    def time_local_cells(self) -> tuple[float, float]:
+        """Run the cells after the last fan-out in plain Python. Return the wall time, and that of imports."""
         names = ("years", "coordinates", "threshold")
         variables = {name: self._reference_namespace[name] for name in names}
         variables["day_counts"] = types.SimpleNamespace(
@@ -128,12 +139,17 @@ class HeatwaveProject:
         )
         (self.root / "variables.pickle").write_bytes(pickle.dumps(variables))
         sources = [
+            _IMPORT_TIMER,
             "import io, pickle, matplotlib.pyplot as plt, numpy as np, pandas as pd, xarray as xr",
             "globals().update(pickle.load(open('variables.pickle', 'rb')))",
             *self._sources[EDITED_CELL + 1 :],
             "figure.savefig(io.BytesIO(), bbox_inches='tight')",
+            "print(import_seconds)",
         ]
-        return run_timed([sys.executable, "-c", "\n".join(sources)], {"MPLBACKEND": "agg"}, self.root)[0]
+        seconds, output = run_timed(
+            [sys.executable, "-c", "\n".join(sources)], {"MPLBACKEND": "agg"}, self.root
+        )
+        return seconds, float(output.split()[-1])
 
     def _execute_reference(self, sources: list[str], directory: Path | str) -> None:
         with contextlib.chdir(directory), contextlib.redirect_stdout(io.StringIO()):

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from benchmarks.harness import check_equal, print_record, summarize_samples
+from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.file_digests import FileDigests, hash_files
 from recell.tracing.validation import Validator
@@ -32,13 +33,14 @@ def measure_validation(
     view = capture_view(directory)
     paths = [directory + item.subject[1:] for item in observations]
     stat_seconds, recell_seconds = [], []
+    frames = list(encode_record(observations).frames)
     opened_paths.clear()
     for _ in range(REPEAT_COUNT):
         start = time.perf_counter()
         for path in paths:
             os.stat(path)
         middle = time.perf_counter()
-        changes = Validator(view, FileDigests()).find_changes(observations)
+        changes = Validator(view, FileDigests()).find_record_changes(frames, lambda: None)
         recell_seconds.append(time.perf_counter() - middle)
         stat_seconds.append(middle - start)
         check_equal("changed observations", changes, expected)

@@ -1,5 +1,6 @@
 """The notebook subcommands and `load_checkpoint`."""
 
+import gzip
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -164,3 +165,15 @@ def test_expected_syntax_error_does_not_end_the_run(project, source):
     result = project.run()
     assert result.outputs[1][0]["output_type"] == "error"
     assert result.texts[2] == "1\n"
+
+
+def test_exit_flushes_the_files_and_runs_the_exit_handlers_of_modules(project):
+    log_path, marker_path = project.log_directory / "log", project.log_directory / "marker"
+    project.write_file("marker.py", f"import atexit, os\natexit.register(os.mkdir, {str(marker_path)!r})")
+    project.run(["import marker"])
+    assert marker_path.exists()
+    project.write_file(
+        "log.py", f"import gzip\nfile = gzip.open({str(log_path)!r}, 'wt')\nfile.write('buffered')"
+    )
+    project.run(["import log"])
+    assert gzip.decompress(log_path.read_bytes()) == b"buffered"

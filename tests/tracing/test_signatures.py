@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing import signatures
 from recell.tracing.file_states import get_signature
@@ -12,8 +13,8 @@ from recell.tracing.file_states import get_signature
 
 @pytest.mark.parametrize("executable", [sys.executable, "/bin/false", "/absent"])
 def test_subprocesses_report_exactly_the_touched_files(tmp_path, monkeypatch, executable):
-    monkeypatch.setattr(signatures, "MIN_FILES_PER_PROCESS", 100)
-    monkeypatch.setattr(signatures, "_SLOW_STAT_SECONDS", 60)
+    monkeypatch.setattr(signatures, "MIN_PARALLEL_RECORD_SIZE", 100)
+    is_available = executable == sys.executable
     monkeypatch.setattr(sys, "executable", executable)
     paths = [tmp_path / f"é\n{index}" for index in range(600)]
     for path in paths:
@@ -26,6 +27,9 @@ def test_subprocesses_report_exactly_the_touched_files(tmp_path, monkeypatch, ex
     paths[300].unlink()
     paths[599].write_text("changed")
 
-    unproven = signatures.skip_untouched_files(observations, {".": str(tmp_path)})
+    frames, roots = list(encode_record(observations).frames), {".": str(tmp_path)}
+    unproven = signatures.decode_unproven_observations(frames, roots, lambda: None)
 
-    assert unproven == [observations[3], observations[300], observations[599]]
+    touched = [observations[3], observations[300], observations[599]]
+    assert unproven == (touched if is_available else observations)
+    assert signatures.skip_untouched_files(unproven, roots) == touched

@@ -5,7 +5,7 @@ set against the present state gives a CELL key, whose entries differ only in the
 The cost of a lookup is therefore independent of how many values an upstream variable has had.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -105,18 +105,21 @@ class CellIndex:
     """Consults the session's namespace before the shared one, and publishes to the former.
 
     Changes to the paths in `pending_paths` are not counted, for a caller that does not install effects.
+    `on_wait` is called while subprocesses check the inputs of a cell.
     """
 
     def __init__(self, session: Session) -> None:
         self.pending_paths: set[str] = set()
         self.used_assumptions: set[Observation] = set()
         self.lookups: dict[Digest, Lookup] = {}
+        self.on_wait: Callable[[], object] = lambda: None
         self._session = session
         self._prefetched: dict[Digest, list[Example]] = {}
 
-    def prefetch_read_sets(self, codes: Sequence[Digest]) -> None:
-        """Do the first phase for several cells in one batch."""
+    def prefetch_read_sets(self, codes: Sequence[Digest]) -> bool:
+        """Do the first phase for several cells in one batch. Return whether all have executed before."""
         self._prefetched = dict(zip(codes, self._fetch_examples(codes), strict=True))
+        return all(self._prefetched.values())
 
     def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
         """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""
@@ -180,8 +183,12 @@ class CellIndex:
         return load_record(self._session.store, entry.observations, list[Observation])
 
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
+        if not entry.observations:
+            return []
         validator = self._session.create_validator()
-        changes = validator.find_changes(self.load_observations(entry))
+        changes = validator.find_record_changes(
+            self._session.store.get([entry.observations])[0], self.on_wait
+        )
         if not changes:
             self.used_assumptions |= validator.used_assumptions
         return [item for item in changes if item.subject not in self.pending_paths]

@@ -2,7 +2,6 @@
 
 import collections
 import functools
-import gc
 import os
 import re
 import time
@@ -30,6 +29,7 @@ if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
     from recell.notebook.cell_execution import CellExecution
     from recell.notebook.executor import Executor, RunningCell
+    from recell.notebook.headless_shell import HeadlessShell
 
 # How often one cell may send the run back because a value that it needs is lost.
 MAX_RESTARTS = 3
@@ -53,6 +53,7 @@ class NotebookRunner:
         self, session: Session, document: Document, path: str, name: str, observer: RunObserver
     ) -> None:
         check_plain_name(name)
+        session.store.start_connections()
         session.store.run(session.catalog.check_writable(name))
         document.clear_outputs()
         self.report = RunReport(name, cells=[CellReport(index + 1) for index in range(len(document.sources))])
@@ -73,7 +74,8 @@ class NotebookRunner:
     def run_cells(self) -> None:
         """Run until the last cell or the first failure, and commit the cells before that."""
         engine = self._engine
-        engine.index.prefetch_read_sets([source.digest for source in self._sources if not source.is_empty])
+        if not engine.index.prefetch_read_sets([item.digest for item in self._sources if not item.is_empty]):
+            engine.index.on_wait = lambda: self._shell
         try:
             self._run_remaining_cells()
         finally:
@@ -102,11 +104,9 @@ class NotebookRunner:
         self._saves.close()
         if "_executor" in vars(self):
             self._executor.runtime.variables.activate_state(State())
-            if not any(
-                step.cell.record.volatile_reasons for step in self._engine.steps
-            ) and not self.report.count_cells("failed"):
-                # No file is open for writing, so the exit can skip collecting the libraries' objects.
-                gc.freeze()
+
+    def has_volatile_cells(self) -> bool:
+        return any(step.cell.record.volatile_reasons for step in self._engine.steps)
 
     def _run_remaining_cells(self) -> None:
         steps, has_failed = self._engine.steps, False
@@ -244,14 +244,20 @@ class NotebookRunner:
             self._observer.handle_notice(text)
 
     @functools.cached_property
-    def _executor(self) -> "Executor":
-        """Also creates `_shell`. The supervisor process starts up while their modules are imported."""
+    def _shell(self) -> "HeadlessShell":
+        """Also starts `_supervisor`, which starts up while the modules for executing cells are imported."""
         from recell.tracing.seccomp.launcher import Supervisor
 
-        supervisor = Supervisor.start_if_supported()
+        self._supervisor = Supervisor.start_if_supported()
         with pause_cyclic_gc():
-            from recell.notebook.executor import Executor
+            import recell.notebook.executor  # noqa: F401
             from recell.notebook.headless_shell import HeadlessShell
 
-            self._shell = HeadlessShell.create(self._forward_message)
-            return Executor(self._engine, self._shell, supervisor)
+            return HeadlessShell.create(self._forward_message)
+
+    @functools.cached_property
+    def _executor(self) -> "Executor":
+        shell = self._shell
+        from recell.notebook.executor import Executor
+
+        return Executor(self._engine, shell, self._supervisor)

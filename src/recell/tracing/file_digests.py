@@ -1,5 +1,7 @@
 """Content digests of files, cached by stat signature in this process and in the cluster's index."""
 
+import collections
+import contextlib
 import os
 import stat
 import time
@@ -9,9 +11,10 @@ from operator import attrgetter
 from typing import NamedTuple, Protocol, TypeVar
 
 from recell.formats.content import INLINE_TAG, get_digest
-from recell.formats.digest import Digest, hash_parts
+from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.merkle import hash_stream
+from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.file_states import TICK_NS, get_signature, is_settled
 from recell.tracing.scope import suspend_tracing
@@ -20,6 +23,7 @@ from recell.tracing.scope import suspend_tracing
 MIN_SHARED_BYTES = 4 * 1024 * 1024
 MIN_REMOTE_BYTES = 1024 * 1024 * 1024
 MAX_CACHED_DIGESTS = 500_000
+MAX_UNDECODED_RECORDS = 64
 MAX_IO_THREADS = 16
 
 _MIN_PARALLEL_CALL_SECONDS = 200e-6
@@ -57,6 +61,7 @@ class FileDigests:
         self._hash_remotely = hash_remotely
         self._digests: dict[Key, Digest] = {}
         self._recorded: dict[bytes, Observation] = {}
+        self._undecoded_records = collections.deque[list[Buffer]](maxlen=MAX_UNDECODED_RECORDS)
 
     def get_versions(self, paths: Sequence[str]) -> list[FileVersion | None]:
         """Return each file's version, or None if it is absent, unreadable, irregular or being written."""
@@ -73,7 +78,7 @@ class FileDigests:
         for path, key in keys.items():
             if digest := self._digests.get(key):
                 accept_digest(path, digest)
-            elif recorded := self._recorded.get(get_signature(statuses[path])):
+            elif recorded := self._find_observation(get_signature(statuses[path])):
                 has_same_name = os.path.basename(recorded.subject) == os.path.basename(path)
                 if has_same_name and recorded.kind is ObservationKind.FILE:
                     accept_digest(path, recorded.state)
@@ -98,6 +103,10 @@ class FileDigests:
             self._recorded = {}
         self._recorded.update(zip(map(attrgetter("signature"), observations), observations, strict=True))
 
+    def add_record(self, frames: list[Buffer]) -> None:
+        """As `add_observations`, for a record that is decoded only if a digest is needed."""
+        self._undecoded_records.append(frames)
+
     def add_installed_files(self, files: Sequence[tuple[str, os.stat_result, Digest]]) -> None:
         """Record the path, status and digest of files just installed, so that no hit reads them again."""
         large_files = [file for file in files if file[1].st_size >= MIN_SHARED_BYTES]
@@ -105,6 +114,12 @@ class FileDigests:
             path: FileVersion(digest, get_signature(status), True) for path, status, digest in large_files
         }
         self._save_versions(versions, should_publish=True)
+
+    def _find_observation(self, signature: bytes) -> Observation | None:
+        while self._undecoded_records and signature not in self._recorded:
+            with contextlib.suppress(IndexError):  # Another thread took the last record.
+                self.add_observations(decode_record(self._undecoded_records.pop(), list[Observation]))
+        return self._recorded.get(signature)
 
     def _save_versions(self, versions: Mapping[str, FileVersion | None], should_publish: bool) -> None:
         digests = {

@@ -1,38 +1,26 @@
 """Proving that many files are untouched, with one `stat` each (journal/edit-latency.md)."""
 
-import contextlib
 import os
 import sys
-import time
-from collections.abc import Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+import tempfile
+from collections.abc import Callable, Iterable, Mapping
 from subprocess import DEVNULL, PIPE, Popen
 
-from recell.formats.batches import split_by_length
+import msgspec
+
+from recell.formats.digest import Buffer
+from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.file_digests import map_file_operation
 from recell.tracing.file_states import get_signature
 from recell.tracing.scope import state
 from recell.tracing.unfiltered_thread import call_unfiltered
 
-MIN_FILES_PER_PROCESS = 5000
-MAX_PROCESS_COUNT = 8
+# The size of a record of about 10,000 files. Fewer are checked before a subprocess would have started.
+MIN_PARALLEL_RECORD_SIZE = 2**20
+PROCESS_COUNT = 8
 
-_SAMPLE_SIZE = 256
-_SLOW_STAT_SECONDS = 200e-6
-_NO_SIGNATURE = bytes(32)
-# `_read_signatures` as a program that imports nothing, so that it starts in a few milliseconds.
-_STAT_PROGRAM = r"""
-import _struct, posix, sys
-pack, stat, signatures = _struct.Struct("<qqqQ").pack, posix.stat, bytearray()
-for path in sys.stdin.buffer.read().split(b"\0"):
-    try:
-        status = stat(path)
-        signatures += pack(status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
-    except OSError:
-        signatures += bytes(32)
-sys.stdout.buffer.write(signatures)
-"""
+_PROGRAM_PATH = os.path.join(os.path.dirname(__file__), "signature_process.py")
 
 
 def skip_untouched_files(
@@ -48,49 +36,51 @@ def skip_untouched_files(
             paths.append(f"{root_directories[root]}/{relative_path}")
         else:
             unproven.append(item)
-    is_small = len(paths) <= _SAMPLE_SIZE
-    signatures = _read_signatures(paths) if is_small else call_unfiltered(_read_signatures_in_parallel, paths)
-    if signatures == b"".join([item.signature for item in files]):
-        return unproven
+    signatures = call_unfiltered(map_file_operation, _read_signature, paths) if paths else []
     return unproven + [
-        item
-        for item, present in zip(files, split_by_length(signatures, len(_NO_SIGNATURE)), strict=True)
-        if item.signature != present
+        item for item, present in zip(files, signatures, strict=True) if item.signature != present
     ]
 
 
-def _read_signatures_in_parallel(paths: list[str]) -> bytes:
-    """A slow file system gets threads. A fast one is bound by the interpreter, and gets processes."""
-    start_time = time.monotonic()
-    signatures, remaining = _read_signatures(paths[:_SAMPLE_SIZE]), paths[_SAMPLE_SIZE:]
-    process_count = min(len(paths) // MIN_FILES_PER_PROCESS, MAX_PROCESS_COUNT, os.cpu_count() or 1)
-    if time.monotonic() - start_time > _SAMPLE_SIZE * _SLOW_STAT_SECONDS:
-        parts = map_file_operation(_read_signatures, split_by_length(remaining, _SAMPLE_SIZE))
-    elif process_count > 1 and state.view is None:  # An observation would record the programs.
-        batches = split_by_length(remaining, len(remaining) // process_count + 1)
-        with ThreadPoolExecutor(process_count) as pool:
-            parts = list(pool.map(_read_signatures_in_subprocess, batches))
-    else:
-        parts = [_read_signatures(remaining)]
-    return b"".join([signatures, *parts])
+def decode_unproven_observations(
+    frames: list[Buffer], root_directories: Mapping[str, str], on_wait: Callable[[], object]
+) -> list[Observation]:
+    """Decode a record of observations. If it is large, omit those that `skip_untouched_files` would.
+
+    Subprocesses decode and check a large record while this thread calls `on_wait`.
+    """
+    if (
+        len(frames[0]) >= MIN_PARALLEL_RECORD_SIZE and state.view is None
+    ):  # An observation would record the program.
+        version, observations = bytes(frames[0][:1]), msgspec.Raw(memoryview(frames[0])[1:])
+        if output := _run_program(msgspec.msgpack.encode((root_directories, observations)), on_wait):
+            frames = [version + output]
+    return decode_record(frames, list[Observation])
 
 
-def _read_signatures_in_subprocess(paths: list[str]) -> bytes:
-    command, signatures = [sys.executable, "-I", "-S", "-c", _STAT_PROGRAM], b""
-    with contextlib.suppress(OSError), Popen(command, stdin=PIPE, stdout=PIPE, stderr=DEVNULL) as process:
-        assert process.stdin and process.stdout
-        with process.stdin:  # `communicate` writes only 4 KiB at a time.
-            process.stdin.write(os.fsencode("\0".join(paths)))
-        signatures = process.stdout.read()
-    # The program may have failed to start, for example at the process limit.
-    return signatures if len(signatures) == len(paths) * len(_NO_SIGNATURE) else _read_signatures(paths)
+def _run_program(request: bytes, on_wait: Callable[[], object]) -> bytes:
+    """Return the output of signature_process.py, or b"" if it fails, for example at the process limit."""
+    try:
+        process = call_unfiltered(_start_program, request)
+    except OSError:
+        return b""
+    with process:
+        on_wait()
+        output, _ = process.communicate()
+    return b"" if process.returncode else output
 
 
-def _read_signatures(paths: list[str]) -> bytes:
-    signatures = []
-    for path in paths:
-        try:
-            signatures.append(get_signature(os.stat(path)))
-        except OSError:
-            signatures.append(_NO_SIGNATURE)
-    return b"".join(signatures)
+def _start_program(request: bytes) -> "Popen[bytes]":
+    arguments = (os.path.dirname(msgspec.__path__[0]), str(PROCESS_COUNT))
+    command = [sys.executable, "-I", "-S", f"-Xutf8={sys.flags.utf8_mode}", _PROGRAM_PATH, *arguments]
+    with tempfile.TemporaryFile() as file:  # Writing to a pipe would wait for the program to start.
+        file.write(request)
+        file.seek(0)
+        return Popen(command, stdin=file, stdout=PIPE, stderr=DEVNULL)
+
+
+def _read_signature(path: str) -> bytes:
+    try:
+        return get_signature(os.stat(path))
+    except OSError:
+        return b""

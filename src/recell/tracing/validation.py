@@ -1,9 +1,9 @@
 """Checks recorded observations against the present state of one view."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from recell.formats.digest import hash_parts
+from recell.formats.digest import Buffer, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.binaries import list_shared_libraries
@@ -30,7 +30,7 @@ from recell.tracing.library_inputs import (
 from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
 from recell.tracing.programs import find_program
 from recell.tracing.scope import suspend_tracing
-from recell.tracing.signatures import skip_untouched_files
+from recell.tracing.signatures import decode_unproven_observations, skip_untouched_files
 from recell.tracing.urls import VersionUnavailableError, fetch_version, get_url
 
 # The state of an input that cannot be examined. It equals no recorded state.
@@ -70,6 +70,11 @@ class Validator:
         return [
             item for item, state in pairs if state != item.state and not self._apply_assumption(item, state)
         ]
+
+    def find_record_changes(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
+        """As `find_changes`, for an encoded record. `on_wait` is called while subprocesses check it."""
+        self._digests.add_record(frames)
+        return self.find_changes(decode_unproven_observations(frames, self._mapper.root_directories, on_wait))
 
     def describe_change(self, observation: Observation) -> str:
         """Return a short phrase for a changed observation, such as "data/1998.nc content"."""

@@ -1,5 +1,6 @@
 """`recell run`"""
 
+import atexit
 import os
 import time
 
@@ -8,6 +9,7 @@ import msgspec
 
 from recell.cli.notebook_options import name_option, open_notebook, parameters_option
 from recell.cli.options import cluster_option
+from recell.cli.process_exit import close_writable_files, exit_without_finalizing
 from recell.formats.errors import InvalidInputError
 from recell.notebook.document import write_file_atomically
 from recell.notebook.report import RunReport, format_duration
@@ -61,6 +63,7 @@ def command(
     start_time = time.monotonic()
     if report and any(_is_same_file(report, path) for path in (notebook, output) if path):
         raise InvalidInputError(f"--report {report} would overwrite a notebook; choose another file")
+    atexit.register(close_writable_files)
     session, document, name = open_notebook(notebook, name, parameters)
     observer = TerminalObserver(len(document.code_cells), shows_outputs=not quiet)
     runner = NotebookRunner(session, document, notebook, name, observer)
@@ -82,6 +85,8 @@ def command(
     observer.write_line(_summarize_run(runner.report))
     if runner.report.count_cells("failed"):
         raise click.exceptions.Exit(1)
+    if not runner.has_volatile_cells():  # Those may have left connections or subprocesses to finalizers.
+        exit_without_finalizing()
 
 
 def _summarize_run(report: RunReport) -> str:

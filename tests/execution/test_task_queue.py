@@ -291,6 +291,14 @@ def test_cost_from_one_worker_sizes_the_leases_and_wakes_of_all(driver):
     assert len(driver.pull_tasks("worker-0")) == 100
 
 
+@pytest.mark.parametrize(("task_count", "expected_size"), [(100, 100), (3, 1)])
+def test_only_a_large_map_is_leased_by_the_earlier_cost_of_its_function(driver, task_count, expected_size):
+    function_id = bytes(protocol.FUNCTION_ID_SIZE)
+    driver.queue.dispatcher.costs.record_cost(function_id + b"earlier", 20e-6, 1)
+    driver.submit_calls("alice", range(task_count), group_id=function_id + b"later")
+    assert len(driver.pull_tasks("worker")) == expected_size
+
+
 def test_long_backlog_gets_longer_leases_until_another_user_waits(driver):
     driver.submit_calls("alice", range(1000))
     assert len(driver.pull_tasks("worker", size=10)) == 250

@@ -14,8 +14,10 @@ from recell.rpc.method import Method
 
 # The index key of the task, plus a suffix if it must not merge with ordinary calls of that key.
 TaskId: TypeAlias = bytes
+# A digest of the group's function, of FUNCTION_ID_SIZE bytes, followed by one of the whole group.
 GroupId: TypeAlias = bytes
 
+FUNCTION_ID_SIZE = 8
 HEARTBEAT_INTERVAL = 1.0
 CLAIM_TIMEOUT = 4.0
 # A lease should occupy a slot for this long: enough to amortize its round trips and fsyncs.
@@ -42,7 +44,7 @@ def get_unique_task_id(call: Call) -> TaskId:
 
 
 class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
-    """A TaskGroup as opaque `data`, with the fields that a queue reads. `id` is a digest of `data`."""
+    """A TaskGroup as opaque `data`, with the fields that a queue reads."""
 
     id: GroupId
     name: str

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 
 from recell.execution.messages import Call, Outcomes, TaskGroup
-from recell.execution.protocol import EncodedGroup
+from recell.execution.protocol import FUNCTION_ID_SIZE, EncodedGroup
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
@@ -92,5 +92,5 @@ class Window:
 
 def encode_group(group: TaskGroup) -> EncodedGroup:
     data = msgspec.msgpack.encode(group)
-    group_id = hash_parts(data)[:GROUP_ID_SIZE]
+    group_id = hash_parts(group.function)[:FUNCTION_ID_SIZE] + hash_parts(data)[:GROUP_ID_SIZE]
     return EncodedGroup(group_id, group.name, group.environment, group.retries, group.cache, data)

@@ -7,7 +7,7 @@ from collections.abc import Hashable
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, Grant, Lease, PullRequest, TaskId
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Lane, TaskState, WorkerRecord
-from recell.execution.queue.task_costs import LONG_LEASE_COUNT, TaskCosts
+from recell.execution.queue.task_costs import LONG_LEASE_COUNT, TaskCosts, compute_lease_size
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 
@@ -90,9 +90,14 @@ class Dispatcher:
 
         The other queues have parts of it too. Their home workers would only take more leases of one task.
         """
-        return (
-            lane.group.id not in self.costs and lane.queued_count > PROBING_BACKLOG * self._get_slot_share()
-        )
+        return self._is_large(lane) and self._get_cost(lane) is None
+
+    def _is_large(self, lane: Lane) -> bool:
+        return lane.queued_count > PROBING_BACKLOG * self._get_slot_share()
+
+    def _get_cost(self, lane: Lane) -> float | None:
+        """A small map is never leased on an estimate: if that is too low, one worker gets all of it."""
+        return self.costs.get_cost(lane.group.id, may_estimate=self._is_large(lane))
 
     def _is_behind_long_leases(self, lane: Lane) -> bool:
         """Return whether one long backlog had this queue, and so probably all queues, until `lane` came."""
@@ -102,12 +107,12 @@ class Dispatcher:
         )
 
     def _get_lease_size(self, lane: Lane, max_duration: float = MAX_LEASE_DURATION) -> int:
+        if (task_cost := self._get_cost(lane)) is None:
+            return 1
         slot_count = self._get_slot_share()
         if self._table.queued_count - lane.queued_count >= slot_count:
             max_duration = LEASE_DURATION
-        return self.costs.get_lease_size(
-            lane.group.id, math.ceil(lane.queued_count / slot_count), max_duration
-        )
+        return compute_lease_size(task_cost, math.ceil(lane.queued_count / slot_count), max_duration)
 
     def _count_leases(self, lane: Lane, task_count: int) -> int:
         return -(-task_count // self._get_lease_size(lane))

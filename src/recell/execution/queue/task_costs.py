@@ -2,7 +2,7 @@
 
 from collections import OrderedDict
 
-from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_SIZE, GroupId
+from recell.execution.protocol import FUNCTION_ID_SIZE, LEASE_DURATION, MAX_LEASE_SIZE, GroupId
 
 MAX_GROUP_COUNT = 4096
 # A short backlog is spread over the workers, but not in leases that cost more to send than to run.
@@ -15,10 +15,8 @@ class TaskCosts:
     """A decaying mean of the seconds for which a task occupies a slot, over the reports of all workers."""
 
     def __init__(self) -> None:
-        self._totals: OrderedDict[GroupId, tuple[float, float]] = OrderedDict()
-
-    def __contains__(self, group_id: GroupId) -> bool:
-        return group_id in self._totals
+        # By group id, and by function id for the function's last reported group.
+        self._totals: OrderedDict[bytes, tuple[float, float]] = OrderedDict()
 
     def record_cost(self, group_id: GroupId, task_cost: float, task_count: int) -> None:
         """Earlier reports lose half their weight for this one, and half again per LEASE_DURATION in it."""
@@ -26,23 +24,30 @@ class TaskCosts:
         if not duration > 0:
             return
         decay = 0.5 ** (1 + duration / LEASE_DURATION)
-        total_duration, total_count = self._totals.pop(group_id, (0.0, 0.0))
-        self._totals[group_id] = (total_duration * decay + duration, total_count * decay + task_count)
-        if len(self._totals) > MAX_GROUP_COUNT:
+        total_duration, total_count = self._totals.get(group_id, (0.0, 0.0))
+        self.discard_cost(group_id)
+        for key in (group_id, group_id[:FUNCTION_ID_SIZE]):
+            self._totals[key] = (total_duration * decay + duration, total_count * decay + task_count)
+        while len(self._totals) > MAX_GROUP_COUNT:
             self._totals.popitem(last=False)
 
     def discard_cost(self, group_id: GroupId) -> None:
         self._totals.pop(group_id, None)
+        self._totals.pop(group_id[:FUNCTION_ID_SIZE], None)
 
-    def get_lease_size(self, group_id: GroupId, even_share: int, max_duration: float) -> int:
-        """Return 1 for a group of unknown cost. `even_share` is the group's backlog per worker slot."""
-        if group_id not in self._totals:
-            return 1
-        total_duration, total_count = self._totals[group_id]
-        task_cost = total_duration / total_count
-        share_duration = even_share * task_cost
-        if share_duration < LEASE_DURATION:
-            duration = max(share_duration, MIN_LEASE_DURATION)
-        else:
-            duration = min(max(share_duration / LONG_LEASE_COUNT, LEASE_DURATION), max_duration)
-        return max(1, min(round(duration / task_cost), MAX_LEASE_SIZE))
+    def get_cost(self, group_id: GroupId, *, may_estimate: bool) -> float | None:
+        """With `may_estimate`, a group with no report has the cost of its function's last group."""
+        totals = self._totals.get(group_id)
+        if totals is None and may_estimate:
+            totals = self._totals.get(group_id[:FUNCTION_ID_SIZE])
+        return None if totals is None else totals[0] / totals[1]
+
+
+def compute_lease_size(task_cost: float, even_share: int, max_duration: float) -> int:
+    """`even_share` is the group's backlog per worker slot."""
+    share_duration = even_share * task_cost
+    if share_duration < LEASE_DURATION:
+        duration = max(share_duration, MIN_LEASE_DURATION)
+    else:
+        duration = min(max(share_duration / LONG_LEASE_COUNT, LEASE_DURATION), max_duration)
+    return max(1, min(round(duration / task_cost), MAX_LEASE_SIZE))

@@ -9,7 +9,7 @@ from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.messages import Call, Outcomes, TaskGroup
 from recell.execution.producers import RecentProducers
-from recell.execution.submission import REFILL_SIZE, RoutedBatch, Submission, Window, encode_group
+from recell.execution.submission import RoutedBatch, Submission, Window, encode_group
 from recell.execution.task_context import get_task_context
 from recell.formats.batches import split_by_size
 from recell.formats.errors import (
@@ -28,6 +28,7 @@ RESUBMIT_DELAY = 0.25
 # Seconds without a suitable worker until the user is told, and until an environment mismatch is an error.
 BLOCKAGE_NOTICE_DELAY = 1.5
 ENVIRONMENT_TIMEOUT = 30.0
+CALLS_PER_MESSAGE = 1024
 
 
 class EnvironmentMismatchError(ClusterError):
@@ -74,7 +75,8 @@ class QueueClient:
         submission = Submission(
             self._last_group[1], calls, on_outcomes, on_error, on_notice, self._end_submission, len(calls)
         )
-        self._windows.setdefault(submission.group.id, Window()).backlog.append(submission)
+        window = self._windows.setdefault(submission.group.id, Window(len(self._store.routes.addresses)))
+        window.backlog.append(submission)
         self._fill_window(submission.group.id)
         return submission
 
@@ -115,7 +117,7 @@ class QueueClient:
     async def _send_unsent(self, address: str) -> None:
         while unsent := self._unsent[address]:
             self._unsent[address] = []
-            for batches in split_by_size(unsent, lambda batch: len(batch.indexes), REFILL_SIZE // 4):
+            for batches in split_by_size(unsent, lambda batch: len(batch.indexes), CALLS_PER_MESSAGE):
                 await self._send_batches(address, batches)
         del self._unsent[address]
 

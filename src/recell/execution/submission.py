@@ -12,9 +12,12 @@ from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 
 GROUP_ID_SIZE = 16
-REFILL_SIZE = 4096
+# A window admits this many calls at once. A queue's cost per message dominates below the size per node.
+MIN_REFILL_SIZE = 4096
+MAX_REFILL_SIZE = 32_768
+REFILL_SIZE_PER_NODE = 512
 WINDOW_GROWTH = 8
-MAX_WINDOW_SIZE = 32_768
+MAX_WINDOW_SIZE = 7 * MIN_REFILL_SIZE
 
 
 class RoutedBatch(msgspec.Struct, eq=False):
@@ -64,15 +67,16 @@ class Submission(msgspec.Struct, eq=False):
 
 
 class Window:
-    """Limits how many of one group's calls the queues hold, which is `call_count`.
+    """Limits how many of one group's calls the queues hold, which is `call_count`. One refill may exceed it.
 
     It grows by WINDOW_GROWTH per started call, so calls that would wait for minutes stay in the client.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, node_count: int) -> None:
         self.backlog: deque[Submission] = deque()
         self.call_count = 0
-        self._size = REFILL_SIZE // 2
+        self._refill_size = min(max(MIN_REFILL_SIZE, node_count * REFILL_SIZE_PER_NODE), MAX_REFILL_SIZE)
+        self._size = self._refill_size // 2
 
     def admit_calls(self) -> Iterator[tuple[Submission, range]]:
         while self.backlog and self.call_count < self._size:
@@ -81,12 +85,12 @@ class Window:
             if not submission.pending_count or start == total_count:
                 self.backlog.popleft()
                 continue
-            submission.next_index = min(start + REFILL_SIZE, total_count)
+            submission.next_index = min(start + self._refill_size, total_count)
             self.call_count += submission.next_index - start
             yield submission, range(start, submission.next_index)
 
     def record_progress(self, started_count: int, finished_count: int) -> None:
-        self._size = min(self._size + WINDOW_GROWTH * max(started_count, 0), MAX_WINDOW_SIZE - REFILL_SIZE)
+        self._size = min(self._size + WINDOW_GROWTH * max(started_count, 0), MAX_WINDOW_SIZE)
         self.call_count -= finished_count
 
 

@@ -28,7 +28,7 @@ BATCH_CHUNK_COUNT = BATCH_SIZE // CHUNK_SIZE
 # A smaller batch is cheaper to send than to ask about, and cheaper to hash here than in a thread.
 MIN_LARGE_BATCH_SIZE = 256 * 1024
 # Threads slow down the hashing of smaller blobs, because each one releases and reacquires the GIL.
-MIN_THREADED_MEAN_BLOB_SIZE = 32 * 1024
+MIN_THREADED_BLOB_SIZE = 32 * 1024
 
 T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
@@ -90,24 +90,17 @@ class ContentClient:
     async def fetch_batch(self, contents: Sequence[Content]) -> Iterator[list[Buffer]]:
         """As `get`, for a few MiB or one large content.
 
-        The iterator copies the frames of small contents, so they are in the heap of the consuming thread.
+        The iterator verifies and copies small contents, so that the consuming thread reads each from memory
+        once. It may raise CorruptDataError.
         """
         digests = get_roots(contents)
-        roots = await self._get_nodes(digests)
-        missing = [digest for digest, root in zip(digests, roots, strict=True) if root is None]
-        assembled: dict[int, list[Buffer]] = {}
-        for index, root in [item for item in enumerate(filter(None, roots)) if item[1].children]:
-            try:
-                assembled[index] = await self._assemble_frames(root)
-            except ContentMissingError:
-                missing.append(root.digest)
-        if missing:
-            raise _create_missing_error(missing)
-        stored = (
-            assembled.pop(index) if root.children else _read_leaf(root)
-            for index, root in enumerate(filter(None, roots))
-        )
-        if len(contents) == len(roots):
+        blobs = await self._get_blobs(digests)
+        leaves = [blob for blob in blobs if blob and not blob.children and blob.size < MIN_THREADED_BLOB_SIZE]
+        if len(leaves) == len(blobs):
+            stored: Iterator[list[Buffer]] = map(_read_leaf, map(decode_blob, leaves))
+        else:
+            stored = await self._read_roots(digests, await _decode_blobs(blobs))
+        if len(contents) == len(digests):
             return stored
         return (next(stored) if is_stored(content) else [content[1:]] for content in contents)
 
@@ -128,21 +121,34 @@ class ContentClient:
                 async for bodies in batches:
                     await asyncio.to_thread(file.writelines, bodies)
 
+    async def _read_roots(self, digests: list[Digest], roots: list[Node | None]) -> Iterator[list[Buffer]]:
+        missing = [digest for digest, root in zip(digests, roots, strict=True) if root is None]
+        assembled: dict[int, list[Buffer]] = {}
+        for index, root in [item for item in enumerate(filter(None, roots)) if item[1].children]:
+            try:
+                assembled[index] = await self._assemble_frames(root)
+            except ContentMissingError:
+                missing.append(root.digest)
+        if missing:
+            raise _create_missing_error(missing)
+        return (
+            assembled.pop(index) if root.children else _read_leaf(root)
+            for index, root in enumerate(filter(None, roots))
+        )
+
     async def _get_nodes(self, digests: list[Digest]) -> list[Node | None]:
         """Fetch and verify one batch of blobs."""
+        return await _decode_blobs(await self._get_blobs(digests))
+
+    async def _get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
+        """Return the blobs that claim to have `digests`. They are not verified."""
         blobs = await self._store.get_blobs(digests) if digests else []
-        for fallback in self.fallbacks:
+        for fallback in () if all(blobs) else self.fallbacks:
             if absent := [index for index, blob in enumerate(blobs) if blob is None]:
                 fetched = await fallback([digests[index] for index in absent])
                 for index, blob in zip(absent, fetched, strict=True):
                     blobs[index] = blob
-
-        def decode_blobs() -> list[Node | None]:
-            pairs = zip(digests, blobs, strict=True)
-            return [decode_blob(blob) if blob and blob.digest == digest else None for digest, blob in pairs]
-
-        size = sum([blob.size for blob in blobs if blob])
-        return await asyncio.to_thread(decode_blobs) if _needs_thread(size, len(blobs)) else decode_blobs()
+        return [blob if blob and blob.digest == digest else None for digest, blob in zip(digests, blobs, strict=True)]
 
     async def _put_nodes(self, nodes: list[Node]) -> None:
         if not _needs_thread(sum(len(node.body) for node in nodes), len(nodes)):
@@ -179,6 +185,12 @@ class ContentClient:
         return map_concurrently(fetch_nodes, split_by_length(digests, BATCH_CHUNK_COUNT))
 
 
+async def _decode_blobs(blobs: list[Blob | None]) -> list[Node | None]:
+    nodes = (decode_blob(blob) if blob else None for blob in blobs)
+    size = sum([blob.size for blob in blobs if blob])
+    return await asyncio.to_thread(list, nodes) if _needs_thread(size, len(blobs)) else list(nodes)
+
+
 def _require_node(node: Node | None, root_digest: Digest) -> Node:
     if node is None:
         raise _create_missing_error([root_digest])
@@ -193,7 +205,7 @@ def _read_leaf(root: Node) -> list[Buffer]:
 
 
 def _needs_thread(size: int, blob_count: int) -> bool:
-    return size >= max(MIN_LARGE_BATCH_SIZE, blob_count * MIN_THREADED_MEAN_BLOB_SIZE)
+    return size >= max(MIN_LARGE_BATCH_SIZE, blob_count * MIN_THREADED_BLOB_SIZE)
 
 
 def _create_missing_error(digests: list[Digest]) -> ContentMissingError:

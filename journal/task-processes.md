@@ -7,7 +7,7 @@ All figures are from a shared 32-core virtual machine with a load average of 20 
 **Problem.** A library cache can give a second task the data of a file without any system call. That task
 then has no observation of the file and goes stale. The plan was a fresh fork after every task that touched a
 file, estimated at 13 ms and hidden by forking ahead. The first version did that, and
-`python -m benchmarks.file_tasks` showed 72 ms of slot time for a netCDF task that takes 6.7 ms in a loop.
+a benchmark (now in `benchmarks.task_patterns`) showed 72 ms of slot time for a netCDF task that takes 6.7 ms in a loop.
 
 The estimate was wrong because it left out copy-on-write faults and cold caches. In a bare fork of a process
 with xarray and its 362 lazily imported modules (medians of 15):

@@ -2,7 +2,8 @@
 
 import asyncio
 import collections
-from collections.abc import Iterable, Sequence
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
 from typing import cast
 
 import msgspec
@@ -88,19 +89,18 @@ class Batch(ResultColumn):
         if not versions.items() <= group.environment.items():
             self._group = msgspec.structs.replace(group, environment=versions | group.environment)
 
-    def get_arguments(
-        self, indices: Sequence[int], is_for_identity: bool = False
-    ) -> list[tuple[Argument, ...]]:
+    def get_arguments(self, indices: Sequence[int]) -> Iterator[tuple[Argument, ...]]:
         """Return the `Call.arguments` of the tasks at `indices`, whose inputs must be saved."""
-        columns = [_resolve_column(column, indices, is_for_identity) for column in self.arguments]
-        if not is_for_identity and self.get_group().call_keywords:
+        columns = [_resolve_column(column, indices, is_for_identity=False) for column in self.arguments]
+        if self.get_group().call_keywords:
             columns += [[argument] * len(indices) for argument in self.get_keywords().values()]
-        return list(zip(*columns, strict=True)) if columns else [()] * len(indices)
+        return _iterate_rows(columns, len(indices))
 
     def compute_fingerprints(self, indices: Sequence[int]) -> list[Digest]:
         self.get_group()
-        prefix, encode = self._prefix, msgspec.msgpack.Encoder().encode
-        fingerprints = [blake3(prefix + encode(row)).digest() for row in self.get_arguments(indices, True)]
+        columns = [_resolve_column(column, indices, is_for_identity=True) for column in self.arguments]
+        rows = map(msgspec.msgpack.Encoder().encode, _iterate_rows(columns, len(indices)))
+        fingerprints = list(map(blake3.digest, map(blake3, map(self._prefix.__add__, rows))))
         for index, fingerprint in zip(indices, fingerprints, strict=True):
             self.fingerprints[index] = fingerprint
         return fingerprints
@@ -109,6 +109,10 @@ class Batch(ResultColumn):
 def are_contents(arguments: Iterable[CapturedArgument]) -> bool:
     """Return whether none of `arguments` has a Ref or is Unhashed."""
     return {bytes}.issuperset(map(type, arguments))
+
+
+def _iterate_rows(columns: list[list[Argument]], row_count: int) -> Iterator[tuple[Argument, ...]]:
+    return zip(*columns, strict=True) if columns else itertools.repeat((), row_count)
 
 
 def _resolve_column(

@@ -1,6 +1,7 @@
 """Fetches and deserializes results, recomputing those that the store has lost."""
 
 import asyncio
+import bisect
 import collections
 import ctypes
 import itertools
@@ -10,7 +11,7 @@ from typing import Any
 from recell.client.session import Session, find_session
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
-from recell.formats.batches import split_by_size
+from recell.fingerprint.context import decode_many
 from recell.formats.content import Content, get_roots, get_size
 from recell.formats.digest import Buffer
 from recell.formats.errors import ClusterError, ContentMissingError
@@ -18,7 +19,7 @@ from recell.formats.merkle import CHUNK_SIZE
 from recell.tracing.scope import mark_volatile
 
 # Each batch hands the GIL between threads several times (journal/client-speed.md).
-PREFETCH_BATCH_SIZE = 8 * 1024 * 1024
+PREFETCH_BATCH_SIZE = 16 * 1024 * 1024
 PREFETCH_DEPTH = 3
 MIN_RESERVATION_SIZE = 256 * 1024
 RECOVERY_BATCH_LENGTH = 1024
@@ -26,7 +27,7 @@ RECOVERY_BATCH_LENGTH = 1024
 
 def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
     """Return the values of the contents in `blocks`, then print the output of finished tasks."""
-    from recell.fingerprint.values import deserialize, deserialize_inline
+    from recell.fingerprint.values import deserialize_inline
 
     values: list[Any] = []
     blocks = iter(blocks)
@@ -35,10 +36,10 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
             if not get_roots(contents):
                 values += deserialize_inline(contents)
             elif session := find_session():
-                remaining = itertools.chain(contents, itertools.chain.from_iterable(blocks))
-                values += map(deserialize, _stream_frames(session, remaining))
+                for payloads in _stream_batches(session, itertools.chain([contents], blocks)):
+                    values += decode_many(payloads)
             else:
-                values += map(deserialize, get_process_store().get(contents))
+                values += decode_many(get_process_store().get(contents))
     except ClusterError:
         mark_volatile("could not fetch a result")
         raise
@@ -65,9 +66,9 @@ class _Download:
     just before it allocates the values.
     """
 
-    def __init__(self, store: EventLoopStore, contents: list[Content]) -> None:
+    def __init__(self, store: EventLoopStore, contents: list[Content], sizes: list[int]) -> None:
         self.contents = contents
-        size = sum([size for size in map(get_size, contents) if size <= CHUNK_SIZE])
+        size = sum(filter(CHUNK_SIZE.__ge__, sizes))
         self._reservation = bytes(size) if size >= MIN_RESERVATION_SIZE else b""
         self._future = asyncio.run_coroutine_threadsafe(self._fetch_frames(store), store.loop)
 
@@ -91,13 +92,26 @@ class _Download:
         ctypes.memset(reservation, 0, len(reservation))  # type: ignore[arg-type]
 
 
-def _stream_frames(session: Session, contents: Iterator[Content]) -> Iterator[list[Buffer]]:
-    batches = split_by_size(contents, get_size, PREFETCH_BATCH_SIZE)
+def _split_blocks(blocks: Iterator[list[Content]]) -> Iterator[tuple[list[Content], list[int]]]:
+    """Yield batches of about PREFETCH_BATCH_SIZE bytes, with the size of each content."""
+    for contents in blocks:
+        sizes = list(map(get_size, contents))
+        offsets = list(itertools.accumulate(sizes, initial=0))
+        batch_count = max(round(offsets[-1] / PREFETCH_BATCH_SIZE), 1)
+        starts = {
+            bisect.bisect_left(offsets, offsets[-1] * index / batch_count) for index in range(batch_count)
+        }
+        for start, stop in itertools.pairwise(sorted({*starts, len(contents)})):
+            yield contents[start:stop], sizes[start:stop]
+
+
+def _stream_batches(session: Session, blocks: Iterator[list[Content]]) -> Iterator[Iterable[list[Buffer]]]:
+    batches = _split_blocks(blocks)
     downloads: collections.deque[_Download] = collections.deque()
     try:
         while True:
             for batch in itertools.islice(batches, PREFETCH_DEPTH - len(downloads)):
-                downloads.append(_Download(session.store, batch))
+                downloads.append(_Download(session.store, *batch))
             if not downloads:
                 return
             try:
@@ -105,11 +119,12 @@ def _stream_frames(session: Session, contents: Iterator[Content]) -> Iterator[li
             except ContentMissingError:
                 break
             downloads.popleft()
-            yield from frames
+            yield frames
     finally:
         for download in downloads:
             download.cancel()
     # A long request finds many lost results, so that their producers rerun in parallel.
-    remaining = itertools.chain(*(download.contents for download in downloads), contents)
-    while batch := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):
-        yield from session.store.run(session.evaluator.lineage.fetch_contents(batch))
+    later_contents = (content for contents, _ in batches for content in contents)
+    remaining = itertools.chain(*(download.contents for download in downloads), later_contents)
+    while contents := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):
+        yield session.store.run(session.evaluator.lineage.fetch_contents(contents))

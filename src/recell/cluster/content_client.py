@@ -148,7 +148,10 @@ class ContentClient:
                 fetched = await fallback([digests[index] for index in absent])
                 for index, blob in zip(absent, fetched, strict=True):
                     blobs[index] = blob
-        return [blob if blob and blob.digest == digest else None for digest, blob in zip(digests, blobs, strict=True)]
+        return [
+            blob if blob and blob.digest == digest else None
+            for digest, blob in zip(digests, blobs, strict=True)
+        ]
 
     async def _put_nodes(self, nodes: list[Node]) -> None:
         if not _needs_thread(sum(len(node.body) for node in nodes), len(nodes)):

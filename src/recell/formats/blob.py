@@ -34,9 +34,8 @@ class Blob(msgspec.Struct, array_like=True, gc=False):
 
 def hash_node(children: bytes, body: Buffer) -> Digest:
     # The body comes first: after a prefix, BLAKE3 cannot hash its first chunks in parallel SIMD lanes.
-    hasher = blake3(body)
-    hasher.update(children + len(children).to_bytes(4, "little"))
-    return hasher.digest()
+    suffix = children + len(children).to_bytes(4, "little") if children else b"\0\0\0\0"
+    return blake3(body).update(suffix).digest()
 
 
 def create_node(body: Buffer, children: bytes = b"") -> Node:

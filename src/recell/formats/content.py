@@ -5,7 +5,8 @@ A `Content` is plain bytes, so that a million of them hash, compare and travel c
 (merkle.py). Equal payloads have equal contents. The empty string means "no content".
 """
 
-from collections.abc import Iterable, Sequence
+import struct
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol, TypeAlias
 
 import msgspec
@@ -19,6 +20,8 @@ NO_CONTENT: Content = b""
 INLINE_TAG = b"\x00"
 STORED_TAG = b"\x01"
 MAX_INLINE_SIZE = 512
+
+_unpack_size: Callable[[Content], tuple[int]] = struct.Struct(f"<{1 + DIGEST_SIZE}xQ").unpack
 
 
 class Payload(msgspec.Struct):
@@ -74,12 +77,12 @@ def get_digest(content: Content) -> Digest:
 
 def get_size(content: Content) -> int:
     """Return the total size of the frames, excluding linked contents."""
-    return int.from_bytes(content[-8:], "little") if content[:1] == STORED_TAG else max(len(content) - 1, 0)
+    return _unpack_size(content)[0] if content >= STORED_TAG else max(len(content) - 1, 0)
 
 
 def get_roots(contents: Iterable[Content]) -> list[Digest]:
     """Return the root digests of those `contents` that are stored as blobs."""
-    return [content[1 : 1 + DIGEST_SIZE] for content in contents if content[:1] == STORED_TAG]
+    return [content[1 : 1 + DIGEST_SIZE] for content in contents if content >= STORED_TAG]
 
 
 def pack_links(contents: Iterable[Content]) -> bytes:

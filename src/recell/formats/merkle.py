@@ -113,11 +113,11 @@ def hash_stream(stream: BinaryIO) -> Content:
 def read_root(root: Node) -> list[Buffer] | ChunkedLayout:
     """Return the frames of a single-blob payload, or the layout of a chunked one."""
     body = memoryview(root.body)
-    if body[0] == _CHUNKED_LAYOUT:
+    layout, frame_count = _SINGLE_BLOB_HEADER.unpack_from(body)
+    if layout == _CHUNKED_LAYOUT:
         return ChunkedLayout(*_CHUNKED_HEADER.unpack(body)[1:])
-    if body[0] != _SINGLE_BLOB_LAYOUT:
-        raise FormatVersionError(f"Content {root.digest.hex()} has layout {body[0]}; upgrade recell")
-    _, frame_count = _SINGLE_BLOB_HEADER.unpack_from(body)
+    if layout != _SINGLE_BLOB_LAYOUT:
+        raise FormatVersionError(f"Content {root.digest.hex()} has layout {layout}; upgrade recell")
     start = _SINGLE_BLOB_HEADER.size + 8 * frame_count
     if frame_count == 1:
         return [body[start:]]

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from recell.formats.digest import Buffer
 from recell.formats.errors import LimitExceededError
+from recell.formats.memory import allocate_uninitialized
 from recell.rpc.errors import ProtocolError
 
 MAX_BODY_BYTES = 128 << 20
@@ -81,6 +82,6 @@ class FrameParser:
             offset = end
         self._received_size, self._required_size = len(buffer) - offset, end - offset
         capacity = min(self._required_size, MAX_PREALLOCATED_BYTES) if self._received_size else 0
-        self._incomplete_frame = bytearray(capacity)
+        self._incomplete_frame = allocate_uninitialized(capacity)
         self._incomplete_frame[: self._received_size] = view[offset:]
         return frames

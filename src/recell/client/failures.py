@@ -48,6 +48,10 @@ class DeferredFailure(Exception):
         if failure.traceback:
             exception.__cause__ = RemoteTraceback("\n" + failure.traceback.rstrip())
             exception.add_note(f"In task {self.task_name}({', '.join(failure.argument_reprs)})")
+        if type(exception).__name__ == "UndefinedVariableError":
+            exception.add_note(
+                "A task has only the globals that its code names. Use local_dict for this one."
+            )
         return exception
 
 

@@ -50,8 +50,8 @@ class CellVariables:
         record.cached_arrays = self._capture_array_caches(indexes, changes)
         record.groups, record.deleted_names = changes.groups, changes.deleted_names
         record.temporary_directories = take_new_directories()
-        can_rebase = not (record.temporary_directories or tracker.released_names)
-        record.inherited_names = changes.inherited_names if can_rebase else []
+        if not (record.temporary_directories or tracker.released_names):
+            record.inherited_names, record.earlier_groups = changes.inherited_names, changes.earlier_groups
         return changes
 
     def _distinguish_new_classes(self) -> None:

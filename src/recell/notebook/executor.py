@@ -33,7 +33,7 @@ from recell.notebook.library_options import add_task_options
 from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
 from recell.notebook.outputs import has_live_widgets
-from recell.notebook.rebasing import rebase_record
+from recell.notebook.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.records import SetupAction
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.runtime import Runtime
@@ -224,7 +224,8 @@ class Executor:
 
     def rebase_cell(self, index: int, source: CellSource, miss: Miss) -> Step | Miss:
         """Restore the `rebase_candidate` of `miss`. Return `miss` if that is not possible."""
-        if (candidate := miss.rebase_candidate) is None:
+        candidate = miss.rebase_candidate
+        if candidate is None or not is_worth_rebasing(candidate.record, candidate.entry.duration):
             return miss
         self.runtime.synchronize_process(self._engine.state)
         try:

@@ -2,7 +2,10 @@
 
 `b = dataset.t * 2` shares coordinates with `dataset`, and so does an earlier `a = dataset.t > threshold`.
 The record of the cell holds all three. After an edit of the threshold, the cell would compute the same
-`b`, so its saved `b` is attached to the present group instead. See journal/shared-objects.md.
+`b`, so its saved `b` is attached to the present group instead.
+
+For a cell that changed `dataset` itself, the present `a` is attached to the saved `dataset`.
+See journal/shared-objects.md.
 """
 
 import io
@@ -13,7 +16,7 @@ from typing import Any
 
 import msgspec
 
-from recell.formats.content import ContentStore
+from recell.formats.content import ContentStore, get_size
 from recell.formats.merkle import build_tree
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.group_values import deserialize_group, serialize_group
@@ -21,7 +24,9 @@ from recell.notebook.lazy_arrays import fill_cache, get_cached_digest, is_array_
 from recell.notebook.live_variables import LiveVariables
 from recell.notebook.records import CellRecord, Group, IndexLink, ReadKind, get_owner_module
 from recell.notebook.value_description import describe_values
-from recell.notebook.variable_capture import VariableChanges
+from recell.notebook.variable_capture import VariableChanges, partition_by_sharing
+
+_REBASED_BYTES_PER_SECOND = 100e6
 
 
 def rebase_record(
@@ -35,46 +40,96 @@ def rebase_record(
     inherited_names = set(record.inherited_names)
     base_names = {item.read.name for item in record.dependencies if item.read.kind is ReadKind.ALIASES}
     own_names = set(record.list_written_names()) - inherited_names
-    changes, kept_groups = VariableChanges(), list[Group]()
-    for group in record.groups:
-        if inherited_names.isdisjoint(group.variables):
-            kept_groups.append(group)
-            continue
-        bases = sorted(base_names & inherited_names & group.variables.keys())
-        bindings = {state.bindings[name] for name in bases}
-        present_groups = [binding.group for binding in bindings]
-        if any(
-            item.has_errors() or any(map(get_owner_module, item.variables))
-            for item in [group, *present_groups]
-        ):
-            return None
-        # Both sides are loaded anew: using a value adds lazily created fields to it.
-        saved = _load_group(group, variables, store)
-        present: dict[str, Any] = {}
-        for binding in bindings:
-            values = _load_group(binding.group, variables, store)
-            present |= {name: values[name] for name in state.list_members(binding)}
-        derived = {name: value for name, value in saved.items() if name in own_names}
-        members = _move_values(
-            derived, [saved[name] for name in bases], [present[name] for name in bases], namespace
+    groups = [group for group in record.groups if not inherited_names.isdisjoint(group.variables)]
+    if any(
+        group.has_errors() or any(map(get_owner_module, group.variables))
+        for group in [*groups, *(state.bindings[name].group for name in base_names)]
+    ):
+        return None
+    saved: dict[str, Any] = {}
+    for group in groups:
+        saved |= _load_group(group, variables, store)
+    # Both sides are loaded anew: using a value adds lazily created fields to it.
+    present: dict[str, Any] = {}
+    for binding in {state.bindings[name] for name in base_names}:
+        present |= _load_members(binding.group, state.list_members(binding), variables, store)
+    own: dict[str, Any] | None = {name: saved[name] for name in sorted(own_names & saved.keys())}
+    others: dict[str, Any] | None = {name: present[name] for name in sorted(present.keys() - own_names)}
+    assert own is not None and others is not None
+    if record.earlier_groups:
+        earlier: dict[str, Any] = {}
+        for group, names in record.earlier_groups:
+            if group.has_errors():
+                return None
+            earlier |= _load_members(group, names, variables, store)
+        others = _move_unread_members(
+            others,
+            [_select_values(values, base_names) for values in (present, earlier)],
+            [_select_values(values, inherited_names) for values in (earlier, saved)],
+            namespace,
         )
-        if members is None:
-            return None
-        members |= {name: value for name, value in present.items() if name not in own_names}
-        changes.values |= members
-        changes.add_group(describe_values(dict(sorted(members.items())), namespace), namespace)
-        for name, variable in changes.groups[-1].variables.items():
-            unchanged_links = {
-                item: IndexLink(name, item, True) for item in range(len(changes.indexes[name]))
-            }
-            variable.index_links = group.variables[name].index_links if name in derived else unchanged_links
+    else:
+        base_names &= inherited_names
+        own = _move_values(
+            own, _select_values(saved, base_names), _select_values(present, base_names), namespace
+        )
+    if own is None or others is None:
+        return None
+
+    changes = VariableChanges(values=own | others)
+    descriptions = describe_values(dict(sorted(changes.values.items())), namespace)
+    own_links = {name: item.index_links for group in groups for name, item in group.variables.items()}
+    for name, description in descriptions.items():
+        unchanged_links = {item: IndexLink(name, item, True) for item in range(len(description.indexes))}
+        description.variable.index_links = own_links[name] if name in own else unchanged_links
+    for names in partition_by_sharing(descriptions):
+        changes.add_group({name: descriptions[name] for name in names}, namespace)
     rebased = msgspec.structs.replace(
         record,
-        groups=kept_groups + changes.groups,
+        groups=[group for group in record.groups if group not in groups] + changes.groups,
         dependencies=resolve_reads(state, (item.read for item in record.dependencies)),
-        inherited_names=sorted(changes.values.keys() - own_names),
+        inherited_names=[] if record.earlier_groups else sorted(others),
+        earlier_groups=[],
     )
     return rebased, changes
+
+
+def is_worth_rebasing(record: CellRecord, duration: float) -> bool:
+    """Return whether loading the earlier groups of `record` is likely to take less than its `duration`."""
+    return (
+        sum(get_size(group.content) for group, _ in record.earlier_groups if group.content)
+        <= duration * _REBASED_BYTES_PER_SECOND
+    )
+
+
+def _move_unread_members(
+    members: dict[str, Any], bases: list[list[Any]], unchanged: list[list[Any]], namespace: dict[str, Any]
+) -> dict[str, Any] | None:
+    """Return copies of `members` that share objects with a cell's saved values.
+
+    `bases` has the variables that the cell read, as they are now and as it found them. `unchanged` has their
+    aliases before and after the cell. `members` may share only what those did, which the cell left intact.
+    """
+    if (moved := _move_values(members, bases[0], bases[1], namespace)) is None:
+        return None
+    own, read, intact = (
+        serialize_group(item, namespace) for item in (moved.values(), bases[1], unchanged[0])
+    )
+    shared_ids = own.objects.keys() & (read.objects | read.borrowed) | own.borrowed.keys() & read.objects
+    if not shared_ids <= intact.objects.keys():
+        return None
+    return _move_values(moved, unchanged[0], unchanged[1], namespace)
+
+
+def _select_values(values: dict[str, Any], names: set[str]) -> list[Any]:
+    return [values[name] for name in sorted(names)]
+
+
+def _load_members(
+    group: Group, names: list[str], variables: LiveVariables, store: ContentStore
+) -> dict[str, Any]:
+    values = _load_group(group, variables, store)
+    return {name: values[name] for name in names}
 
 
 def _load_group(group: Group, variables: LiveVariables, store: ContentStore) -> dict[str, Any]:

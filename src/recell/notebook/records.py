@@ -130,7 +130,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     the identity of each task function, for explanations.
 
     `inherited_names` are the members of `groups` that are there only because a new value shares objects
-    with them. It is empty if the cell mutated any variable. `cached_arrays` has the array caches that the
+    with them. If the cell also mutated or replaced what it read, `earlier_groups` has those groups as it
+    found them, each with its members; their content is not retained. `cached_arrays` has the caches that the
     cell left filled, each with the digest of its data (see lazy_arrays.py). `temporary_directories` are the
     paths of the TemporaryDirectory objects that it created.
     """
@@ -139,6 +140,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     dependencies: list[Dependency] = []
     groups: list[Group] = []
     inherited_names: list[str] = []
+    earlier_groups: list[tuple[Group, list[str]]] = []
     deleted_names: list[str] = []
     settings: dict[str, bytes] = {}
     setup: list[SetupAction] = []

@@ -22,7 +22,8 @@ class VariableChanges:
 
     `mutated_bindings` are the earlier groups whose objects the cell changed or made part of new values.
     `mutated_names` are the variables whose earlier values it changed.
-    `inherited_names` is as in CellRecord. `objects` has the mutable objects of every examined variable.
+    `inherited_names` and `earlier_groups` are as in CellRecord.
+    `objects` has the mutable objects of every examined variable.
     """
 
     groups: list[Group] = field(default_factory=list)
@@ -35,6 +36,7 @@ class VariableChanges:
     mutated_bindings: set[Binding] = field(default_factory=set)
     mutated_names: set[str] = field(default_factory=set)
     inherited_names: list[str] = field(default_factory=list)
+    earlier_groups: list[tuple[Group, list[str]]] = field(default_factory=list)
 
     def collect_object_ids(self, names: Iterable[str]) -> set[int]:
         return set().union(*(self.objects[name] for name in names))
@@ -95,7 +97,7 @@ def capture_variables(
         )
 
     has_split_group = False
-    for names in _partition_by_sharing(descriptions):
+    for names in partition_by_sharing(descriptions):
         bindings = {state.bindings[name] for name in names if name in inherited}
         former_members = {name for binding in bindings for name in state.list_members(binding)}
         is_split = not former_members & inherited & descriptions.keys() <= set(names)
@@ -120,18 +122,20 @@ def capture_variables(
         or any(_are_aliases(former[name], descriptions[other]) for other in rebound)
     }
     changes.mutated_bindings |= {state.bindings[name] for name in escaped_names}
-    if not (
-        changes.mutated_names
-        or escaped_names
-        or has_split_group
-        or external_values.keys() & changes.values.keys()
-    ):
+    if external_values.keys() & changes.values.keys():
+        return changes
+    unread_names = (inherited & changes.values.keys()) - read_names
+    if not (changes.mutated_names or escaped_names or has_split_group):
         changes.inherited_names = sorted(inherited & changes.values.keys())
+    elif unread_names and unread_names.isdisjoint(changes.mutated_names):
+        changes.inherited_names = sorted(unread_names)
+        groups = [(binding.group, state.list_members(binding)) for binding in changes.mutated_bindings]
+        changes.earlier_groups = sorted(groups, key=lambda item: item[1])
     return changes
 
 
 def _are_aliases(first: ValueDescription, second: ValueDescription) -> bool:
-    return len(_partition_by_sharing({"first": first, "second": second})) == 1
+    return len(partition_by_sharing({"first": first, "second": second})) == 1
 
 
 def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> None:
@@ -146,7 +150,7 @@ def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> 
         group.variables = retry.groups[0].variables
 
 
-def _partition_by_sharing(descriptions: dict[str, ValueDescription]) -> list[list[str]]:
+def partition_by_sharing(descriptions: dict[str, ValueDescription]) -> list[list[str]]:
     """Return the connected components of the variables that share mutable objects, each sorted."""
     components = {name: {name} for name in descriptions}
     # The objects of the largest variable, often nearly all, are searched where they are.

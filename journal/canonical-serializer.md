@@ -38,6 +38,10 @@ The plain-data path checks a tree of built-in containers level by level, then ha
 switched off. It helps bulk data and gains nothing for a single small value. A class is encoded once per batch, which
 is the difference between the last two rows. Graphs of many small objects remain 3 to 5 times slower than pickle.
 
+Arrays of cftime dates are packed into one byte string, and the last four axes are cached. Describing a DataArray with a
+100,000-day axis took 985 ms (pickle: 474 ms). It takes 105 ms packed, and 13 ms if the axis was seen before. The cell
+`t = s + 1` went from 2.55 s to 0.09 s. These are single runs on a loaded machine.
+
 ## What went wrong
 
 - The digest of a `FileNotFoundError` depended on what had been imported earlier. Exceptions now ignore `copyreg`, where

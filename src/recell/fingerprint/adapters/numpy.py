@@ -2,6 +2,7 @@
 
 import mmap
 import pickle
+from collections.abc import Sequence
 from typing import Any
 
 import numpy
@@ -109,7 +110,7 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharin
             and encoder.context.namespace is not None
         ):
             raise TypeError("overlapping views of an object array cannot be restored as views")
-        state = (array.ravel().tolist(), is_writable)
+        state = (_reduce_items(array.ravel().tolist()), is_writable)
         arguments: tuple[Any, ...] = (array.shape, dtype, "F" if flags.fnc else "C")
         return Reduction(numpy.empty, arguments, state, state_setter=fill_array, sharing=sharing)
     if memory is not None:
@@ -122,6 +123,14 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharin
     data: Any = _clear_padding(array).reshape(-1).view(numpy.uint8) if array.nbytes else b""
     arguments = (pickle.PickleBuffer(data), dtype, use.array.shape, is_writable, strides)
     return Reduction(restore_array, arguments, sharing=sharing)
+
+
+def _reduce_items(items: list[Any]) -> Reduction | list[Any]:
+    if not items or type(items[0]).__module__ != "cftime._cftime":
+        return items
+    from recell.fingerprint.adapters.cftime import reduce_dates
+
+    return reduce_dates(items)
 
 
 def restore_array(
@@ -141,7 +150,7 @@ def restore_array(
     return array
 
 
-def fill_array(array: Array, state: tuple[list[Any], bool]) -> None:
+def fill_array(array: Array, state: tuple[Sequence[Any], bool]) -> None:
     items, is_writable = state
     array[...] = numpy.fromiter(items, array.dtype, len(items)).reshape(array.shape)
     array.flags.writeable = is_writable

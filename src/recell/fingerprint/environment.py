@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
+from recell.formats.untraced_files import read_untraced, stat_untraced
 
 ALL_MODULES = "*"
 PYTHON = "python"
@@ -210,7 +211,7 @@ def _index_directory(directory: str, modification_time: int) -> dict[str, list[s
 def _find_module_entries(package: str) -> list[str]:
     for directory in get_library_directories()[:-1]:
         with contextlib.suppress(OSError):
-            if entries := _index_directory(directory, os.stat(directory).st_mtime_ns).get(package):
+            if entries := _index_directory(directory, stat_untraced(directory).st_mtime_ns).get(package):
                 return entries
     return []
 
@@ -256,7 +257,6 @@ def _list_directory(path: str) -> list[str]:
 
 def _read_metadata(distribution: _Distribution, file_name: str) -> str:
     try:
-        with open(os.path.join(distribution.metadata_directory, file_name), "rb") as file:
-            return file.read().decode(errors="replace")
+        return read_untraced(f"{distribution.metadata_directory}/{file_name}").decode(errors="replace")
     except (FileNotFoundError, NotADirectoryError):
         return ""

@@ -5,18 +5,17 @@ Unfiltered, every import would depend on the listing of the notebook's directory
 
 import contextlib
 import functools
-import io
 import os
 import posix
 import sys
 from typing import Any
 
+from recell.formats.untraced_files import read_untraced, stat_untraced
 from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.paths import NOTEBOOK_ROOT
 from recell.tracing.scope import add_note, is_recording, resume_tracing, state
-from recell.tracing.seccomp.syscalls import UNTRACED_DESCRIPTOR
 
 _IMPORT_MODULES = frozenset(
     {
@@ -34,6 +33,7 @@ def install_import_hooks() -> None:
     wrap_function("zipimport", "zipimporter.__init__", call_untraced)
     for module_name in ("importlib.metadata", "importlib_metadata"):
         wrap_function(module_name, "FastPath.search", call_untraced)
+        wrap_function(module_name, "PathDistribution.read_text", _read_metadata)
     # Warnings and tracebacks look up source lines.
     wrap_function("linecache", "updatecache", call_untraced)
     wrap_function("linecache", "checkcache", call_untraced)
@@ -45,15 +45,25 @@ def install_import_hooks() -> None:
 
 def _get_module_status(path: str) -> object:
     """A local module may be a staged file, which only the supervisor finds."""
-    return posix.stat(path, dir_fd=None if _is_local(path) else UNTRACED_DESCRIPTOR)
+    return posix.stat(path) if _is_local(path) else stat_untraced(path)
 
 
 def _read_module_file(original: Function, loader: Any, path: str) -> Any:
     """A library's bytecode is never an input, so reading it need not wait for the supervisor."""
     if not str(path).endswith(".pyc") or _is_local(path):
         return original(loader, path)
-    with io.FileIO(posix.open(path, os.O_RDONLY, dir_fd=UNTRACED_DESCRIPTOR)) as file:
-        return file.readall()
+    return read_untraced(path)
+
+
+def _read_metadata(original: Function, distribution: Any, filename: Any) -> Any:
+    """Every search for plugins reads this file of each distribution."""
+    directory = distribution._path
+    if filename != "entry_points.txt" or not isinstance(directory, os.PathLike) or _is_local(str(directory)):
+        return original(distribution, filename)
+    try:
+        return read_untraced(f"{directory}/{filename}").decode()
+    except OSError:
+        return None
 
 
 def _find_module(original: Function, finder: Any, name: str, target: Any = None) -> Any:

@@ -10,6 +10,7 @@ import re
 import struct
 import sys
 
+from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.tracing.seccomp import syscalls
 
 MIN_KERNEL_VERSION = (5, 9)
@@ -86,7 +87,7 @@ def build_program() -> bytes:
         if syscall.operation == "connect":  # `send` is `sendto` with an address length of 0.
             body = [(_LOAD, 0, 0, 16 + 8 * (2 + syscall.buffer_index)), (_JUMP_EQUAL, 0, 1, 0), allow, notify]
         if syscall.is_at and syscall.operation in ("open", "probe"):
-            body = [(_LOAD, 0, 0, 16), (_JUMP_EQUAL, 0, 1, syscalls.UNTRACED_DESCRIPTOR), allow, *body]
+            body = [(_LOAD, 0, 0, 16), (_JUMP_EQUAL, 0, 1, UNTRACED_DESCRIPTOR), allow, *body]
         program += [(_JUMP_EQUAL, 0, len(body), number), *body]
     return b"".join(struct.pack("<HBBI", *instruction) for instruction in [*program, allow])
 

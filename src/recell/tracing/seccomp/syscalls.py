@@ -6,8 +6,6 @@ from typing import NamedTuple
 AT_FDCWD = -100
 AT_REMOVEDIR = 0x200
 AT_EMPTY_PATH = 0x1000
-# The filter passes a call with this directory descriptor. No process can have it, so the path is absolute.
-UNTRACED_DESCRIPTOR = 0x7FFFFFF1
 RENAME_NOREPLACE = 1
 
 MACHINE = os.uname().machine

@@ -17,18 +17,25 @@ class TentativeOpens:
         self._recorder = recorder
         # For each path: the flags of its first opens, and whether it was probed before them.
         self._histories: dict[str, tuple[list[int], bool]] = {}
+        self._hdf5_thread_ids: set[int] = set()
 
     def add_open(self, thread_id: int, path: str, flags: int) -> None:
         """Take note of an open, before the recorder does."""
         history, was_probed = self._histories.setdefault(path, ([], self._recorder.has_probed(path)))
-        if flags == _TRUNCATING_FLAGS and history in _TENTATIVE_SEQUENCES and _has_loaded_hdf5(thread_id):
+        if (
+            flags == _TRUNCATING_FLAGS
+            and history in _TENTATIVE_SEQUENCES
+            and self._has_loaded_hdf5(thread_id)
+        ):
             self._recorder.discard_input(ObservationKind.FILE, path)
             if not was_probed:
                 self._recorder.discard_input(ObservationKind.PROBE, path)
         if len(history) < 3:
             history.append(flags)
 
-
-def _has_loaded_hdf5(thread_id: int) -> bool:
-    with open(f"/proc/{thread_id}/maps", "rb") as mappings:
-        return any(b"libhdf5" in line or b"libnetcdf" in line for line in mappings)
+    def _has_loaded_hdf5(self, thread_id: int) -> bool:
+        if thread_id not in self._hdf5_thread_ids:
+            with open(f"/proc/{thread_id}/maps", "rb") as mappings:
+                if any(b"libhdf5" in line or b"libnetcdf" in line for line in mappings):
+                    self._hdf5_thread_ids.add(thread_id)
+        return thread_id in self._hdf5_thread_ids

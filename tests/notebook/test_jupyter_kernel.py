@@ -7,6 +7,7 @@ import pytest
 from tests.support.cluster import wait_until
 from tests.support.kernels import TIMEOUT, start_kernel
 from tests.support.notebooks import Project, build_notebook
+from tests.support.serialization import install_library
 
 GATED_TASK = """import os, time, recell
 @recell.task
@@ -239,3 +240,20 @@ def test_installed_kernel_runs_a_notebook_under_nbclient(project, cluster):
     project.environment |= {"JUPYTER_PATH": "prefix/share/jupyter", "RECELL_NAME": project.name}
     project.run_python("-m", "jupyter", "execute", "--kernel_name", "lab", project.notebook_path)
     project.check(executed=[])
+
+
+def test_running_kernel_follows_upgrades(project, tmp_path):
+    site_directory, cell = tmp_path / "site-packages", "import solver\nprint(solver.k)"
+    project.environment |= {"PYTHONPATH": str(site_directory), "PYTHONDONTWRITEBYTECODE": "1"}
+
+    def run_after_installing(kernel, version):
+        install_library(site_directory, "solver", version, f"k = {version}")
+        return run_cells(kernel, project, [cell])[0].text
+
+    install_library(site_directory, "solver", 0)
+    # The last version is installed after the import, so the kernel keeps the code of the first.
+    for imported_version, later_version in [(1, 2), (3, 4), (4, 4)]:
+        with open_kernel(project) as kernel:
+            kernel.execute_cell("import msgspec")
+            assert run_after_installing(kernel, imported_version) == f"{imported_version}\n"
+            assert run_after_installing(kernel, later_version) == f"{imported_version}\n"

@@ -26,6 +26,13 @@ _METADATA_SUFFIXES = (".dist-info", ".egg-info")
 class _Distribution(NamedTuple):
     version: str
     metadata_directory: str
+    packages: frozenset[str] = frozenset()
+
+
+# The distributions that were upgraded or removed after this process imported them.
+_replaced_distributions: dict[str, _Distribution] = {}
+# Those of the library directories when they were last scanned.
+_scanned_modification_times: list[int] = []
 
 
 @functools.cache
@@ -80,7 +87,7 @@ def get_packages(distribution_name: str) -> set[str]:
     packages = _read_metadata(distribution, "top_level.txt").split() or re.findall(
         r"\n(\w+)[/.]", "\n" + _read_metadata(distribution, "RECORD")
     )
-    return set(packages) or {distribution_name.replace("-", "_")}
+    return {*packages, *distribution.packages} or {distribution_name.replace("-", "_")}
 
 
 @functools.cache
@@ -144,6 +151,35 @@ def describe_differences(differences: Mapping[str, tuple[str, str | None]]) -> s
     )
 
 
+def read_modification_times() -> list[int]:
+    """Return the times of the library directories, which change when a package is installed or removed."""
+    times = []
+    for directory in get_library_directories():
+        with contextlib.suppress(OSError):
+            times.append(stat_untraced(directory).st_mtime_ns)
+    return times
+
+
+def follow_installations() -> None:
+    """Refresh the environment if it changed.
+
+    An imported distribution that was replaced gets a version of its own, because its modules may be mixed.
+    """
+    if not _scanned_modification_times or _scanned_modification_times == read_modification_times():
+        return
+    previous = {name: (get_version(name), get_packages(name)) for name in _scan_distributions()}
+    refresh_environment()
+    for name, (version, packages) in previous.items():
+        if get_version(name) != version and (loaded := (packages | get_packages(name)) & sys.modules.keys()):
+            installed = _scan_distributions().get(name, _Distribution("nothing", os.devnull))
+            _replaced_distributions[name] = installed._replace(
+                version=f"{version} (replaced by {installed.version} after its import)",
+                packages=frozenset(loaded),
+            )
+    refresh_environment()
+    _scan_distributions()
+
+
 def refresh_environment() -> None:
     """Discard what is cached, after packages were installed or `sys.path` changed."""
     get_library_directories.cache_clear()
@@ -171,13 +207,14 @@ def _compute_environment(packages: frozenset[str]) -> dict[str, str]:
 @functools.cache
 def _scan_distributions() -> dict[str, _Distribution]:
     distributions: dict[str, _Distribution] = {}
+    _scanned_modification_times[:] = read_modification_times()
     for directory in get_library_directories()[:-1]:
         for entry in sorted(_list_directory(directory)):
             if entry.endswith(_METADATA_SUFFIXES):
                 name, version, *_ = *entry.rpartition(".")[0].split("-"), "unknown"
                 distribution = _Distribution(version, os.path.join(directory, entry))
                 distributions.setdefault(normalize_name(name), distribution)
-    return distributions
+    return distributions | _replaced_distributions
 
 
 @functools.cache

@@ -1,4 +1,4 @@
-"""Access to the installation's own files, which are never inputs, without waiting for the seccomp supervisor."""
+"""Access to the installation's own files, which are never inputs, without waiting for the supervisor."""
 
 import os
 import posix

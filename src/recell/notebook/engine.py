@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from recell.client.session import Session
+from recell.fingerprint.environment import follow_installations
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
@@ -67,6 +68,7 @@ class Engine:
 
     def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
+        follow_installations()
         source_paths.add_source(source.text)
         outcome = self.index.find_cell(source.digest, self.state)
         cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome

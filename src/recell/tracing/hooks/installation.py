@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from types import ModuleType
 from typing import Any
 
-from recell.fingerprint.environment import ALL_MODULES, normalize_name
+from recell.fingerprint.environment import ALL_MODULES, follow_installations, normalize_name
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import NoteKind
@@ -79,13 +79,15 @@ def install_installation_hooks() -> None:
     wrap_permanently("cffi.api", "FFI.dlopen", _load_library)
     wrap_permanently(_XARRAY_PLUGINS, "get_backend", _get_backend)
     wrap_permanently(_XARRAY_PLUGINS, "guess_engine", _guess_engine)
-    sys.meta_path.insert(0, _ExtensionImportFinder())
+    sys.meta_path.insert(0, _ImportObserver())
 
 
-class _ExtensionImportFinder:
+class _ImportObserver:
     """Finds nothing. Cython's imports bypass `builtins.__import__`, but consult the finders."""
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        if path is None:
+            follow_installations()
         for importer, is_compiled in _executing_modules[-1:]:
             if is_compiled:
                 pending_imports.add((importer, name, True))

@@ -25,6 +25,7 @@ def run_script(project, source):
         ("os.environ.get('LEAKED')", "os.environ['LEAKED'] = '1'"),
         ("len(sys.path)", "sys.path.append('/leaked')"),
         ("os.getcwd() == '/'", "os.chdir('/')"),
+        ("os.umask(0o027) == 0o027", "os.umask(0o027)"),
         ("numpy.geterr()['divide']", "numpy.seterr(divide='raise')"),
         ("hasattr(numpy, 'leaked')", "numpy.leaked = 1"),
         ("decimal.getcontext().prec", "decimal.getcontext().prec = 3"),

@@ -20,7 +20,7 @@ import msgspec
 from recell.execution.child import channel
 from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
-from recell.execution.child.task_loop import TaskLoop
+from recell.execution.child.task_loop import serve_batches
 from recell.formats.frame_stack import call_with_large_stack
 from recell.formats.memory import retain_freed_buffers
 from recell.formats.module_names import get_package
@@ -113,7 +113,7 @@ class ForkServer:
             for descriptor in descriptors:
                 os.set_inheritable(descriptor, False)
             with contextlib.suppress(EOFError, ConnectionError):
-                TaskLoop(descriptors, supervisor).serve_batches()
+                serve_batches(descriptors, supervisor)
             os._exit(0)
         except BaseException:
             traceback.print_exc()

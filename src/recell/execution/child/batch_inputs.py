@@ -1,0 +1,76 @@
+"""Loads the function and the arguments of the tasks in one batch."""
+
+import contextlib
+import io
+import itertools
+import pickle
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+from recell.execution.child.channel import RunBatch
+from recell.execution.child.worker_store import load_frames
+from recell.execution.messages import TaskGroup
+from recell.fingerprint.atoms import ATOM_ENCODERS
+from recell.fingerprint.values import deserialize, deserialize_inline
+from recell.formats.arguments import Argument, Composite, fill_template
+from recell.formats.content import Content, is_stored
+from recell.formats.digest import Buffer
+
+
+class _DataUnpickler(pickle.Unpickler):
+    def find_class(self, module_name: str, name: str) -> Any:
+        raise pickle.UnpicklingError(f"Only a task may load {module_name}.{name}")
+
+
+class BatchInputs:
+    """Each task gets its own copy of every mutable argument.
+
+    Atoms are loaded up front. Between two tasks that takes ten times as long, because the processor's caches
+    are cold (journal/task-overhead.md).
+    """
+
+    def __init__(self, group: TaskGroup, batch: RunBatch) -> None:
+        self._group = group
+        self._contents = batch.contents
+        arguments = itertools.chain(group.shared_keywords.values(), *batch.argument_lists)
+        self._atoms = _load_atoms(
+            {item for item in arguments if isinstance(item, bytes) and not is_stored(item)}
+        )
+
+    def load_arguments(self, arguments: Sequence[Argument]) -> tuple[list[Any], dict[str, Any]]:
+        """Return the positional and keyword values of the call with `arguments`."""
+        values, keywords = list(map(self._load_argument, arguments)), {}
+        for name, argument in self._group.shared_keywords.items():
+            keywords[name] = self._load_argument(argument)
+        if names := self._group.call_keywords:
+            keywords.update(zip(names, values[-len(names) :], strict=True))
+            del values[-len(names) :]
+        return values, keywords
+
+    def get_frames(self, content: Content) -> list[Buffer]:
+        return load_frames(self._contents[content]) if is_stored(content) else [content[1:]]
+
+    def iterate_pickles(self, arguments: Sequence[Argument]) -> Iterator[Buffer]:
+        """Yield the first frame of the function and of every input of the call with `arguments`."""
+        for item in (self._group.function, *arguments, *self._group.shared_keywords.values()):
+            contents = [item.template, *item.inputs] if isinstance(item, Composite) else [item]
+            yield from (self.get_frames(content)[0] for content in contents)
+
+    def _load_argument(self, argument: Argument) -> Any:
+        if not isinstance(argument, bytes):
+            inputs = list(map(self._load_argument, argument.inputs))
+            return fill_template(self._load_argument(argument.template), inputs)
+        if argument in self._atoms:
+            return self._atoms[argument]
+        if is_stored(argument):
+            return deserialize(load_frames(self._contents[argument]))
+        return deserialize_inline((argument,))[0]
+
+
+def _load_atoms(contents: Iterable[Content]) -> dict[Content, object]:
+    atoms = {}
+    for content in contents:
+        with contextlib.suppress(pickle.UnpicklingError):
+            if type(value := _DataUnpickler(io.BytesIO(content[1:])).load()) in ATOM_ENCODERS:
+                atoms[content] = value
+    return atoms

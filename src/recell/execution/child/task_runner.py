@@ -1,0 +1,179 @@
+"""Runs and observes one attempt of a task, and decides whether its process can run another."""
+
+import functools
+import os
+import sys
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from recell.execution.child.batch_inputs import BatchInputs
+from recell.execution.child.channel import Descriptors, SetBlocked, TaskDetails, TaskRecord
+from recell.execution.child.failures import describe_failure
+from recell.execution.child.file_references import observe_file_references
+from recell.execution.child.file_retention import OpenFiles, release_files
+from recell.execution.child.libraries import switch_library_view
+from recell.execution.child.output import OutputCapture
+from recell.execution.child.patching_imports import list_foreign_patches
+from recell.execution.child.process_state import ProcessState
+from recell.execution.child.random_use import RandomUseDetector
+from recell.execution.child.worker_store import WorkerStore
+from recell.execution.messages import TaskGroup
+from recell.execution.task_context import TaskContext, set_task_context
+from recell.fingerprint.files import set_file_resolver
+from recell.fingerprint.locators import restored_roots
+from recell.fingerprint.snapshot import LoadedFunction, load_function
+from recell.fingerprint.values import serialize_many
+from recell.formats.arguments import Argument
+from recell.formats.blob import encode_blob
+from recell.formats.content import NO_CONTENT, Content, Payload
+from recell.formats.entry import NONDETERMINISTIC
+from recell.formats.errors import ContentMissingError, RecellError
+from recell.formats.merkle import build_tree
+from recell.tracing.access_log import AccessLog
+from recell.tracing.error_modes import call_with_error_modes
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.seccomp.launcher import Supervisor
+from recell.tracing.tracer import start_tracer
+from recell.tracing.update_gate import UpdateGate
+from recell.tracing.view import apply_view
+
+# The worker hashes smaller results, many at a time, while the slot runs the next task.
+MIN_HASHED_RESULT_SIZE = 32 * 1024
+
+_NO_DETAILS = TaskDetails()
+_DIRECTORY_FLAGS = getattr(os, "O_PATH", os.O_RDONLY)
+
+
+class TaskRunner:
+    """`is_reusable` is false once a task has left something behind that could affect a later one.
+
+    `outdated_variables` and `foreign_patches` are those of BatchFinished. `setup_end_time` is when the first
+    task of the group was called.
+    """
+
+    group: TaskGroup
+    _state: ProcessState
+
+    def __init__(self, descriptors: Descriptors, supervisor: Supervisor | None, store: WorkerStore) -> None:
+        self.is_reusable = True
+        self.outdated_variables: list[str] = []
+        self.foreign_patches: list[str] = []
+        self.setup_end_time = 0.0
+        self._store = store
+        self._output = OutputCapture(descriptors.stdout, descriptors.stderr)
+        self._tracer = start_tracer(supervisor, UpdateGate(descriptors.updates, os.getpid()))
+        self._library_path = list(sys.path)
+        self._initial_directory = os.getcwd()
+        self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
+        self._umask = os.umask(0o077)
+        os.umask(self._umask)
+        self._function: LoadedFunction | None = None
+        self._initial_files = OpenFiles()
+        self._random_use = RandomUseDetector()
+
+    def adopt_group(self, group: TaskGroup) -> None:
+        previous: TaskGroup | None = getattr(self, "group", None)
+        self.group, self._function = group, None
+        if previous is None or previous.view != group.view:
+            self.outdated_variables = switch_library_view(group.view)
+            self.is_reusable = not self.outdated_variables
+            os.chdir(self._initial_directory)
+            apply_view(group.view)
+            os.close(self._directory_descriptor)
+            self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
+            sys.path[:] = [group.view.directory, *self._library_path]
+            set_file_resolver(ViewFileResolver(group.view, FileDigests(self._store)))
+        self.foreign_patches = list_foreign_patches(group.preload_modules)
+        self.is_reusable &= not self.foreign_patches
+        self._state = ProcessState(group)
+
+    def run_task(self, inputs: BatchInputs, arguments: Sequence[Argument]) -> TaskRecord:
+        group, tracer = self.group, self._tracer
+        record = TaskRecord(NO_CONTENT, [], 0.0, 0, None)
+        details = TaskDetails()
+        context = TaskContext(
+            group.view, self._set_blocked, [], details.observations, details.effects, details.volatile_reasons
+        )
+        set_task_context(context)
+        values: list[Any] = []
+        keywords: dict[str, Any] = {}
+        serialized: Content | Payload = NO_CONTENT
+        is_first_task = self._function is None
+        # Restoring these two is cheaper than detecting that the previous task changed them.
+        os.fchdir(self._directory_descriptor)
+        os.umask(self._umask)
+        try:
+            with tracer.observe(group.view, stage_writes=True):
+                if self._function is None:
+                    self._function = load_function(inputs.get_frames(group.function))
+                function = self._function.prepare_call()
+                if group.view.error_modes:
+                    function = functools.partial(call_with_error_modes, group.view.error_modes, function)
+                values, keywords = inputs.load_arguments(arguments)
+                self._state.begin_call()
+                start_time = time.perf_counter()
+                value = function(*values, **keywords)
+                record.duration = time.perf_counter() - start_time
+            if is_first_task:
+                self.setup_end_time = start_time
+            details.observations += self._state.libraries.observe_task()
+            serialized = serialize_many((value,))[0]
+            self._save_result(serialized, record)
+            for finalize in context.finalizers:
+                finalize()
+        except BaseException as error:
+            self.is_reusable = not isinstance(error, RecellError | MemoryError)
+            details.missing_digests = _find_missing_digests(error)
+            if not details.missing_digests:
+                details.failure = describe_failure(error, values, keywords, self._store)
+        details.log = tracer.log
+        details.stdout, details.stderr = self._output.take_output()
+        if details.log or restored_roots:
+            result = serialized if isinstance(serialized, bytes) else serialized.frames[0]
+            observe_file_references(details, group.view, inputs.iterate_pickles(arguments), result)
+        if details != _NO_DETAILS:
+            record.details = details
+        if self._random_use.detect_use():
+            record.flags |= NONDETERMINISTIC
+        self._state.restore_warning_filters()
+        if context.finalizers or self._state.has_changed():
+            self.is_reusable = False
+        elif details.log and details.log.touched_files:
+            value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.
+            self.is_reusable = not details.failure and self._release_files(details.log)
+        return record
+
+    def _release_files(self, log: AccessLog) -> bool:
+        try:
+            return release_files(log, self._state.libraries.modules, self._initial_files)
+        except Exception:  # A handle failed to close, or a library changed its private interface.
+            return False
+
+    def _save_result(self, serialized: Content | Payload, record: TaskRecord) -> None:
+        if isinstance(serialized, bytes):
+            record.result = serialized
+            return
+        size = 0
+        for frame in serialized.frames:
+            size += len(frame) if type(frame) is bytes else memoryview(frame).nbytes
+        if not serialized.links and size < MIN_HASHED_RESULT_SIZE:
+            record.frames = list(map(bytes, serialized.frames))
+            return
+        tree = build_tree(serialized)
+        record.result = tree.content
+        if len(tree.nodes) > 1:
+            self._store.upload_nodes(tree.nodes, wait_until_durable=False)
+        else:
+            record.blobs = [encode_blob(node) for node in tree.nodes]
+
+    def _set_blocked(self, is_blocked: bool) -> None:
+        self._store.send_message(SetBlocked(is_blocked))
+
+
+def _find_missing_digests(error: BaseException) -> list[bytes]:
+    for candidate in (error, error.__cause__):
+        if isinstance(candidate, ContentMissingError):
+            return list(candidate.digests)
+    return []

@@ -250,9 +250,9 @@ def test_running_kernel_follows_upgrades(project, tmp_path):
         install_library(site_directory, "solver", version, f"k = {version}")
         return run_cells(kernel, project, [cell])[0].text
 
-    install_library(site_directory, "solver", 0)
-    # The last version is installed after the import, so the kernel keeps the code of the first.
-    for imported_version, later_version in [(1, 2), (3, 4), (4, 4)]:
+    install_library(site_directory, "solver", 1)
+    # A kernel keeps the code of the version that it imported.
+    for imported_version, later_version in [(1, 1), (2, 3), (3, 3)]:
         with open_kernel(project) as kernel:
             kernel.execute_cell("import msgspec")
             assert run_after_installing(kernel, imported_version) == f"{imported_version}\n"

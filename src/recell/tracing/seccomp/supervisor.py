@@ -36,9 +36,12 @@ class _Tracee:
         process_id, address = msgspec.msgpack.decode(self.channel.receive_message())
         try:
             memory.read_bytes(process_id, address, 1)
+            self._memory_descriptor = os.open(f"/proc/{process_id}/mem", os.O_RDONLY)
         except OSError as error:
             self.channel.send_message(str(error).encode())
             raise
+        weakref.finalize(self, os.close, self._memory_descriptor)
+        self._process_id = process_id
         self.channel.send_message(SUCCESS)
         descriptors = socket.recv_fds(self.channel.connection, 1, 1)[1]
         if not descriptors:
@@ -65,7 +68,7 @@ class _Tracee:
         request = _REQUEST_DECODER.decode(self.channel.receive_message())
         if isinstance(request, Configure):
             self._configuration = request
-            self._untracked_calls = UntrackedCalls(request.policy)
+            self._untracked_calls = UntrackedCalls(request.policy, self._process_id, self._memory_descriptor)
             self.channel.send_message(SUCCESS)
             return
         handler = self._get_handler(request.observation_number)

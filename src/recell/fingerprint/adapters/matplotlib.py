@@ -4,6 +4,7 @@ import itertools
 from typing import Any
 
 import matplotlib
+from matplotlib.cbook import CallbackRegistry
 from matplotlib.transforms import Affine2D, TransformNode
 
 from recell.fingerprint.adapters.standard_library import register_singletons
@@ -19,6 +20,8 @@ from recell.fingerprint.registry import (
     register_reducer,
 )
 from recell.fingerprint.scopes import select_first
+
+_DEFAULT_EXCEPTION_HANDLER = CallbackRegistry().exception_handler
 
 register_singletons("matplotlib.RcParams", Reference("matplotlib", "rcParams"))
 
@@ -54,11 +57,17 @@ def set_transform_state(node: Any, state: dict[str, Any]) -> None:
 
 @register_reducer("matplotlib.cbook.CallbackRegistry")
 def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
+    if not registry._pickled_cids and registry.exception_handler is _DEFAULT_EXCEPTION_HANDLER:
+        return Reduction(create_callback_registry, (registry._signals and tuple(registry._signals),))
     state = registry.__getstate__()
     registry._cid_gen = itertools.count(state["_cid_gen"])
     state["callbacks"] = {signal: callbacks for signal, callbacks in state["callbacks"].items() if callbacks}
     state["_cid_gen"] = max(state["_pickled_cids"], default=-1) + 1
     return reduce_with_state(registry, dict(sorted(state.items())))
+
+
+def create_callback_registry(signals: Any) -> CallbackRegistry:
+    return CallbackRegistry(signals=signals)
 
 
 @register_reducer("matplotlib.artist.Artist", subclasses=True)
@@ -67,6 +76,21 @@ def _reduce_artist(artist: Any, encoder: Encoder) -> Reduction | Reference:
     if isinstance(reduction, Reduction) and type(reduction.state) is dict:
         return reduction._replace(state=_normalize_artist_state(reduction.state))
     return reduction
+
+
+@register_reducer("matplotlib.lines.Line2D")
+def _reduce_line(line: Any, encoder: Encoder) -> Reduction:
+    """Name the columns of `_xy` as views. Finding their overlap would cost a second pass over the figure."""
+    state = _normalize_artist_state(line.__getstate__())
+    points = state["_xy"]
+    for index, name in enumerate(("_x", "_y") if points is not None else ()):
+        if state[name].__array_interface__ == select_column(points, index).__array_interface__:
+            state[name] = make_call(select_column, points, index)
+    return reduce_with_state(line, state)
+
+
+def select_column(array: Any, index: int) -> Any:
+    return array[:, index]
 
 
 def _normalize_artist_state(state: dict[str, Any]) -> dict[str, Any]:

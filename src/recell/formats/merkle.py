@@ -27,7 +27,7 @@ from recell.formats.memory import allocate_buffer
 CHUNK_SIZE = 1024 * 1024
 MIN_LARGE_FRAME_SIZE = 64 * 1024
 MAX_CHILD_COUNT = 32 * 1024
-MIN_PARALLEL_CHUNK_COUNT = 8
+MIN_CHUNKS_PER_THREAD = 4
 MAX_HASH_THREADS = 8
 
 _SINGLE_BLOB_LAYOUT = 2
@@ -162,11 +162,13 @@ def _pack_sizes(sizes: Sequence[int]) -> bytes:
 
 
 def _hash_chunks(bodies: list[memoryview]) -> list[Node]:
-    if len(bodies) < MIN_PARALLEL_CHUNK_COUNT:
-        return [create_node(body) for body in bodies]
+    thread_count = min(len(bodies) // MIN_CHUNKS_PER_THREAD, MAX_HASH_THREADS, os.cpu_count() or 1)
+    if thread_count < 2:
+        return list(map(create_node, bodies))
+    parts = split_by_length(bodies, -(-len(bodies) // thread_count))
     # The pool is per call because a shared one would not survive fork.
-    with ThreadPoolExecutor(min(MAX_HASH_THREADS, os.cpu_count() or 1)) as pool:
-        return list(pool.map(create_node, bodies))
+    with ThreadPoolExecutor(thread_count) as pool:
+        return list(itertools.chain.from_iterable(pool.map(lambda part: list(map(create_node, part)), parts)))
 
 
 def _build_root(chunk_digests: list[Digest], frame_count: int, size: int, links: bytes) -> ContentTree:

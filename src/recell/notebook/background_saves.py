@@ -21,7 +21,8 @@ MIN_DEFERRED_SIZE = 4 * 2**20
 MAX_PENDING_SIZE = 2**30
 # A cell that took more seconds than this is saved before anything else can end the process.
 MAX_DEFERRED_DURATION = 10.0
-THREAD_COUNT = 2
+# Each upload has 32 MiB in flight. Two of them leave the disks idle for part of the time.
+THREAD_COUNT = 6
 
 
 class _Save(NamedTuple):

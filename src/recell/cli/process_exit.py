@@ -21,6 +21,7 @@ def exit_without_finalizing() -> None:
     if _list_writable_descriptors():
         return
     threading._shutdown()  # type: ignore[attr-defined]
+    gc.freeze()  # The exit handler of IPython would scan the objects of every library.
     atexit._run_exitfuncs()
     for stream in (sys.stdout, sys.stderr):
         with contextlib.suppress(OSError, ValueError):

@@ -42,7 +42,7 @@ from recell.notebook.state import Origin
 from recell.notebook.task_explanations import explain_task_groups
 from recell.notebook.value_description import is_widget
 from recell.notebook.variable_capture import VariableChanges, retry_serialization
-from recell.tracing.effects import save_effects
+from recell.tracing.effects import BatchedFiles, save_effects
 from recell.tracing.nested_work import merge_effects, merge_observations
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
@@ -133,7 +133,9 @@ class Executor:
         )
         if error is not None or any(message.type == "error" for message in messages):
             capture.record.volatile_reasons.insert(0, "raised an exception")
-        capture.effects = save_effects(capture.trace.writes, self._session.store)
+        files = BatchedFiles(self._session.store, self._session.store.put_trees)
+        capture.effects = save_effects(capture.trace.writes, files)
+        files.flush()
         return capture
 
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:

@@ -5,11 +5,12 @@ import errno
 import os
 import shutil
 import stat
-from collections.abc import Iterable, Mapping, Sequence
+import threading
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Protocol
 
-from recell.formats.content import INLINE_TAG, Content, ContentStore, get_digest, get_size, is_stored
-from recell.formats.merkle import hash_stream
+from recell.formats.content import INLINE_TAG, Content, ContentStore, Payload, get_digest, get_size, is_stored
+from recell.formats.merkle import ContentTree, build_tree, hash_stream
 from recell.formats.trace import EffectKind, FileEffect, View
 from recell.tracing.access_log import AccessLog, Write
 from recell.tracing.file_digests import FileDigests, map_file_operation
@@ -17,9 +18,39 @@ from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, list_direct
 from recell.tracing.paths import PathMapper, is_covered, iterate_ancestors
 from recell.tracing.scope import suspend_tracing
 
+MAX_BATCHED_FILE_SIZE = 4 * 2**20
+FILE_BATCH_SIZE = 64 * 2**20
+
 
 class FileSink(Protocol):
     def put_file(self, path: str) -> Content: ...
+
+
+class BatchedFiles:
+    """A FileSink whose small files share round trips and fsyncs. They are durable only after `flush`."""
+
+    def __init__(self, store: FileSink, put_trees: Callable[[list[ContentTree]], None]) -> None:
+        self._store, self._put_trees = store, put_trees
+        self._trees: list[ContentTree] = []
+        self._size = 0
+        self._lock = threading.RLock()
+
+    def put_file(self, path: str) -> Content:
+        with open(path, "rb") as file:
+            if os.fstat(file.fileno()).st_size > MAX_BATCHED_FILE_SIZE:
+                return self._store.put_file(path)
+            tree = build_tree(Payload([file.read()]))
+        with self._lock:
+            self._trees.append(tree)
+            self._size += get_size(tree.content)
+            if self._size >= FILE_BATCH_SIZE:
+                self.flush()
+        return tree.content
+
+    def flush(self) -> None:
+        with self._lock:
+            self._put_trees(self._trees)
+            self._trees, self._size = [], 0
 
 
 def save_effects(writes: Sequence[Write], store: FileSink) -> list[FileEffect]:

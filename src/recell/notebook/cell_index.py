@@ -123,28 +123,23 @@ class CellIndex:
 
     def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
         """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""
-        prefetched = self._prefetched.pop(code, [])
-        outcome = self._match_examples(code, state, prefetched)
-        # Another kernel may have executed the cell since the prefetch.
-        if isinstance(outcome, Miss) and (examples := self._fetch_examples([code])[0]) != prefetched:
-            return self._match_examples(code, state, examples)
-        return outcome
+        examples = self._prefetched.pop(code, [])
+        while True:
+            lookup = Lookup(state, [_resolve_example(code, state, example) for example in examples], set())
+            reads_entries, candidates = self._lookup_both_phases(code, lookup.read_sets)
+            # Another kernel may have executed the cell since the prefetch.
+            if reads_entries == [entry for entry, _ in examples]:
+                self.lookups[code] = lookup
+                return self._match_candidates(lookup, candidates, Miss([item for _, item in examples]))
+            examples = self._load_examples([code], [reads_entries])[0]
 
     def resolve_read_sets(self, code: Digest, state: State) -> list[ReadSet]:
         return [_resolve_example(code, state, example) for example in self._fetch_examples([code])[0]]
 
-    def list_candidates(
-        self, code: Digest, read_sets: list[ReadSet], can_rebase: bool = False
-    ) -> list[Candidate]:
-        """Return the executions that `read_sets` find, in their order of precedence."""
-        keys = [(item.entry, item.fingerprint) for item in read_sets]
-        keys += [(item.entry, item.rebase_fingerprint) for item in read_sets if can_rebase]
-        entry_lists = self._lookup_entries(EntryKind.CELL, [fingerprint for _, fingerprint in keys])
-        return [
-            create_candidate(code, *key, entry)
-            for key, entries in zip(keys, entry_lists, strict=True)
-            for entry in entries
-        ]
+    def list_candidates(self, code: Digest, read_sets: list[ReadSet]) -> list[Candidate]:
+        """Return the executions that `read_sets` find without rebasing, in their order of precedence."""
+        candidates = self._lookup_both_phases(code, read_sets)[1] if read_sets else []
+        return [item for item in candidates if _is_exact(item, read_sets)]
 
     def publish_entries(self, entries: list[IndexedEntry]) -> list[list[Entry]]:
         """Return the entries that each key has afterwards, oldest first."""
@@ -155,7 +150,7 @@ class CellIndex:
 
     def discard_cell(self, cell: SavedCell) -> None:
         fingerprint = compute_rebase_fingerprint(cell.record.code, cell.record.dependencies)
-        (candidates,) = self._lookup_entries(EntryKind.CELL, [fingerprint])
+        (candidates,) = self._lookup_entries([(EntryKind.CELL, fingerprint)])
         self.discard_entries(IndexedEntry(EntryKind.CELL, fingerprint, entry) for entry in candidates)
         self.discard_entries(item for item in cell.index_entries if item.kind is EntryKind.CELL)
 
@@ -193,11 +188,23 @@ class CellIndex:
             self.used_assumptions |= validator.used_assumptions
         return [item for item in changes if item.subject not in self.pending_paths]
 
-    def _match_examples(self, code: Digest, state: State, examples: list[Example]) -> SavedCell | Miss:
-        read_sets = [_resolve_example(code, state, example) for example in examples]
-        lookup = self.lookups[code] = Lookup(state, read_sets, set())
-        miss = Miss([dependencies for _, dependencies in examples])
-        for candidate in self.list_candidates(code, read_sets, can_rebase=True):
+    def _lookup_both_phases(
+        self, code: Digest, read_sets: list[ReadSet]
+    ) -> tuple[list[Entry], list[Candidate]]:
+        """Return the present CELL_READS entries of `code`, and the executions that `read_sets` find."""
+        pairs = [(item.entry, item.fingerprint) for item in read_sets]
+        pairs += [(item.entry, item.rebase_fingerprint) for item in read_sets]
+        reads_entries, *entry_lists = self._lookup_entries(
+            [(EntryKind.CELL_READS, code), *((EntryKind.CELL, fingerprint) for _, fingerprint in pairs)]
+        )
+        return reads_entries, [
+            create_candidate(code, *pair, entry)
+            for pair, entries in zip(pairs, entry_lists, strict=True)
+            for entry in entries
+        ]
+
+    def _match_candidates(self, lookup: Lookup, candidates: list[Candidate], miss: Miss) -> SavedCell | Miss:
+        for candidate in candidates:
             try:
                 if changes := self.find_changed_inputs(candidate.cell.entry):
                     lookup.rejected_entries.add(candidate.cell.entry)
@@ -208,12 +215,16 @@ class CellIndex:
                 self.discard_entries([candidate.cell])
                 miss.reason = LOST_RESULTS
                 continue
-            return cell if any(item.fingerprint == candidate.cell.fingerprint for item in read_sets) else miss
+            return cell if _is_exact(candidate, lookup.read_sets) else miss
         return miss
 
     def _fetch_examples(self, codes: Sequence[Digest]) -> list[list[Example]]:
+        return self._load_examples(
+            codes, self._lookup_entries([(EntryKind.CELL_READS, code) for code in codes])
+        )
+
+    def _load_examples(self, codes: Sequence[Digest], entry_lists: list[list[Entry]]) -> list[list[Example]]:
         store = self._session.store
-        entry_lists = self._lookup_entries(EntryKind.CELL_READS, codes)
         contents = [entry.result for entries in entry_lists for entry in entries]
         try:
             examples = iter(load_records(store, contents, list[Dependency]))
@@ -230,15 +241,17 @@ class CellIndex:
             return self._fetch_examples(codes)
         return [[(entry, next(examples)) for entry in entries] for entries in entry_lists]
 
-    def _lookup_entries(self, kind: EntryKind, fingerprints: Sequence[Digest]) -> list[list[Entry]]:
-        keys = [
-            make_key(kind, item, namespace) for namespace in self._list_namespaces() for item in fingerprints
-        ]
-        lists, count = self._session.store.lookup(keys) if keys else [], len(fingerprints)
+    def _lookup_entries(self, names: list[tuple[EntryKind, Digest]]) -> list[list[Entry]]:
+        keys = [make_key(*name, namespace) for namespace in self._list_namespaces() for name in names]
+        lists, count = self._session.store.lookup(keys) if keys else [], len(names)
         return [[entry for entries in lists[index::count] for entry in entries] for index in range(count)]
 
     def _list_namespaces(self) -> list[str]:
         return list(dict.fromkeys([self._session.namespace, SHARED_NAMESPACE]))
+
+
+def _is_exact(candidate: Candidate, read_sets: list[ReadSet]) -> bool:
+    return any(item.fingerprint == candidate.cell.fingerprint for item in read_sets)
 
 
 def _resolve_example(code: Digest, state: State, example: Example) -> ReadSet:

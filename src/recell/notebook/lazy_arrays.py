@@ -11,6 +11,7 @@ from collections.abc import Callable, Container
 from typing import Any
 
 from recell.formats.errors import SerializationError
+from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.scope import suspend_tracing
 
@@ -52,11 +53,14 @@ def identify_backend(cache: Any) -> int:
 
 
 class LazyArrayMonitor:
-    """There is one per process."""
+    """There is one per process. `has_earlier_caches` says whether a loaded variable holds a cache."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_earlier_caches: Callable[[], bool]) -> None:
+        self._has_earlier_caches = has_earlier_caches
         self.begin_cell()
         call_after_import("xarray", self._instrument_xarray)
+        for name in ("load_dataset", "load_dataarray"):
+            wrap_function("xarray.backends.api", name, _load_without_cache)
 
     def begin_cell(self) -> None:
         self._request = object()
@@ -136,7 +140,8 @@ class LazyArrayMonitor:
         except (AttributeError, SerializationError, TypeError):  # Not an ndarray, or not from a named file.
             return False
         data.last_request = self._request
-        self._unverified_arrays.append((data.array, data.digest, backend_id))
+        if self._has_earlier_caches():
+            self._unverified_arrays.append((data.array, data.digest, backend_id))
         return True
 
     def _instrument_xarray(self, xarray: Any) -> None:
@@ -168,6 +173,11 @@ class LazyArrayMonitor:
         for name in wrappers.keys() & vars(cache_type).keys():
             setattr(cache_type, name, _wrap_method(getattr(cache_type, name), wrappers[name]))
         xarray.Variable._in_memory = property(is_in_memory)
+
+
+def _load_without_cache(original: Function, /, *arguments: Any, **options: Any) -> Any:
+    """These functions discard the caches that they fill, so hashing them would gain nothing."""
+    return original(*arguments, **{"cache": False} | options)
 
 
 def _is_unreferenced(array: Any) -> bool:

@@ -82,7 +82,7 @@ class Runtime:
         self.assigned_environment: dict[str, bool] = {}
         self.on_assignment: Callable[[str], None] = lambda name: None
         self._guard_rebuild = guard_rebuild
-        self.lazy_arrays = LazyArrayMonitor()
+        self.lazy_arrays = LazyArrayMonitor(self.variables.indexes.has_array_caches)
         self.background_work = BackgroundWork()
         self.libraries = LibraryTracker()
         self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))

@@ -36,6 +36,9 @@ class SharedIndexes:
             for position, index in enumerate(indexes)
         ]
 
+    def has_array_caches(self) -> bool:
+        return any(is_array_cache(item.value) for items in list(self._indexes.values()) for item in items)
+
     def retain_variables(self, values: dict[Binding, dict[str, Any]]) -> None:
         self._indexes = {
             key: items for key, items in self._indexes.items() if key[1] in values.get(key[0], ())

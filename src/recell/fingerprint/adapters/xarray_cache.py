@@ -19,7 +19,7 @@ from recell.fingerprint.files import get_file_signature
 from recell.fingerprint.registry import Reduction, make_call, reduce_with_state, register_reducer
 from recell.fingerprint.values import hash_value, serialize
 from recell.formats.content import get_digest
-from recell.formats.merkle import build_tree
+from recell.formats.merkle import CHUNK_SIZE, build_tree
 
 
 class CachedData(NumpyIndexingAdapter):
@@ -91,7 +91,10 @@ def _get_file_signature(source: Any) -> bytes:
 
 
 def hash_array(array: Any) -> bytes:
-    return get_digest(build_tree(serialize(array)).content)
+    """A tree hashes a large array on several threads, but copies a small one."""
+    return (
+        hash_value(array) if array.nbytes <= CHUNK_SIZE else get_digest(build_tree(serialize(array)).content)
+    )
 
 
 @register_reducer(MemoryCachedArray)

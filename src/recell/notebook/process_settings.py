@@ -11,7 +11,7 @@ import sys
 from collections.abc import Iterable, Iterator
 
 from recell.formats.digest import hash_parts
-from recell.tracing.environment_variables import is_session_variable
+from recell.tracing.environment_variables import copy_environ, is_session_variable
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
@@ -54,7 +54,7 @@ class ProcessSettings:
     def __init__(self, directory: str) -> None:
         self._directory = directory
         self._initial_path = list(sys.path)
-        self._initial_environ = dict(os.environ)
+        self._initial_environ = copy_environ()
         self._applied: dict[str, bytes] = {}
         self.take_snapshot()
 
@@ -101,7 +101,7 @@ class ProcessSettings:
             self.apply_settings(applied)
 
     def take_snapshot(self) -> None:
-        self._snapshot = (os.getcwd(), list(sys.path), dict(os.environ))
+        self._snapshot = (os.getcwd(), list(sys.path), copy_environ())
 
     def describe_search_path(self) -> str:
         """Return where imports search now but did not at the snapshot, for `use_search_path`, or ""."""

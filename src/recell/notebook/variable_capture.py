@@ -1,6 +1,7 @@
 """Finding the variables that a cell bound, mutated or deleted, by rehashing what it could reach."""
 
-from collections.abc import Iterable
+import collections
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -38,8 +39,8 @@ class VariableChanges:
     inherited_names: list[str] = field(default_factory=list)
     earlier_groups: list[tuple[Group, list[str]]] = field(default_factory=list)
 
-    def collect_object_ids(self, names: Iterable[str]) -> set[int]:
-        return set().union(*(self.objects[name] for name in names))
+    def collect_object_ids(self, names: Iterable[str]) -> Container[int]:
+        return collections.ChainMap(*(self.objects[name] for name in names))
 
     def add_group(self, members: dict[str, ValueDescription], namespace: dict[str, Any]) -> None:
         """Add the group of `members`, whose objects are in `values`."""

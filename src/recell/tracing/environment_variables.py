@@ -1,7 +1,9 @@
 """Which environment variables are inputs, and their observed states."""
 
 import functools
+import os
 import re
+import sys
 from collections.abc import Mapping
 
 from recell.formats.digest import hash_parts
@@ -20,6 +22,15 @@ _SESSION_VARIABLE = re.compile(
     # These do not affect results. Dask's array and dataframe settings decide the chunks, and so the sums.
     r"|HDF5_USE_FILE_LOCKING|SOURCE_DATE_EPOCH|DASK_(?!ARRAY|DATAFRAME)\w*"
 )
+
+
+def copy_environ() -> dict[str, str]:
+    """Return the environment variables, without calling the hooks of `os.environ` for each."""
+    encoding = sys.getfilesystemencoding()
+    return {
+        name.decode(encoding, "surrogateescape"): value.decode(encoding, "surrogateescape")
+        for name, value in vars(os.environb)["_data"].copy().items()
+    }
 
 
 def is_host_variable(name: str) -> bool:

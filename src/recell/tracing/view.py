@@ -7,7 +7,7 @@ import time
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
-from recell.tracing.environment_variables import is_host_variable
+from recell.tracing.environment_variables import copy_environ, is_host_variable
 from recell.tracing.paths import is_utf8, name_working_directory
 from recell.tracing.scope import state, suspend_tracing
 
@@ -23,7 +23,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
     Raises InvalidInputError if RECELL_DATA_ROOTS is malformed.
     """
     with suspend_tracing():
-        environ = {name: value for name, value in os.environ.items() if is_utf8(name + value)}
+        environ = {name: value for name, value in copy_environ().items() if is_utf8(name + value)}
         directory = os.path.realpath(directory)
         ignored_paths = environ.get("RECELL_IGNORE_PATHS", "").split(":")
         return View(

@@ -1,10 +1,13 @@
 """What a kernel prepares between its start and its first cell."""
 
+import contextlib
 import threading
 from concurrent.futures import Future
 
 from recell.client.session import Session, start_session
-from recell.fingerprint.environment import get_providers
+from recell.fingerprint.environment import find_plugins
+from recell.formats.errors import RecellError
+from recell.notebook.jupyter.kernel_checkpoints import IDLE_TIMEOUT
 
 
 class PendingSession:
@@ -13,6 +16,8 @@ class PendingSession:
     def __init__(self, directory: str) -> None:
         self._directory = directory
         self._future: Future[Session] = Future()
+        self._is_taken = threading.Event()
+        self._release_lock = threading.Lock()
         threading.Thread(target=self._connect, name="recell-connect", daemon=True).start()
 
     def get_session(self) -> Session:
@@ -20,16 +25,21 @@ class PendingSession:
         if self._future.done() and self._future.exception():
             return start_session(self._directory)
         session = self._future.result()
+        with self._release_lock:
+            self._is_taken.set()
         session.resume()
         return session
 
     def _connect(self) -> None:
         try:
             session = start_session(self._directory)
-            session.release()  # A notebook that is only open must not hold back GC.
         except Exception as error:
             self._future.set_exception(error)
             return
         self._future.set_result(session)
         session.store.start_connections()
-        get_providers("recell")  # Reads the index of installed packages, which every saved cell needs.
+        find_plugins("")  # Reads the index of installed packages, which every saved cell needs.
+        self._is_taken.wait(IDLE_TIMEOUT)
+        with self._release_lock, contextlib.suppress(RecellError):
+            if not self._is_taken.is_set():
+                session.release()  # A notebook that is only open must not hold back GC.

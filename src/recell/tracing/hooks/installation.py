@@ -55,7 +55,7 @@ def install_installation_hooks() -> None:
                 True if _executing_modules else False if type(fromlist) is list and not fromlist else None
             )
             add_import((importer := dict.get(globals, "__name__"), name, is_kept))
-            for item in fromlist if fromlist and "." not in name else ():
+            for item in fromlist if fromlist and "." not in name and name not in VERSIONLESS_PACKAGES else ():
                 if _is_subpackage(name, item):
                     add_import((importer, f"{name}.{item}", is_kept))
         return original_import(name, globals, locals, fromlist, level)

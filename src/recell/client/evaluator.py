@@ -27,6 +27,8 @@ MAX_LOOKUP_LENGTH = 32_768
 # A store node's cost per request dominates below this many keys.
 LOOKUP_LENGTH_PER_NODE = 512
 MAX_CONCURRENT_LOOKUPS = 4
+DELAY_PER_PENDING_BATCH = 0.0006
+MAX_CALL_DELAY = 0.005
 
 
 class Evaluator:
@@ -40,13 +42,18 @@ class Evaluator:
         self._sequence_numbers = itertools.count()
         self._ready: collections.deque[tuple[Batch, list[int]]] = collections.deque()
         self._lookup_count = 0
+        self._new_calls: collections.deque[Batch] = collections.deque()
+        self._is_start_scheduled = False
         self._ready_splits: list[tuple[Ref, ResultColumn]] = []
 
     def add_batch(self, batch: Batch) -> None:
         batch.sequence_number = next(self._sequence_numbers)
         if batch.pending_count:
             self.pending_batches.add(batch)
-            self._loop.call_soon_threadsafe(self._start_batch, batch)
+            if len(batch.results) > 1:
+                self._loop.call_soon_threadsafe(self._start_batch, batch)
+            else:
+                self._add_call(batch)
 
     def add_callback(self, ref: Ref, callback: Callable[[Ref], object]) -> None:
         def schedule_callback() -> None:
@@ -72,6 +79,19 @@ class Evaluator:
 
         self._store.run(cancel_tasks())
 
+    def _add_call(self, batch: Batch) -> None:
+        """Start single calls after a delay that grows with the backlog, so that a loop shares requests."""
+        self._new_calls.append(batch)
+        if not self._is_start_scheduled:
+            self._is_start_scheduled = True
+            delay = min(DELAY_PER_PENDING_BATCH * (len(self.pending_batches) - 1), MAX_CALL_DELAY)
+            self._loop.call_soon_threadsafe(self._loop.call_later, delay, self._start_calls)
+
+    def _start_calls(self) -> None:
+        self._is_start_scheduled = False
+        for _ in range(len(self._new_calls)):
+            self._start_batch(self._new_calls.popleft())
+
     def _start_batch(self, batch: Batch) -> None:
         def release_batch(indices: list[int]) -> None:
             if not batch.pending_count:
@@ -80,6 +100,7 @@ class Evaluator:
 
         self.lineage.add_column(batch)
         batch.listeners.append(release_batch)
+        release_batch([])  # It may have been cancelled before it started.
         DependencyTracker(batch, self._queue_lookup, self._queue_failure).start()
 
     def _queue_failure(self, batch: Batch, indices: Sequence[int], error: BaseException) -> None:

@@ -360,7 +360,7 @@ def _capture_accessors(references: CodeReferences, encoder: Encoder) -> None:
     """Cover accessors such as `dataset.rio` and patched methods, which no global leads to."""
     for owner in _ACCESSOR_OWNERS:
         attributes = getattr(find_attribute(*owner), "__dict__", {})
-        for name in sorted(references.attribute_names.intersection(attributes)):
+        for name in sorted(attributes.keys() & references.attribute_names):
             value = attributes[name]
             accessor = getattr(value, "_accessor", None) or getattr(value, "fget", value)
             if isinstance(accessor, type | types.FunctionType) and is_user_module(accessor.__module__):

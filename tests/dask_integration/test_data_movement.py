@@ -10,6 +10,7 @@ import zarr
 
 from recell.client.dask import costs
 from recell.client.failures import InputMismatchError
+from recell.client.refs import Ref, RefList
 from recell.formats.content import get_size
 from tests.support.dask_workloads import run_script
 from tests.support.notebooks import Project
@@ -26,7 +27,11 @@ def source(session):
 def measure_saved_size(session, collection):
     with session.record_tasks() as log:
         collection.compute()
-    return sum(get_size(result) for batch in log.batches for result in batch.results)
+    refs = [ref for batch in log.batches for ref in RefList.from_column(batch)]
+    refs += [
+        part for value in RefList(refs).result() if type(value) is list for part in value if type(part) is Ref
+    ]
+    return sum(map(get_size, RefList(refs).get_contents()))
 
 
 @pytest.mark.parametrize("block_length", [1, 64])
@@ -55,7 +60,7 @@ def test_block_that_changes_after_it_is_hashed_fails_its_task(session, source):
 
     block = da.from_zarr(source).blocks[0]
     # Both functions use one digest of `block`, and the second starts after the first has changed the file.
-    total = da.map_blocks(lambda a, b: a + b, block, block.map_blocks(overwrite_source, meta=block._meta))
+    total = da.map_blocks(lambda a, b: a[:] + b, block, block.map_blocks(overwrite_source, meta=block._meta))
     with pytest.raises(InputMismatchError, match="changed during the computation"):
         total.compute()
 
@@ -126,3 +131,17 @@ def test_grouped_and_weighted_reductions_save_under_a_tenth_of_their_input(sessi
     for result in results:
         assert measure_saved_size(session, result) < source.nbytes / 10
         xr.testing.assert_identical(result.compute(), result.compute(scheduler="sync"))
+
+
+def test_tasks_that_slice_the_same_blocks_are_merged(session, source, monkeypatch):
+    monkeypatch.setattr(costs, "MIN_TASK_COST", 0)
+    result = da.from_zarr(source, chunks=(64, -1, -1)).rechunk((64, 8, -1)).max(axis=0)
+    assert measure_saved_size(session, result) < source.nbytes / 10
+    np.testing.assert_equal(result.compute(), source[:].max(axis=0))
+
+
+def test_formula_saves_under_a_tenth_of_its_input(session, source):
+    for offset in (1, 2):
+        array = da.from_zarr(source).map_blocks(lambda block: np.sqrt(block**2 + offset))  # noqa: B023
+        assert measure_saved_size(session, array.max()) < source.nbytes / 10
+        assert array.max().compute() == array.max().compute(scheduler="sync")

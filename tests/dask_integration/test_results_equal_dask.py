@@ -34,7 +34,7 @@ ARRAY_STEPS = [
     lambda array, other: array - other.mean(axis=0),
     lambda array, other: da.where(array > 0.5, other, -0.0),
     lambda array, other: da.roll(array, 7, axis=1),
-    lambda array, other: array.map_blocks(lambda block: block / 2),
+    lambda array, other: array.map_blocks(lambda block: block / 2).map_blocks(lambda block: block[:]),
     lambda array, other: array.map_overlap(np.flip, depth=1, boundary="reflect"),
     lambda array, other: array[np.arange(24) * 5 % 24],
     lambda array, other: da.sin(array @ other),
@@ -76,7 +76,13 @@ def test_written_file(dataset, method, path, is_deferred):
 @pytest.mark.parametrize("seed", range(12))
 def test_random_array_graph_under_random_task_boundaries(seed, monkeypatch):
     generator = np.random.default_rng(seed)
-    for name in ("MIN_TASK_COST", "MAX_SERIAL_COST", "PART_COST", "MIN_DIGEST_ONLY_SIZE"):
+    for name in (
+        "MIN_TASK_COST",
+        "MAX_SERIAL_COST",
+        "PART_COST",
+        "MIN_DIGEST_ONLY_SIZE",
+        "MIN_MERGED_BLOCK_SIZE",
+    ):
         monkeypatch.setattr(costs, name, int(generator.choice([0, 100_000])))
     arrays = [da.from_array(generator.random((24, 24)), chunks=(12, 8))]
     for index in generator.integers(len(ARRAY_STEPS), size=6):

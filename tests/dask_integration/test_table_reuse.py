@@ -29,6 +29,10 @@ def test_colleague_reuses_a_shuffle_until_a_file_differs(project, file_format):
     colleague = project.copy_for_colleague()
     for path in colleague.directory.rglob("*"):
         path.touch()
+    assert colleague.run().executed == []
+    colleague.check(
+        [*cells, "print(len(table), table[table.station > 3].rain.max().compute())"], executed=[4]
+    )
     assert count_executed_tasks(colleague.run([*cells[:2], f"{cells[2]}; unused = 1"])) == 0
     assert count_executed_tasks(colleague.run([f"{cell}; unused = 2" for cell in cells])) == 0
     path = colleague.directory / "data" / f"1.{file_format}"

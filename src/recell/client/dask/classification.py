@@ -14,8 +14,10 @@ def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size
     """
     kind = Kind.LITERAL if operation.is_data else _classify_call(operation, operands)
     is_block = bool(size) or kind is Kind.READ or operation.profile.is_reader
-    if is_block and size <= 0:
-        size = 0 if kind is Kind.SLICE else costs.DEFAULT_BLOCK_SIZE  # Slices share the size of their source.
+    if kind is Kind.SLICE:
+        size = max(size, 0)
+    elif is_block and size <= 0 and (operation.profile.is_reader or kind not in (Kind.EXACT, Kind.INEXACT)):
+        size = costs.DEFAULT_BLOCK_SIZE  # The planner derives the other unknown sizes from the operands.
     if kind is Kind.LOCAL:
         for target in operands[1:]:
             if target.kind is Kind.OPAQUE:
@@ -27,14 +29,22 @@ def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size
     return Node(key, operation, operands, kind, size, is_block)
 
 
+def _is_formula_operand(operand: Node) -> bool:
+    """An operator or a method of any object but a block or a number runs arbitrary code."""
+    values = (constant.value for constant in operand.operation.constants)
+    return operand.is_block or (operand.operation.is_data and all(map(costs.is_numpy_scalar, values)))
+
+
 def _classify_call(operation: Operation, operands: tuple[Node, ...]) -> Kind:
     kind = operation.profile.kind
     computed = []
     for operand in operands:
         if operand.kind is not Kind.LITERAL:
             computed.append(operand)
-        elif operand.operation.profile.kind > kind:
-            kind = operand.operation.profile.kind
+        elif (profile := operand.operation.profile).kind:
+            kind = max(kind, Kind.OPAQUE if profile.has_formula else profile.kind)
+    if operation.profile.has_formula and not all(map(_is_formula_operand, operands)):
+        return max(kind, Kind.OPAQUE)
     if kind > Kind.READ:
         return kind
     if kind is Kind.LITERAL:

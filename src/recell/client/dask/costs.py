@@ -9,9 +9,11 @@ import enum
 import functools
 import math
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
+from recell.client.dask.array_formulas import list_formula_steps
+from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 
 # The unit of cost is one pass over one byte, about 0.5 ns.
@@ -20,10 +22,15 @@ FETCH_COST_PER_BYTE = 4
 STEP_COST = 20_000
 PART_COST = 200_000
 FILE_OPEN_COST = 6_000_000
+# Multiplies the square root of the product of the three matrices' sizes. It assumes 40 GFLOPS in float32.
+MATRIX_PRODUCT_COST = 1 / 80
 # Less work than this is not worth a task of its own.
 MIN_TASK_COST = 100_000_000
 # More work than this on independent branches is spread over several tasks.
 MAX_SERIAL_COST = 2_000_000_000
+# Tasks that slice a block of this size are merged, up to this cost, instead of saving the block.
+MIN_MERGED_BLOCK_SIZE = 2**20
+MAX_MERGED_COST = 2 * MAX_SERIAL_COST
 # A step with this many operands is a level of a reduction tree. Its operands are saved only once they are
 # MIN_REDUCTION_RATIO times smaller than the data behind them, or to stay under MAX_SERIAL_COST.
 MIN_TREE_WIDTH = 4
@@ -58,16 +65,21 @@ class Kind(enum.IntEnum):
 class Profile(NamedTuple):
     """`pass_count` multiplies the bytes processed, and `size_factor` the size that Dask declares.
 
-    `is_reader` says that the operation returns a partition of a file.
+    `is_reader` says that the operation returns a partition of a file, and `has_formula` that it calls a
+    user function that is cheap if its operands are blocks (array_formulas.py). The cost of an operation that
+    `is_matrix_product` grows faster than its operands.
     """
 
     kind: Kind
     pass_count: int = 1
     size_factor: float = 1
     is_reader: bool = False
+    has_formula: bool = False
+    is_matrix_product: bool = False
 
 
 OPAQUE_PROFILE = Profile(Kind.OPAQUE)
+_FORMULA_PROFILE = Profile(Kind.INEXACT, 0, has_formula=True)
 
 _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
     Profile(Kind.LITERAL, 0): {
@@ -83,20 +95,20 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
             _vindex_merge _vindex_slice_and_transpose astype concatenate3 concatenate_arrays concatenate_axes
             concatenate_shaped finalize reify setitem view""",
         "method": "astype copy reshape",
-        "numpy": """absolute add all any around array asanyarray asarray bitwise_and bitwise_or bitwise_xor
-            broadcast_to ceil clip concatenate divide equal expand_dims fabs floor full full_like greater
-            greater_equal imag invert isfinite isinf isnan isnat less less_equal logical_and logical_not
-            logical_or logical_xor maximum minimum moveaxis multiply negative not_equal ones ones_like real
-            repeat reshape rint round sign sliding_window_view sqrt square squeeze stack subtract swapaxes
-            transpose trunc where zeros zeros_like""",
+        "numpy": """abs absolute add all any around array asanyarray asarray astype bitwise_and bitwise_or
+            bitwise_xor broadcast_to ceil clip concatenate divide equal expand_dims fabs floor full full_like
+            greater greater_equal imag invert isfinite isinf isnan isnat less less_equal logical_and
+            logical_not logical_or logical_xor maximum minimum moveaxis multiply negative not_equal ones
+            ones_like real repeat reshape rint round sign sliding_window_view sqrt square squeeze stack
+            subtract swapaxes transpose trunc where zeros zeros_like""",
         "xarray": "_apply_mask _scale_offset_decoding",
     },
     Profile(Kind.INEXACT): {
         "dask": """_chunk_sum _cumsum_merge _gradient_kernel _nanargmax _nanargmin _nanmax_skip _nanmin_skip
             _sqrt arange arg_agg arg_chunk arg_combine chunk_max chunk_min linspace mean_agg moment_agg
             nanarg_agg nannumel numel safe_sqrt _prefixscan_combine _prefixscan_first""",
-        "numpy": """amax amin argmax argmin conjugate cumsum deg2rad degrees fmax fmin max min nancumsum
-            nanmax nanmin nanprod nansum prod rad2deg radians sum""",
+        "numpy": """amax amin argmax argmin conjugate cumsum deg2rad degrees fmax fmin max mean min
+            nancumsum nanmax nanmin nanprod nansum prod rad2deg radians sum""",
         "flox": """_aggregate _expand_dims _extract_result _finalize_scan _grouped_combine _simple_combine
             _var_combine _zip _zip_index identity reindex_intermediates scan_binary_op var_chunk""",
         "xarray": "_dtype_push _fill_with_last_one nanlast",
@@ -106,12 +118,13 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
         "_operator": "floordiv mod pow",
         "dask": "_apply_random _apply_random_func",
         "numpy": """arccos arcsin arctan arctan2 cos cosh exp expm1 floor_divide hypot log log10 log1p log2
-            power remainder sin sinh tan tanh""",
+            nanmean power remainder sin sinh std tan tanh var""",
     },
     Profile(Kind.INEXACT, 16): {"dask": "_block_hist"},
     # xarray's `groupby` and `resample` use flox if it is installed. `_reduce_blockwise` may sort.
     Profile(Kind.INEXACT, 8): {"flox": "chunk_argreduce chunk_reduce chunk_scan grouped_reduce"},
-    Profile(Kind.INEXACT, 24): {"flox": "_reduce_blockwise"},
+    Profile(Kind.INEXACT, 24): {"flox": "_reduce_blockwise", "numpy": "sort"},
+    Profile(Kind.INEXACT, is_matrix_product=True): {"dask": "_matmul _tensordot"},
     Profile(Kind.EXACT, 4, is_reader=True): {"dask": "decode file_to_blocks read_block_from_file"},
     # Dataframe steps count as inexact, so the input of a user function is saved, not parsed twice.
     Profile(Kind.INEXACT, 8, is_reader=True): {
@@ -159,6 +172,11 @@ def is_library_array(value: Any) -> bool:
     return get_defining_package(type(value)) in _ARRAY_SOURCE_PACKAGES and getattr(value, "ndim", 0) != 0
 
 
+def is_numpy_scalar(value: Any) -> bool:
+    """A dtype counts too."""
+    return get_defining_package(type(value)) == "numpy" and getattr(value, "ndim", None) == 0
+
+
 def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
     """Yield (package, name) for each callable in `values`, looking inside partials and compositions."""
     callables: Iterable[Any] = filter(callable, values)
@@ -185,14 +203,29 @@ def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
             yield "", getattr(value, "__name__", type_name)
 
 
-def estimate_profile(constants: Iterable[Any]) -> Profile:
+def estimate_profile(constants: Sequence[Any]) -> Profile:
     """Return the profile of an operation that may call every callable in `constants`."""
-    profiles = [_PROFILES.get(name, OPAQUE_PROFILE) for name in iterate_function_names(constants)]
+    profiles = []
+    callables: Iterable[Any] = filter(callable, constants)
+    for value in callables:
+        is_user_function = type(value) is types.FunctionType and is_user_module(value.__module__)
+        steps = list_formula_steps(value) if is_user_function else None
+        if steps is not None and all(callable(item) or is_numpy_scalar(item) for item in constants):
+            profiles += [
+                _FORMULA_PROFILE,
+                *(_PROFILES.get(("numpy", name), OPAQUE_PROFILE) for name in steps),
+            ]
+        else:
+            profiles += [_PROFILES.get(name, OPAQUE_PROFILE) for name in iterate_function_names([value])]
+    if len(profiles) == 1:
+        return profiles[0]
     return Profile(
         max((profile.kind for profile in profiles), default=Kind.LITERAL),
         sum(profile.pass_count for profile in profiles),
         math.prod({profile.size_factor for profile in profiles}),
         any(profile.is_reader for profile in profiles),
+        any(profile.has_formula for profile in profiles),
+        any(profile.is_matrix_product for profile in profiles),
     )
 
 
@@ -203,4 +236,5 @@ def estimate_einsum_profile(subscripts: str) -> Profile:
 
 
 def is_opaque_function(value: Any) -> bool:
-    return estimate_profile([value]).kind is Kind.OPAQUE
+    """Return whether `value` calls any code but the listed library functions."""
+    return not all(map(_PROFILES.__contains__, iterate_function_names([value])))

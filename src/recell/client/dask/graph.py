@@ -36,7 +36,8 @@ class Node:
     `container` is the value of a data node whose operation would build copies of its lists and dicts.
 
     planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`.
-    `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store.
+    `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store,
+    at the price of `task_cost`. Tasks whose roots have one `level` (grouping.py) are independent.
     """
 
     key: Any
@@ -49,6 +50,8 @@ class Node:
     loaded_size: int = 0
     is_exact: bool = True
     is_saved: bool = False
+    task_cost: int = 0
+    level: int = 0
     container: Any = None
 
 

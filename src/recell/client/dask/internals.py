@@ -1,4 +1,4 @@
-"""Translate Dask graphs into `graph.Graph`. Only this module uses Dask's private interfaces.
+"""Reads the tasks of Dask graphs as operations. Only this module uses Dask's private interfaces.
 
 High-level graphs are read before optimization, and fused subgraphs are expanded, because fusion would join
 an edited step to the costly steps upstream of it. Blockwise layers are translated once per layer, and never
@@ -29,7 +29,6 @@ from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 
 from recell.client.dask import costs
-from recell.client.dask.classification import create_node
 from recell.client.dask.costs import Kind
 from recell.client.dask.expressions import (
     CALL,
@@ -40,10 +39,9 @@ from recell.client.dask.expressions import (
     encode_literal,
     is_mutable_literal,
 )
-from recell.client.dask.graph import Constant, Graph, Node, Operation
+from recell.client.dask.graph import Constant, Operation
 from recell.client.dask.reducers import is_local_file_system
 from recell.fingerprint.files import PortablePath
-from recell.formats.cyclic_gc import pause_cyclic_gc
 
 DaskKey: TypeAlias = Any
 # An operation and the keys of its operands. An alias has no operation and one key.
@@ -62,50 +60,10 @@ class PersistedTask(Task):
         return self()
 
 
-@pause_cyclic_gc()
-def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
-    """Return the part of `dask_graph`, an expression or a mapping, that the flat list `keys` needs."""
-    source = _GraphSource()
-    source.add_graph(dask_graph)
-    translated: dict[DaskKey, Node] = {}
-    unfinished: dict[DaskKey, Definition] = {}
-    nodes: list[Node] = []
-    stack = list(reversed(keys))
-    while stack:
-        key = stack.pop()
-        if key in translated:
-            continue
-        definition = unfinished.pop(key, None)
-        if definition is None:
-            definition = source.define_key(key)
-            if missing := [operand for operand in definition[1] if operand not in translated]:
-                unfinished[key] = definition
-                if not unfinished.keys().isdisjoint(missing):
-                    raise RuntimeError(f"Cycle detected in the Dask graph at key {key!r}")
-                stack.append(key)
-                stack += reversed(missing)
-                continue
-        operation, operand_keys = definition
-        if operation is None:
-            translated[key] = node = translated[operand_keys[0]]
-            if node.kind is Kind.OPAQUE and not node.is_block:  # As `from_delayed` makes it one.
-                size = source.get_block_size(key)
-                node.size, node.is_block = costs.DEFAULT_BLOCK_SIZE if size < 0 else size, bool(size)
-        else:
-            operands = tuple(map(translated.__getitem__, operand_keys))
-            translated[key] = node = create_node(key, operation, operands, source.get_block_size(key))
-            nodes.append(node)
-            if operation.is_data:
-                node.container = source.containers.get(key)
-    return Graph(nodes, [translated[key] for key in keys], source.is_threaded)
-
-
-def list_constants(collection: Any) -> list[Any]:
-    """Return the distinct objects that the graph of `collection` embeds."""
+def optimize_collection(collection: Any) -> tuple[Any, list[DaskKey]]:
+    """Return the expression and the keys that a scheduler would receive for `collection`."""
     expression = collections_to_expr(collection).optimize()
-    graph = translate_graph(expression, list(flatten(expression.__dask_keys__())))
-    constants = dict.fromkeys(constant for node in graph.nodes for constant in node.operation.constants)
-    return [constant.value for constant in constants]
+    return expression, list(flatten(expression.__dask_keys__()))
 
 
 def get_layer_state(layer: Any) -> dict[str, Any]:
@@ -119,7 +77,12 @@ def get_layer_state(layer: Any) -> dict[str, Any]:
 def reduce_expression(expression: Any) -> tuple[Any, tuple[Any, ...]]:
     """Return the constructor and arguments of a dataframe expression, without its cached properties."""
     function, arguments = expression.__reduce__()
-    return function, (*arguments[:-1], {}) if function is Expr._reconstruct else arguments
+    if function is not Expr._reconstruct:
+        return function, arguments
+    if type(expression).__name__ == "ReadParquetFSSpec":
+        info = expression.operand("_dataset_info_cache")
+        arguments = [_make_dataset_portable(info) if info and item is info else item for item in arguments]
+    return function, (*arguments[:-1], {})
 
 
 def rebuild_task(
@@ -182,6 +145,15 @@ def _encode_task(
     return [CALL, encode_literal(task.func, constants), arguments, keywords]
 
 
+def _make_dataset_portable(info: dict[str, Any]) -> dict[str, Any]:
+    """Return what `read_parquet` found out about a dataset, with its paths relative to their roots."""
+    if not is_local_file_system(info["fs"]) or "plan" not in info:
+        return info
+    paths = info["valid_paths"] and list(map(PortablePath, info["valid_paths"]))
+    plan = info["plan"] | {"parts": _make_part_portable(info["plan"]["parts"])}
+    return info | {"valid_paths": paths, "plan": plan}
+
+
 def _make_part_portable(part: Any) -> Any:
     """Return the description of a Parquet partition with its paths relative to their roots."""
     if type(part) is list:
@@ -215,7 +187,7 @@ def _estimate_block_size(layer: Any) -> int:
     return costs.UNKNOWN_SIZE if math.isnan(size) else max(int(size), 1)
 
 
-class _GraphSource:
+class GraphSource:
     """The definitions of a Dask graph's keys, translated on demand."""
 
     def __init__(self) -> None:

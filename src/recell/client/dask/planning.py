@@ -28,7 +28,7 @@ def propagate_local_nodes(graph: Graph) -> None:
 
 
 def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
-    """Set the planning fields of each node. Return the splits: the slices that one task takes of a node."""
+    """Set the planning fields of each node. Return the slices that tasks take of each node."""
     nodes = [node for node in graph.nodes if Kind.LITERAL < node.kind < Kind.LOCAL]
     slices: defaultdict[Node, list[Node]] = defaultdict(list)
     whole_operands: list[Node] = []
@@ -46,7 +46,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
     }
     for node in nodes:
         if node.kind >= Kind.PERSISTED:
-            _mark_saved(node)
+            mark_saved(node)
             continue
         if node.kind is Kind.SLICE:
             _plan_slice(node, len(slices[node.operands[0]]))
@@ -55,18 +55,19 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
         if node in partial_results and node.size * costs.MIN_REDUCTION_RATIO > node.loaded_size:
             continue
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
-        if gain_per_use * use_counts.get(node, 1) > _estimate_save_cost(node.size):
-            _mark_saved(node)
-    return _choose_splits(graph, slices)
+        if gain_per_use * use_counts.get(node, 1) > estimate_save_cost(node.size):
+            mark_saved(node)
+    return slices
 
 
-def _mark_saved(node: Node) -> None:
+def mark_saved(node: Node) -> None:
+    node.task_cost = node.task_cost or node.cost
     node.is_saved = node.is_exact = True
     node.loaded_size = node.size
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
 
 
-def _estimate_save_cost(size: int) -> int:
+def estimate_save_cost(size: int) -> int:
     return costs.MIN_TASK_COST + size * costs.SAVE_COST_PER_BYTE
 
 
@@ -90,9 +91,11 @@ def _plan_step(node: Node) -> None:
     if input_cost > costs.MAX_SERIAL_COST and len(operands) >= costs.MIN_TREE_WIDTH:
         for operand in operands:
             if operand.kind is not Kind.LITERAL:
-                _mark_saved(operand)
+                mark_saved(operand)
         input_cost = sum(operand.cost for operand in operands)
     profile = node.operation.profile
+    if node.size == costs.UNKNOWN_SIZE:
+        node.size = min(input_size or costs.DEFAULT_BLOCK_SIZE, costs.DEFAULT_BLOCK_SIZE)
     node.size = math.ceil((node.size or input_size) * profile.size_factor)
     node.is_exact = is_exact
     node.loaded_size = loaded_size or max(input_size, node.size)
@@ -100,37 +103,6 @@ def _plan_step(node: Node) -> None:
         node.cost = input_cost + costs.FILE_OPEN_COST + node.size
     else:
         node.cost = input_cost + costs.STEP_COST + profile.pass_count * max(input_size, node.size)
-
-
-def _choose_splits(graph: Graph, slices: dict[Node, list[Node]]) -> dict[Node, list[Node]]:
-    """Where many tasks slice one node, save it or its slices if that is cheaper. Return the latter."""
-    splits = {}
-    # The roots of the tasks that need each node. Consumers come first, so a set is complete when it is read.
-    task_roots: defaultdict[Node, set[Node]] = defaultdict(set, {node: {node} for node in graph.outputs})
-    slicing_roots: defaultdict[Node, set[Node]] = defaultdict(set)
-    for node in reversed(graph.nodes):
-        roots = task_roots.pop(node, None)
-        if node.is_saved or not roots:
-            roots = {node}
-        if node in slices:
-            repeated_roots = slicing_roots.pop(node)
-            repeat_cost = (len(repeated_roots) - 1) * node.cost
-            fetch_cost = len(repeated_roots) * node.size * costs.FETCH_COST_PER_BYTE
-            whole_cost = _estimate_save_cost(node.size) + fetch_cost
-            parts = slices[node]
-            split_cost = _estimate_save_cost(sum(part.size for part in parts)) + len(parts) * costs.PART_COST
-            if split_cost < min(repeat_cost, whole_cost):
-                splits[node] = parts
-                for part in parts:
-                    _mark_saved(part)
-            elif whole_cost < repeat_cost:
-                _mark_saved(node)
-            elif not node.is_saved:
-                roots |= repeated_roots
-        if node.kind is Kind.SLICE:
-            slicing_roots[node.operands[0]] |= roots
-        elif node.kind < Kind.OPAQUE:
-            for operand in node.operands:
-                if operand.kind is not Kind.LITERAL and not operand.is_saved:
-                    task_roots[operand] |= roots
-    return splits
+    if profile.is_matrix_product:
+        size_product = math.prod(item.size for item in (node, *node.operands) if item.size)
+        node.cost += int(math.sqrt(size_product) * costs.MATRIX_PRODUCT_COST)

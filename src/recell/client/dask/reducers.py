@@ -21,6 +21,7 @@ def register_dask_reducers() -> None:
     register_reducer("dask.highlevelgraph.Layer", subclasses=True)(_reduce_layer)
     register_reducer("dask.utils.SerializableLock")(_reduce_lock)
     register_reducer("fsspec.core.OpenFile")(_reduce_open_file)
+    register_reducer("pyarrow._dataset_parquet.ParquetFileFragment")(_reduce_parquet_fragment)
 
 
 def is_local_file_system(file_system: object) -> bool:
@@ -32,6 +33,12 @@ def _reduce_open_file(file: Any, encoder: Encoder) -> Reduction:
     function, (file_system, path, *options) = file.__reduce__()
     is_portable = is_local_file_system(file_system) and file.mode in ("r", "rb", "rt")
     return Reduction(function, (file_system, reduce_path(path) if is_portable else path, *options))
+
+
+def _reduce_parquet_fragment(fragment: Any, encoder: Encoder) -> Reduction:
+    function, (path, file_system, *options) = fragment.__reduce__()
+    is_portable = getattr(file_system, "type_name", None) == "local"
+    return Reduction(function, (reduce_path(path) if is_portable else path, file_system, *options))
 
 
 def _reduce_graph(graph: Any, encoder: Encoder) -> Reduction:

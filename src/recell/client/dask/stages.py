@@ -10,7 +10,7 @@ import msgspec
 from recell.client.dask import costs
 from recell.client.dask.constants import CapturedConstant
 from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Constant, Graph, Node, Operation, collect_unsaved_nodes
+from recell.client.dask.graph import Constant, Node, Operation, collect_unsaved_nodes
 from recell.client.dask.program import Program, ResultMode
 from recell.client.dask.read_windows import find_read_windows
 from recell.client.dask.sample_counts import sample_counts
@@ -19,7 +19,7 @@ from recell.formats.digest import Digest, hash_parts
 
 @dataclass(slots=True, eq=False, repr=False)
 class Stage:
-    """An encoded Program that computes `root`, or `part_count` slices of which `root` is one.
+    """An encoded Program that computes `root`, or `part_count` nodes of which `root` is one.
 
     `depth` exceeds that of each stage among `inputs`.
     """
@@ -73,14 +73,14 @@ class StageBuilder:
         self._pure_stages: dict[tuple[Any, ...], Stage] = {}
         self._occurrences: Counter[tuple[Any, ...]] = Counter()
 
-    def add_saved_nodes(self, graph: Graph, splits: dict[Node, list[Node]]) -> None:
-        """Build the stages of the saved nodes in dependency order, which keeps recursion shallow."""
-        for node in graph.nodes:
-            if node.is_saved:
-                self.get_source(node)
-            if slices := splits.get(node):
-                stage = self._build_pure_stage(slices, ResultMode.PARTS)
-                self.sources.update({part: Part(stage, position) for position, part in enumerate(slices)})
+    def add_tasks(self, tasks: list[list[Node]]) -> None:
+        """Build a stage for the saved nodes of each of `tasks`, which are in dependency order."""
+        for nodes in tasks:
+            if len(nodes) == 1:
+                self.get_source(nodes[0])
+            else:
+                stage = self._build_pure_stage(nodes, ResultMode.PARTS)
+                self.sources.update({node: Part(stage, position) for position, node in enumerate(nodes)})
 
     def get_source(self, node: Node) -> Source:
         """Return where the value of `node` is stored, adding a stage for it if there is none."""
@@ -109,7 +109,7 @@ class StageBuilder:
         operand_sources = {
             operand: self._get_operand_source(operand)
             for operand in node.operands
-            if operand.kind is not Kind.LITERAL
+            if operand.kind is not Kind.LITERAL and not _is_text_file(operand)
         }
         program, functions, inputs = self._build_program([node], ResultMode.VALUE, operand_sources)
         # Dask runs every key, so equal calls must not share one random sample. Inputs from different stages
@@ -163,6 +163,16 @@ class StageBuilder:
                     program.watched_values += [index for item, index in pairs if item.is_mutable]
                     program.watched_values += [indices[node]] * (node.container is not None)
         return program, functions, tuple(table.inputs)
+
+
+def _is_text_file(node: Node) -> bool:
+    """Return whether `node` only reads the lines of a whole file, whose observed digest identifies it."""
+    while node.kind is Kind.EXACT and not node.is_saved and len(node.operands) == 1:
+        node = node.operands[0]
+    if node.is_saved or not node.operation.profile.is_reader:
+        return False
+    names = costs.iterate_function_names(constant.value for constant in node.operation.constants)
+    return ("dask", "file_to_blocks") in names
 
 
 class _InputTable:

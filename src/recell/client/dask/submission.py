@@ -14,6 +14,7 @@ from recell.client.dask.constants import CapturedConstant, ConstantTable
 from recell.client.dask.costs import Kind
 from recell.client.dask.futures import has_failed
 from recell.client.dask.graph import Graph, Node
+from recell.client.dask.grouping import group_saved_nodes
 from recell.client.dask.local_blocks import replace_cheap_blocks
 from recell.client.dask.local_semantics import has_client
 from recell.client.dask.mutation import MutationError
@@ -70,7 +71,7 @@ class Submission:
         if errors := self._constants.capture_graph(graph):
             _report_local_fallback(errors[0])
             propagate_local_nodes(graph)
-        self._builder.add_saved_nodes(graph, plan_graph(graph))
+        self._builder.add_tasks(group_saved_nodes(graph, plan_graph(graph)))
         needed = self._list_local_operands()
         if writes is not None:
             needed = replace_cheap_blocks(needed, is_streamed=bool(writes))

@@ -47,6 +47,6 @@ def _iterate_source_paths(dataset: Any) -> Iterator[Path]:
     if not any(variable.chunks is not None for variable in dataset.variables.values()):
         return
     from recell.client.dask.array_files import locate_array
-    from recell.client.dask.internals import list_constants
+    from recell.client.dask.translation import list_constants
 
     yield from filter(None, map(locate_array, list_constants(dataset)))

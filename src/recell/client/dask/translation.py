@@ -1,0 +1,58 @@
+"""Translates the part of a Dask graph that some keys need into a `graph.Graph`."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from recell.client.dask import costs
+from recell.client.dask.classification import create_node
+from recell.client.dask.costs import Kind
+from recell.client.dask.graph import Graph, Node, Operation
+from recell.client.dask.internals import DaskKey, GraphSource, optimize_collection
+from recell.formats.cyclic_gc import pause_cyclic_gc
+
+_UNFINISHED: Any = object()
+
+
+@pause_cyclic_gc()
+def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
+    """Return the part of `dask_graph`, an expression or a mapping, that the flat list `keys` needs."""
+    source = GraphSource()
+    source.add_graph(dask_graph)
+    translated: dict[DaskKey, Node] = {}
+    nodes: list[Node] = []
+    # The key being translated, its operation, its remaining operand keys and its operands so far.
+    stack: list[tuple[DaskKey, Operation | None, Iterator[DaskKey], list[Node]]] = []
+    key, operation, operand_keys, operands = None, None, iter(keys), list[Node]()
+    while True:
+        for operand_key in operand_keys:
+            if (operand := translated.get(operand_key)) is None:
+                stack.append((key, operation, operand_keys, operands))
+                translated[operand_key] = _UNFINISHED
+                operation, dependencies = source.define_key(operand_key)
+                key, operand_keys, operands = operand_key, iter(dependencies), []
+                break
+            if operand is _UNFINISHED:
+                raise RuntimeError(f"Cycle detected in the Dask graph at key {operand_key!r}")
+            operands.append(operand)
+        else:
+            if not stack:
+                return Graph(nodes, operands, source.is_threaded)
+            size = source.get_block_size(key)
+            if operation is None:
+                node = operands[0]
+                if node.kind is Kind.OPAQUE and not node.is_block:  # As `from_delayed` makes it one.
+                    node.size, node.is_block = costs.DEFAULT_BLOCK_SIZE if size < 0 else size, bool(size)
+            else:
+                nodes.append(node := create_node(key, operation, tuple(operands), size))
+                if operation.is_data:
+                    node.container = source.containers.get(key)
+            translated[key] = node
+            key, operation, operand_keys, operands = stack.pop()
+            operands.append(node)
+
+
+def list_constants(collection: Any) -> list[Any]:
+    """Return the distinct objects that the graph of `collection` embeds."""
+    graph = translate_graph(*optimize_collection(collection))
+    constants = dict.fromkeys(constant for node in graph.nodes for constant in node.operation.constants)
+    return [constant.value for constant in constants]

@@ -59,8 +59,8 @@ class LazyArrayMonitor:
         self._has_earlier_caches = has_earlier_caches
         self.begin_cell()
         call_after_import("xarray", self._instrument_xarray)
-        for name in ("load_dataset", "load_dataarray"):
-            wrap_function("xarray.backends.api", name, _load_without_cache)
+        for kind in ("dataset", "dataarray"):
+            wrap_function("xarray.backends.api", f"load_{kind}", functools.partial(_load_without_cache, kind))
 
     def begin_cell(self) -> None:
         self._request = object()
@@ -175,9 +175,12 @@ class LazyArrayMonitor:
         xarray.Variable._in_memory = property(is_in_memory)
 
 
-def _load_without_cache(original: Function, /, *arguments: Any, **options: Any) -> Any:
-    """These functions discard the caches that they fill, so hashing them would gain nothing."""
-    return original(*arguments, **{"cache": False} | options)
+def _load_without_cache(kind: str, original: Function, /, *arguments: Any, **options: Any) -> Any:
+    """`load_dataset` and `load_dataarray` discard the caches that they fill, which then need no digests."""
+    if "cache" in options:
+        return original(*arguments, **options)
+    with getattr(sys.modules["xarray"], f"open_{kind}")(*arguments, cache=False, **options) as data:
+        return data.load()
 
 
 def _is_unreferenced(array: Any) -> bool:

@@ -24,6 +24,8 @@ _MAPPING_MODULES = frozenset(
 
 # The key objects of the latest iteration. Looking one of them up is part of that iteration.
 _iterated_keys: dict[str | bytes, str | bytes] = {}
+# The library modules and the variables that they have read. matplotlib reads one for every text.
+_library_reads: set[tuple[str, str]] = set()
 
 
 def install_environ_hooks() -> None:
@@ -50,10 +52,11 @@ def _get_variable(original: Function, environ: Any, key: Any) -> Any:
         name = os.fsdecode(key)
         # All one-letter keys are interned, so a library's lookup of one counts as part of its iteration.
         is_setting = not is_session_variable(name) and _iterated_keys.get(key) is not key
-        if is_setting:
+        if is_setting and (_get_reading_module(), name) not in _library_reads:
             caller, is_library = find_caller()
             if is_library:
                 add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, name)
+                _library_reads.add((caller, name))
         if (
             name != "_"
             and Note(NoteKind.VARIABLE, name) not in state.sent_notes
@@ -62,6 +65,14 @@ def _get_variable(original: Function, environ: Any, key: Any) -> Any:
         ):
             add_note(NoteKind.VARIABLE, name)
     return original(environ, key)
+
+
+def _get_reading_module() -> str:
+    """Return the module that called `os.environ` or `os.getenv`. This is cheaper than `find_caller`."""
+    frame = sys._getframe(2).f_back
+    while frame and (name := str(dict.get(frame.f_globals, "__name__"))) in _MAPPING_MODULES:
+        frame = frame.f_back
+    return name if frame else ""
 
 
 def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> None:

@@ -77,6 +77,10 @@ class AccessLog(msgspec.Struct):
     staging_directory: str = ""
     failure: str = ""
 
+    def mark_volatile(self, reason: str) -> None:
+        if reason not in self.volatile_reasons:
+            self.volatile_reasons.append(reason)
+
     @property
     def touched_files(self) -> bool:
         """Whether the process may now cache external data, which would hide a read by later work."""

@@ -17,7 +17,7 @@ from types import ModuleType
 from typing import Any
 
 from recell.formats.module_names import get_package
-from recell.tracing.access_log import AccessLog, Note
+from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.import_hooks import call_after_import
@@ -131,7 +131,7 @@ class AuditBackend:
                 try:
                     handler(self._recorder, *arguments)
                 except (OSError, ValueError) as error:
-                    self._recorder.mark_volatile(f"made a call that could not be observed ({error!a})")
+                    self._recorder.log.mark_volatile(f"made a call that could not be observed ({error!a})")
 
     def _probe_path(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
         if self.thread_modes[threading.get_native_id()] == Mode.RECORD:
@@ -142,7 +142,7 @@ class AuditBackend:
         self, original: Function, file: Any, name: Any, mode: str = "r", *args: Any, **kwargs: Any
     ) -> None:
         if is_recording() and isinstance(name, str) and "://" in name:
-            self._record_operation(Recorder.mark_volatile, "used the network through a native library")
+            self.send_note(Note(NoteKind.VOLATILE, "used the network through a native library"))
         elif is_recording():
             self._record_operation(_record_open, name, _FLAGS_BY_MODE.get(mode, _WRITE_FLAGS))
         original(file, name, mode, *args, **kwargs)
@@ -163,7 +163,7 @@ def _normalize_path(recorder: Recorder, path: Any, dir_fd: int | None = None) ->
         return None
     if dir_fd is not None and dir_fd >= 0:
         raise ValueError(f"{path!r} is relative to dir_fd={dir_fd}")
-    return recorder.normalize_path(os.fsdecode(path), posix.getcwd())
+    return recorder.paths.normalize_path(os.fsdecode(path), posix.getcwd())
 
 
 def _record_open(recorder: Recorder, path: Any, flags: int) -> None:
@@ -218,7 +218,7 @@ def _record_connection(recorder: Recorder, connection: Any, address: Any) -> Non
 
 def _record_unobservable(event: str, recorder: Recorder, *arguments: Any) -> None:
     if not is_library_import():
-        recorder.mark_volatile(f"called {event}, which needs seccomp to observe")
+        recorder.log.mark_volatile(f"called {event}, which needs seccomp to observe")
 
 
 def _find_unaccounted_packages() -> list[str]:

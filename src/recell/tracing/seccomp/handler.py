@@ -33,7 +33,7 @@ class SyscallHandler:
         self._thread_modes = thread_modes
         self._is_staging = bool(recorder.overlay.directory)
         self._streams = DirectoryStreams(recorder.overlay)
-        self._tentative_opens = TentativeOpens(recorder)
+        self._tentative_opens = TentativeOpens(recorder.inputs)
         self._programs: dict[int, str] = {}
         self._overwriting_programs: set[int] = set()
         # The kernel reports a descriptor's physical path; this is the path by which it was opened.
@@ -46,7 +46,7 @@ class SyscallHandler:
         """Make the work volatile if a program that it started is still running, unobserved from now on."""
         for process_id, name in self._programs.items():
             if os.path.exists(f"/proc/{process_id}/exe"):
-                self.recorder.mark_volatile(f"left the program {name!a} running")
+                self.recorder.log.mark_volatile(f"left the program {name!a} running")
 
     def handle_call(self, call: Call) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
@@ -56,7 +56,7 @@ class SyscallHandler:
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
         except Exception as error:
             if not (isinstance(error, OSError) and error.errno == errno.EFAULT):
-                self.recorder.mark_volatile(f"made a system call that could not be observed ({error!a})")
+                self.recorder.log.mark_volatile(f"made a system call that could not be observed ({error!a})")
             return None
         return result
 
@@ -72,7 +72,7 @@ class SyscallHandler:
         return None
 
     def _handle_foreign(self, call: Call) -> None:
-        self.recorder.mark_volatile("ran a program of another architecture, which cannot be observed")
+        self.recorder.log.mark_volatile("ran a program of another architecture, which cannot be observed")
 
     def _handle_probe(self, call: Call) -> int | None:
         raw_path, directory = call.read_path(0)
@@ -96,7 +96,7 @@ class SyscallHandler:
     def _handle_readlink(self, call: Call) -> int | None:
         path = self._read_path(call)
         if path and self._is_staged(path):
-            return -errno.EINVAL if self.recorder.get_status(path) else -errno.ENOENT
+            return -errno.EINVAL if self.recorder.inputs.get_status(path) else -errno.ENOENT
         if path and os.path.islink(path):
             self.recorder.record_link_read(path)
         return None
@@ -152,7 +152,7 @@ class SyscallHandler:
             return None
         if self._lacks_parent(path):
             return -errno.ENOENT
-        was_absent = self.recorder.has_found_absent(path)
+        was_absent = self.recorder.inputs.has_found_absent(path)
         self.recorder.record_directory_creation(path)
         mode = call.options[0] & 0o7777
         return self._stage_change(
@@ -182,7 +182,7 @@ class SyscallHandler:
             self._stop_staging(f"exchanged {paths[0]} and {paths[1]}")
         if flags:
             self.recorder.record_probe(paths[1], call.thread_id in self._overwriting_programs)
-        if not flags or not self.recorder.get_status(paths[1]):
+        if not flags or not self.recorder.inputs.get_status(paths[1]):
             self.recorder.record_rename(*paths)
         source, destination = map(self._resolve_parents, paths)
         return self._stage_change(lambda: self._overlay.rename_entry(source, destination, not flags))
@@ -225,7 +225,7 @@ class SyscallHandler:
         else:
             self._tentative_opens.add_open(call.thread_id, path, flags)
             replaced_path = self.recorder.record_open(path, flags, is_overwriting)
-        if not replaced_path and not self.recorder.has_read(path):
+        if not replaced_path and not self.recorder.inputs.has_read(path):
             self._add_logical_directory(path)
         if self._is_staging and (replaced_path or self._is_staged(path)):
             return self._open_staged(call, replaced_path or path, flags, mode)
@@ -272,12 +272,12 @@ class SyscallHandler:
             return operation() or 0
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, None):
-                self.recorder.mark_volatile(f"could not stage a file ({error!a})")
+                self.recorder.log.mark_volatile(f"could not stage a file ({error!a})")
             return -(error.errno or errno.EIO)
 
     def _stop_staging(self, reason: str) -> None:
         """Continue on the real file system, for an operation that the overlay cannot represent."""
-        self.recorder.mark_volatile(reason)
+        self.recorder.log.mark_volatile(reason)
         self._overlay.materialize_all()
         self._is_staging = False
         self.recorder.outputs.discard_tree_removals()
@@ -323,4 +323,4 @@ class SyscallHandler:
         if directory:
             directory = directory.removeprefix(self._overlay.directory)
             directory = self._logical_directories.get(directory, directory)
-        return self.recorder.normalize_path(path, directory) if path else None
+        return self.recorder.paths.normalize_path(path, directory) if path else None

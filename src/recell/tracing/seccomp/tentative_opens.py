@@ -3,7 +3,7 @@
 import os
 
 from recell.formats.trace import ObservationKind
-from recell.tracing.recorder import Recorder
+from recell.tracing.input_set import InputSet
 
 # Python always adds O_CLOEXEC, so its opens never match these flags.
 _TRUNCATING_FLAGS = os.O_RDWR | os.O_CREAT | os.O_TRUNC
@@ -13,23 +13,23 @@ _TENTATIVE_SEQUENCES = ([os.O_RDONLY], [os.O_RDWR], [os.O_RDONLY, os.O_RDWR])
 class TentativeOpens:
     """Withdraws the inputs that such opens added. Otherwise every output would also be an input."""
 
-    def __init__(self, recorder: Recorder) -> None:
-        self._recorder = recorder
+    def __init__(self, inputs: InputSet) -> None:
+        self._inputs = inputs
         # For each path: the flags of its first opens, and whether it was probed before them.
         self._histories: dict[str, tuple[list[int], bool]] = {}
         self._hdf5_thread_ids: set[int] = set()
 
     def add_open(self, thread_id: int, path: str, flags: int) -> None:
         """Take note of an open, before the recorder does."""
-        history, was_probed = self._histories.setdefault(path, ([], self._recorder.has_probed(path)))
+        history, was_probed = self._histories.setdefault(path, ([], self._inputs.has_probed(path)))
         if (
             flags == _TRUNCATING_FLAGS
             and history in _TENTATIVE_SEQUENCES
             and self._has_loaded_hdf5(thread_id)
         ):
-            self._recorder.discard_input(ObservationKind.FILE, path)
+            self._inputs.discard_input(ObservationKind.FILE, path)
             if not was_probed:
-                self._recorder.discard_input(ObservationKind.PROBE, path)
+                self._inputs.discard_input(ObservationKind.PROBE, path)
         if len(history) < 3:
             history.append(flags)
 

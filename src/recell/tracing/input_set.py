@@ -1,0 +1,177 @@
+"""The inputs of one cell or task: the first state that it saw of each path."""
+
+import os
+import stat
+from collections.abc import Collection
+
+from recell.formats.trace import Observation, ObservationKind
+from recell.tracing.access_log import AccessLog, NoteKind
+from recell.tracing.file_states import (
+    ABSENT,
+    DIRECTORY,
+    get_directory_signature,
+    get_file_id,
+    get_metadata_state,
+    get_probe_state,
+    get_signature,
+    get_status,
+    guard_racy_read,
+    hash_listing,
+)
+from recell.tracing.output_set import OutputSet
+from recell.tracing.overlay import Overlay
+from recell.tracing.paths import (
+    is_covered,
+    iterate_ancestors,
+    make_listing_subject,
+)
+from recell.tracing.policy import PathPolicy
+from recell.tracing.programs import uses_file_times
+
+
+class InputSet:
+    """A path that is among `outputs` is no input, and neither is any while `ignore_depth` is positive."""
+
+    def __init__(self, policy: PathPolicy, overlay: Overlay, outputs: OutputSet, log: AccessLog) -> None:
+        self.ignore_depth = 0
+        self._policy, self._overlay, self._outputs, self._log = policy, overlay, outputs, log
+        self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
+        self._listings: dict[tuple[str, str], Observation] = {}
+        self._first_statuses: dict[str, os.stat_result] = {}
+        self._is_overwriting: dict[str, bool] = {}
+
+    def add_probe(self, path: str, is_overwriting: bool = False) -> None:
+        """If `is_overwriting` for every probe of `path`, it is an input unless it becomes an output."""
+        if not self._outputs.is_determined(path):
+            self._is_overwriting[path] = is_overwriting and self._is_overwriting.get(path, True)
+        key = (ObservationKind.PROBE, path)
+        directory, name = os.path.split(path)
+        if directory in self._policy.program_directories:
+            self.add_input(ObservationKind.PROGRAM, name)
+        elif key not in self._inputs and not self._outputs.is_determined(path):
+            state = get_probe_state(self._get_input_status(path))
+            if state != DIRECTORY or not self._policy.contains_root(path):
+                self.add_input(*key, state)
+
+    def add_read(self, path: str) -> None:
+        if self.has_read(path) or self._outputs.is_determined(path):
+            return
+        status = self._get_input_status(path)
+        if status is None or stat.S_ISDIR(status.st_mode):
+            self.add_probe(path)
+        elif stat.S_ISREG(status.st_mode):
+            digest = b"" if self.ignore_depth else guard_racy_read(path, status)
+            self.add_input(ObservationKind.FILE, path, digest, get_signature(status))
+        else:
+            self._log.mark_volatile(f"opened {path}, which is not a regular file")
+
+    def add_listing(self, path: str, pattern: str = "*") -> None:
+        if self.ignore_depth or (path, pattern) in self._listings or self._outputs.is_cleared(path):
+            return
+        try:
+            signature = b"" if self._outputs else get_directory_signature(path)
+            entries = self._overlay.list_directory(self._outputs.resolve_directory(path))
+        except OSError as error:
+            self._log.mark_volatile(f"could not list {path}: {error.strerror}")
+            return
+        self._listings[path, pattern] = _observe_listing(
+            path, entries, pattern, self._outputs.get_names(path), signature
+        )
+
+    def add_input(
+        self, kind: ObservationKind, subject: str, state: bytes = b"", signature: bytes = b""
+    ) -> None:
+        if not self.ignore_depth:
+            self._inputs.setdefault((kind, subject), Observation(kind, subject, state, signature))
+
+    def discard_input(self, kind: ObservationKind, path: str) -> None:
+        self._inputs.pop((kind, path), None)
+
+    def has_read(self, path: str) -> bool:
+        return (ObservationKind.FILE, path) in self._inputs
+
+    def has_probed(self, path: str) -> bool:
+        return (ObservationKind.PROBE, path) in self._inputs
+
+    def has_found_absent(self, path: str) -> bool:
+        probe = self._inputs.get((ObservationKind.PROBE, path))
+        return probe is not None and probe.state == ABSENT and not self._outputs.is_determined(path)
+
+    def get_status(self, path: str) -> os.stat_result | None:
+        """Return the status that the work sees. An I/O error makes the work volatile."""
+        try:
+            return get_status(self._outputs.locate(path))
+        except OSError as error:
+            self._log.mark_volatile(f"could not access {path}: {error.strerror}")
+            return None
+
+    def complete_log(self) -> None:
+        """Add the inputs to the log, which already has its writes."""
+        log = self._log
+        parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
+        reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
+        log.inputs = [item for item in reduced_inputs if item]
+        if trees := set(log.temporary_trees):  # Tasks may have written these files.
+            log.inputs = [item for item in log.inputs if not is_covered(item.subject, trees)]
+        log.inputs += [
+            item for (path, _), item in self._listings.items() if not self._outputs.is_temporary(path)
+        ]
+        log.inputs += self._observe_metadata()
+
+    def _observe_metadata(self) -> list[Observation]:
+        """Find the files whose stat fields were read. The times of the work's own outputs are its clock."""
+        fields_by_file: dict[str, set[str]] = {}
+        for note in self._log.notes:
+            if note.kind == NoteKind.METADATA:
+                fields_by_file.setdefault(note.subject, set()).add(note.detail)
+        common_fields = {"st_mtime_ns"} if uses_file_times(self._log.commands) else set()
+        if not fields_by_file and not common_fields:
+            return []
+        observations = [
+            Observation(ObservationKind.METADATA, path, get_metadata_state(status, field))
+            for path, status in self._first_statuses.items()
+            for field in common_fields.union(fields_by_file.get(get_file_id(status), ()))
+        ]
+        statuses = [
+            *self._first_statuses.values(),
+            *(self.get_status(item.path) for item in self._log.writes),
+        ]
+        if fields_by_file.keys() - map(get_file_id, filter(None, statuses)):
+            self._log.mark_volatile("read the status of a file that it did not examine itself")
+        return observations
+
+    def _get_input_status(self, path: str) -> os.stat_result | None:
+        if status := self.get_status(path):
+            self._first_statuses.setdefault(path, status)
+        return status
+
+    def _reduce_input(self, item: Observation, output_parents: Collection[str]) -> Observation | None:
+        """Weaken or drop a probe that the work's own outputs would invalidate for no reason."""
+        path = item.subject
+        if item.kind != ObservationKind.PROBE:
+            return item
+        if (item.state != ABSENT and self.has_read(path)) or self._outputs.is_temporary(path):
+            return None
+        if (
+            self._is_overwriting.get(path)
+            and self._outputs.is_determined(path)
+            and os.path.isfile(self._outputs.locate(path))
+        ):
+            return None
+        if item.state == DIRECTORY:
+            return None if path in output_parents or self._outputs.is_determined(path) else item
+        if (
+            item.state == ABSENT
+            and self._outputs.is_determined(path)
+            and os.path.isdir(self._outputs.locate(path))
+        ):
+            # Had the directory existed, the work might have emptied it first.
+            return _observe_listing(path, {}, "*", self._outputs.get_names(path))
+        return item
+
+
+def _observe_listing(
+    path: str, entries: dict[str, bool], pattern: str, own_names: Collection[str], signature: bytes = b""
+) -> Observation:
+    subject = make_listing_subject(path, pattern, own_names)
+    return Observation(ObservationKind.LISTING, subject, hash_listing(entries, pattern, own_names), signature)

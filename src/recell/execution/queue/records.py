@@ -19,12 +19,16 @@ class TaskState(enum.Enum):
 
 
 class Lane(msgspec.Struct, eq=False):
-    """One user's calls of one group. `queued` holds the `queued_count` QUEUED ones, oldest first."""
+    """One user's calls of one group: `submitted_count` so far, of which `queued_count` are QUEUED.
+
+    `queued` holds the latter, oldest first.
+    """
 
     user: str
     group: EncodedGroup
     queued: "OrderedDict[Waiter, None]" = msgspec.field(default_factory=OrderedDict)
     queued_count: int = 0
+    submitted_count: int = 0
     batches: "set[Batch]" = set()
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
 

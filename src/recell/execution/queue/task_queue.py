@@ -85,6 +85,7 @@ class TaskQueue:
             client, request.id, self.lanes.open_lane(user, group, is_nested), gc_epoch, request.first_call_id
         )
         self.table.add_batch(batch)
+        batch.lane.submitted_count += len(request.calls)
         self.counters["calls_total"] += len(request.calls)
         calls = {call.key if group.cache else get_unique_task_id(call): call for call in request.calls}
         if len(calls) < len(request.calls):

@@ -301,23 +301,30 @@ def test_only_a_large_map_is_leased_by_the_earlier_cost_of_its_function(driver, 
 
 def test_long_backlog_gets_longer_leases_until_another_user_waits(driver):
     driver.submit_calls("alice", range(1000))
-    assert len(driver.pull_tasks("worker", size=10)) == 250
+    assert 200 < len(driver.pull_tasks("worker", size=10)) < 250
     driver.submit_calls("bob", range(1000, 2000))
     assert [len(driver.pull_tasks("worker")) for _ in range(3)] == [10, 10, 10]
 
 
-def test_new_map_preempts_one_worker_per_lease_only_behind_a_single_backlog(driver):
+def test_backlog_within_the_imbalance_of_the_queues_gets_no_long_lease(driver):
+    driver.submit_calls("alice", range(10))
+    driver.pull_tasks("worker", size=1)
+    [lease] = driver.queue.dispatcher.grant_leases("worker", protocol.PullRequest(1, queue_count=32)).leases
+    assert len(lease.calls) == 1
+
+
+def test_new_map_preempts_two_workers_per_lease_only_behind_a_single_backlog(driver):
     driver.submit_calls("alice", range(1000))
     for index in range(10):
         driver.pull_tasks(f"worker-{index}", size=1)
     driver.submit_calls("alice", range(1000, 2000))
     driver.submit_calls("bob", range(5000, 5003), group_id=b"edit")
     driver.answer_lookups()
-    assert len(set(driver.preemptions)) == len(driver.preemptions) == 3
+    assert len(set(driver.preemptions)) == len(driver.preemptions) == 6
     for user, start in (("carol", 6000), ("dave", 7000)):
         driver.submit_calls(user, range(start, start + 100), group_id=user.encode())
         driver.answer_lookups()
-        assert len(driver.preemptions) == 3 + 10
+        assert len(driver.preemptions) == 6 + 10
 
 
 def test_released_tasks_of_an_overrun_lease_are_leased_singly(driver):

@@ -4,15 +4,29 @@ import math
 from collections import Counter
 from collections.abc import Hashable
 
-from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, Grant, Lease, PullRequest, TaskId
+from recell.execution.protocol import (
+    LEASE_DURATION,
+    MAX_LEASE_DURATION,
+    MAX_LEASE_SIZE,
+    Grant,
+    Lease,
+    PullRequest,
+    TaskId,
+)
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Lane, TaskState, WorkerRecord
-from recell.execution.queue.task_costs import LONG_LEASE_COUNT, TaskCosts, compute_lease_size
+from recell.execution.queue.task_costs import TaskCosts
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 
 MAX_INLINE_GROUP_SIZE = 32 * 1024
 PROBING_BACKLOG = 4  # Tasks per worker slot.
+# A short backlog is spread over the workers, but not in leases that cost more to send than to run.
+MIN_LEASE_DURATION = 0.02
+# A lease exceeds LEASE_DURATION only while each slot has this many more to come, so that all end together.
+LONG_LEASE_COUNT = 4
+# Hashing is uneven: the other queues may be empty while this one has this many standard deviations left.
+IMBALANCE_DEVIATION_COUNT = 3
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
 ISOLATION_LOST_WORKER_COUNT = 2
 
@@ -73,7 +87,8 @@ class Dispatcher:
         lease_count = self._count_leases(lane, min(task_count, lane.queued_count))
         self._wake_workers(lane, lease_count, prefers_home=self._is_probing(lane))
         if lane.queued_count <= task_count and self._is_behind_long_leases(lane):
-            self._outbox.preemptions += self._workers.choose_peers(lane, lease_count)
+            # The two lanes may take turns, so each lease needs two pulls.
+            self._outbox.preemptions += self._workers.choose_peers(lane, 2 * lease_count)
 
     def repeat_wakes(self) -> None:
         """Replace unanswered wake-ups."""
@@ -110,9 +125,13 @@ class Dispatcher:
         if (task_cost := self._get_cost(lane)) is None:
             return 1
         slot_count = self._get_slot_share()
-        if self._table.queued_count - lane.queued_count >= slot_count:
-            max_duration = LEASE_DURATION
-        return compute_lease_size(task_cost, math.ceil(lane.queued_count / slot_count), max_duration)
+        share_duration = math.ceil(lane.queued_count / slot_count) * task_cost
+        duration = min(max(share_duration, MIN_LEASE_DURATION), LEASE_DURATION)
+        if self._table.queued_count - lane.queued_count < slot_count:
+            balanced_count = lane.queued_count - IMBALANCE_DEVIATION_COUNT * math.sqrt(lane.submitted_count)
+            long_duration = balanced_count / slot_count * task_cost / LONG_LEASE_COUNT
+            duration = max(duration, min(long_duration, max_duration))
+        return max(1, min(round(duration / task_cost), MAX_LEASE_SIZE))
 
     def _count_leases(self, lane: Lane, task_count: int) -> int:
         return -(-task_count // self._get_lease_size(lane))

@@ -1,14 +1,10 @@
-"""The measured cost of each group's tasks, and the lease sizes that follow from it."""
+"""The measured cost of each group's tasks."""
 
 from collections import OrderedDict
 
-from recell.execution.protocol import FUNCTION_ID_SIZE, LEASE_DURATION, MAX_LEASE_SIZE, GroupId
+from recell.execution.protocol import FUNCTION_ID_SIZE, LEASE_DURATION, GroupId
 
 MAX_GROUP_COUNT = 4096
-# A short backlog is spread over the workers, but not in leases that cost more to send than to run.
-MIN_LEASE_DURATION = 0.02
-# A lease exceeds LEASE_DURATION only while each slot has this many more to come, so that all end together.
-LONG_LEASE_COUNT = 4
 
 
 class TaskCosts:
@@ -41,13 +37,3 @@ class TaskCosts:
         if totals is None and may_estimate:
             totals = self._totals.get(group_id[:FUNCTION_ID_SIZE])
         return None if totals is None else totals[0] / totals[1]
-
-
-def compute_lease_size(task_cost: float, even_share: int, max_duration: float) -> int:
-    """`even_share` is the group's backlog per worker slot."""
-    share_duration = even_share * task_cost
-    if share_duration < LEASE_DURATION:
-        duration = max(share_duration, MIN_LEASE_DURATION)
-    else:
-        duration = min(max(share_duration / LONG_LEASE_COUNT, LEASE_DURATION), max_duration)
-    return max(1, min(round(duration / task_cost), MAX_LEASE_SIZE))

@@ -22,6 +22,7 @@ from recell.fingerprint.registry import (
     Reducer,
     Reduction,
     Reference,
+    Shared,
     Sharing,
     Unaliased,
     make_call,
@@ -198,6 +199,15 @@ class Encoder(PickleWriter):
             reported[1].update(findings.objects)
         findings.objects, findings.borrowed, findings.arrays = reported
 
+    def _encode_shared(self, wrapper: Shared) -> None:
+        findings = self.findings
+        objects, findings.objects = findings.objects, {}
+        counts = len(findings.arrays), len(findings.code_objects)
+        self.encode(wrapper.value)
+        is_plain = counts == (len(findings.arrays), len(findings.code_objects))
+        (findings.borrowed if is_plain else objects).update(findings.objects)
+        findings.objects = objects
+
     def _encode_reduction(self, reduction: Reduction, value: object = None, key: int = id(None)) -> None:
         """Encode the `reduction` of `value`, whose id is `key`."""
         function, arguments, state, list_items, dict_items, state_setter, sharing = reduction
@@ -244,6 +254,7 @@ _VALUE_ENCODERS: dict[type, Callable[[Encoder, Any], None]] = {
     OrderedFrozenSet: Encoder._encode_frozenset,
     pickle.PickleBuffer: Encoder._encode_buffer,
     Links: Encoder._encode_links,
+    Shared: Encoder._encode_shared,
     Unaliased: Encoder._encode_unaliased,
     Reference: Encoder._encode_reference,
     Reduction: Encoder._encode_reduction,

@@ -52,6 +52,15 @@ class Unaliased(NamedTuple):
     is_borrowed: bool = False
 
 
+class Shared(NamedTuple):
+    """Stands for `value`, a structure that derived values share and that its library never mutates.
+
+    It is borrowed, as in Unaliased, unless it holds an array or notebook code.
+    """
+
+    value: Any
+
+
 Reducer: TypeAlias = Callable[[Any, "Encoder"], Reduction | Reference]
 ReducerT = TypeVar("ReducerT", bound=Reducer)
 

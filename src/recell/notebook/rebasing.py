@@ -16,8 +16,10 @@ from typing import Any
 
 import msgspec
 
+from recell.fingerprint.variables import SerializedVariables
 from recell.formats.content import ContentStore, get_size
 from recell.formats.merkle import build_tree
+from recell.formats.module_names import get_package
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.group_values import deserialize_group, serialize_group
 from recell.notebook.lazy_arrays import fill_cache, get_cached_digest, is_array_cache, is_filled
@@ -148,6 +150,7 @@ def _move_values(
     old_objects, new_objects = old.objects, new.objects
     try:
         pairs = list(zip(old_objects.values(), new_objects.values(), strict=True))
+        pairs += zip(_list_borrowed_objects(old), _list_borrowed_objects(new), strict=True)
         copies: dict[str, Any] = _copy_with_replacements(
             values, pairs + _pair_cached_arrays(old.indexes, new.indexes)
         )
@@ -157,6 +160,15 @@ def _move_values(
         copies, new_objects, namespace
     )
     return copies if is_equivalent else None
+
+
+def _list_borrowed_objects(serialized: SerializedVariables) -> list[object]:
+    """Return the readers and tasks in the shared layers of Dask graphs."""
+    return [
+        item
+        for item in serialized.borrowed.values()
+        if get_package(type(item).__module__) in ("dask", "xarray")
+    ]
 
 
 def _pair_cached_arrays(old_indexes: list[Any], new_indexes: list[Any]) -> list[tuple[Any, Any]]:

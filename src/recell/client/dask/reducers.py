@@ -6,7 +6,7 @@ from typing import Any
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
-from recell.fingerprint.registry import Reduction, Sharing, reduce_with_state, register_reducer
+from recell.fingerprint.registry import Reduction, Shared, Sharing, reduce_with_state, register_reducer
 
 MIN_PACKED_TASK_COUNT = 8
 
@@ -76,7 +76,7 @@ def _reduce_layer(layer: Any, encoder: Encoder) -> Reduction:
             _packed_tasks[id(layer)] = pack_tasks(state["mapping"])
             weakref.finalize(layer, _packed_tasks.pop, id(layer))
         state["mapping"] = _packed_tasks[id(layer)]
-    return reduce_with_state(layer, state, Sharing.PRESERVED)
+    return reduce_with_state(layer, Shared(state), Sharing.PRESERVED)
 
 
 def _reduce_task(task: Any, encoder: Encoder) -> Reduction:

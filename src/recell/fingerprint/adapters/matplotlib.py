@@ -5,11 +5,12 @@ from typing import Any
 
 import matplotlib
 from matplotlib.cbook import CallbackRegistry
-from matplotlib.transforms import Affine2D, TransformNode
+from matplotlib.transforms import TransformNode
 
 from recell.fingerprint.adapters.standard_library import register_singletons
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import (
+    NEW_OBJECT,
     Reduction,
     Reference,
     Sharing,
@@ -22,31 +23,49 @@ from recell.fingerprint.registry import (
 from recell.fingerprint.scopes import select_first
 
 _DEFAULT_EXCEPTION_HANDLER = CallbackRegistry().exception_handler
+_INVALID = vars(TransformNode())["_invalid"]
+# The attributes that an invalidated transform computes again.
+_CACHES_BY_TRANSFORM = {
+    **dict.fromkeys(
+        (
+            "BboxTransform",
+            "BboxTransformFrom",
+            "BboxTransformTo",
+            "BlendedAffine2D",
+            "CompositeAffine2D",
+            "ScaledTranslation",
+        ),
+        ("_mtx", "_inverted"),
+    ),
+    "Affine2D": ("_inverted",),
+    "BlendedGenericTransform": ("_affine",),
+    "TransformedBbox": ("_points",),
+    "TransformedPath": ("_transformed_path", "_transformed_points"),
+}
 
 register_singletons("matplotlib.RcParams", Reference("matplotlib", "rcParams"))
 
 
 @register_reducer("matplotlib.transforms.TransformNode", subclasses=True)
 def _reduce_transform(node: Any, encoder: Encoder) -> Reduction:
-    """A parent that holds `node` links itself on loading. Many parents are uncollected garbage."""
+    """Save `node` as invalidated. A parent that holds it links itself on loading; many are garbage."""
     state = node.__getstate__()
-    if (
-        state.get("_mtx") is not None and type(node) is not Affine2D
-    ):  # A cache, which may be a child's matrix.
-        state["_mtx"] = state["_mtx"].copy()
-    parents = (parent for parent in state.pop("_parents").values() if parent is not None)
-    others = tuple(parent for parent in parents if not any(item is node for item in vars(parent).values()))
-    children = tuple(
-        item
-        for item in state.values()
-        if isinstance(item, TransformNode) and id(node) in vars(item)["_parents"]
-    )
-    reduction = reduce_with_state(node, state | {"_parents": (others, children)})
-    return reduction._replace(state_setter=set_transform_state)
+    state["_invalid"] = _INVALID
+    for name in _CACHES_BY_TRANSFORM.get(type(node).__name__, ()):
+        state[name] = None
+    parents = [
+        parent
+        for parent in state.pop("_parents").values()
+        if parent is not None and id(node) not in map(id, vars(parent).values())
+    ]
+    nodes: list[Any] = [item for item in state.values() if isinstance(item, TransformNode)]
+    state["_parents"] = (len(parents), *parents, *[item for item in nodes if id(node) in item._parents])
+    return Reduction(NEW_OBJECT, (type(node),), state, state_setter=set_transform_state)
 
 
 def set_transform_state(node: Any, state: dict[str, Any]) -> None:
-    parents, children = state.pop("_parents")
+    parent_count, *nodes = state.pop("_parents")
+    parents, children = nodes[:parent_count], nodes[parent_count:]
     vars(node).update(state)
     for item in (node, *children):  # A child may be unfinished.
         vars(item).setdefault("_parents", {})
@@ -95,7 +114,10 @@ def select_column(array: Any, index: int) -> Any:
 
 def _normalize_artist_state(state: dict[str, Any]) -> dict[str, Any]:
     """Unlike a new artist, a restored one neither propagates `stale` nor shares a list with `rcParams`."""
-    return state | {"_stale": True} | ({"_path_effects": []} if state.get("_path_effects") == [] else {})
+    state = state | {"_stale": True}
+    if state.get("_path_effects") == []:
+        state["_path_effects"] = []
+    return state
 
 
 @register_reducer("matplotlib.figure.Figure", subclasses=True)

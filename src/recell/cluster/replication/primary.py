@@ -56,9 +56,11 @@ class Primary:
 
     async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> bytes:
         """Return the entry lists in the encoding of `join_records`."""
-        operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
+        operation = await self._reconcile_names(StreamKind.RECORDS, keys, gc_epoch)
         records = self._engine.get_records(keys)
-        self._tracker.guard.record_uses(itertools.compress(keys, records))
+        found_keys = list(itertools.compress(keys, records))
+        self._tracker.guard.stamp(found_keys, gc_epoch)
+        self._tracker.guard.record_uses(found_keys)
         joined_records = join_records(records)
         await self._confirm_operation(operation)
         return joined_records
@@ -186,7 +188,15 @@ class Primary:
     async def _prepare_operation(
         self, kind: StreamKind, names: Sequence[ObjectName], gc_epoch: int, *, is_blind: bool = False
     ) -> _Operation:
-        """Make the local state of `names` current, unless the operation `is_blind` to it, and stamp them."""
+        """Reconcile `names` and stamp them all."""
+        operation = await self._reconcile_names(kind, names, gc_epoch, is_blind=is_blind)
+        self._tracker.guard.stamp(names, gc_epoch)
+        return operation
+
+    async def _reconcile_names(
+        self, kind: StreamKind, names: Sequence[ObjectName], gc_epoch: int, *, is_blind: bool = False
+    ) -> _Operation:
+        """Make the local state of `names` current, unless the operation `is_blind` to it."""
         tracker = self._tracker
         self.request_count += 1
         self._storage.pacer.record_request()
@@ -208,7 +218,6 @@ class Primary:
                 await self._reconciler.reconcile_blobs(outdated)
                 self._replicator.mark_uncommitted(outdated)
             tracker.check_primary(indexes, placement.version)
-        tracker.guard.stamp(names, gc_epoch)
         return _Operation(kind, names, indexes, bool(recovering))
 
     async def _require_gc_epoch(self, gc_epoch: int) -> None:

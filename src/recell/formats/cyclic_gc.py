@@ -6,17 +6,14 @@ from collections.abc import Iterator
 
 MIN_PROMOTED_OBJECT_COUNT = 10_000
 
-_has_frozen_objects = False
-
 
 @contextlib.contextmanager
 def pause_cyclic_gc(freezes_objects: bool = False) -> Iterator[None]:
-    """Disable the collector. If many new objects survive, move them to the oldest generation.
+    """Disable the collector. If many new objects survive, move them to the oldest generation unscanned.
 
     They stay collectable, and the collector's thresholds are not changed for user code.
-    If `freezes_objects`, no later collection scans or frees them, or any other object that exists by then.
+    If `freezes_objects`, all objects are instead exempt from collection, until a later call promotes some.
     """
-    global _has_frozen_objects
     if not gc.isenabled():
         yield
         return
@@ -24,16 +21,8 @@ def pause_cyclic_gc(freezes_objects: bool = False) -> Iterator[None]:
     try:
         yield
     finally:
-        try:
-            if gc.get_count()[0] < MIN_PROMOTED_OBJECT_COUNT:
-                pass
-            elif freezes_objects:
-                _has_frozen_objects = True
-                gc.freeze()
-            elif _has_frozen_objects:
-                gc.collect(1)
-            else:  # This promotes the objects without a scan.
-                gc.freeze()
+        if gc.get_count()[0] >= MIN_PROMOTED_OBJECT_COUNT:
+            gc.freeze()
+            if not freezes_objects:
                 gc.unfreeze()
-        finally:
-            gc.enable()
+        gc.enable()

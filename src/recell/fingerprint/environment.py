@@ -151,6 +151,13 @@ def describe_differences(differences: Mapping[str, tuple[str, str | None]]) -> s
     )
 
 
+def preload_metadata() -> None:
+    """Read what a search for plugins or for a module's provider needs of every distribution."""
+    _read_entry_points()
+    for name in _scan_distributions():
+        get_packages(name)
+
+
 def read_modification_times() -> list[int]:
     """Return the times of the library directories, which change when a package is installed or removed."""
     times = []

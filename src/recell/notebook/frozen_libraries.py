@@ -1,8 +1,8 @@
 """Exempting the libraries that a notebook imports first from cyclic garbage collection.
 
 Scanning them takes 70 ms in each full collection (journal/kernel-overhead.md). `gc.freeze` exempts every
-object, so it is used only while the notebook has no data that could become cyclic garbage. A large import after
-that ends the exemption.
+object, so it is used only while the notebook has no data that could become cyclic garbage. A large import
+after that ends the exemption.
 """
 
 import ast

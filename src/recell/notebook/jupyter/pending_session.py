@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import Future
 
 from recell.client.session import Session, start_session
-from recell.fingerprint.environment import find_plugins
+from recell.fingerprint.environment import preload_metadata
 from recell.formats.errors import RecellError
 from recell.notebook.jupyter.kernel_checkpoints import IDLE_TIMEOUT
 
@@ -38,7 +38,7 @@ class PendingSession:
             return
         self._future.set_result(session)
         session.store.start_connections()
-        find_plugins("")  # Reads the index of installed packages, which every saved cell needs.
+        preload_metadata()
         self._is_taken.wait(IDLE_TIMEOUT)
         with self._release_lock, contextlib.suppress(RecellError):
             if not self._is_taken.is_set():

@@ -83,6 +83,19 @@ def test_repeated_and_failed_cells_behave_as_in_ipykernel(project):
         assert kernel.execute_cell("import asyncio\nawait asyncio.sleep(0, len(items))").text == "3"
 
 
+def test_second_pass_restores_classes_and_resized_arrays(project):
+    cells = [
+        "import numpy as np\nclass Box:\n    count = 0",
+        "box, values = Box(), np.arange(3)",
+        "type(box).count += 1; values.resize(4)",
+    ]
+    with open_kernel(project) as kernel:
+        for expected in ([1, 2, 3], []):
+            run_cells(kernel, project, cells)
+            assert project.take_counts()[0] == expected
+        assert kernel.execute_cell("values.resize(5); print(Box.count, values)").text == "1 [0 1 2 0 0]\n"
+
+
 def test_restored_variables_support_completion_inspection_and_tracebacks(project):
     cells = ["temperatures = {'a': 1}\ntime = 5", "def divide(x):\n    'Divides by zero.'\n    return x / 0"]
     project.run(cells)

@@ -159,6 +159,7 @@ class LiveVariables:
         """
         bindings = {self.state.bindings[name] for name in names}
         members = [name for binding in bindings for name in self.state.list_members(binding)]
+        self.state.wait_until_saved(members)
         self.discard_values(bindings)
         for name in members:
             self.namespace.discard(name)

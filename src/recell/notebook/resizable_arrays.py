@@ -18,20 +18,28 @@ _RELOADED_PACKAGES = sys.stdlib_module_names | {"numpy", "recell"}
 
 
 def find_resized_variables(state: State, source: str, names: set[str]) -> set[str]:
-    """Return those of `names` whose arrays the cell `source`, or a function that it calls, may resize."""
+    """Return the variables whose arrays the cell `source`, which reads `names`, may resize."""
     if BACKGROUND_WORK in state.settings:  # A thread may hold the loaded arrays.
         return set()
-    names = names & state.bindings.keys()
+    resized_names = _find_resized_names(source)
+    names = (
+        names | {name for name in resized_names if not _is_assigned_first(name, source)}
+    ) & state.bindings.keys()
     code_names = [name for name, variable in state.get_variables().items() if variable.has_notebook_code]
     definitions = {state.bindings[name].origin.source for name in code_names}
     is_indirect = not names.isdisjoint(code_names) and any(map(_find_resized_names, definitions))
     if not is_indirect and "refcheck" not in source:  # That option allows a call through another name.
-        names &= _find_resized_names(source)
+        names &= resized_names
     return {name for name in names if _is_reloadable(state.bindings[name].group)}
 
 
 def _find_resized_names(source: str) -> set[str]:
     return set(_RESIZE_CALL.findall(source)) if ".resize(" in source else set()
+
+
+def _is_assigned_first(name: str, source: str) -> bool:
+    match = re.search(rf"\b{name}\b([\w, ]*=(?!=))?", source)
+    return bool(match and match[1])
 
 
 def _is_reloadable(group: Group) -> bool:

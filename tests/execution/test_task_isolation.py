@@ -5,7 +5,7 @@ import zipfile
 
 import pytest
 
-from recell.execution.worker.process_pool import MAX_INACTIVE_FORK_SERVERS
+from recell.execution.worker.process_pool import MAX_FORK_SERVERS
 from tests.support.notebooks import Project
 
 
@@ -277,7 +277,7 @@ def test_busy_worker_stops_the_fork_servers_that_it_evicted(create_cluster, tmp_
         @recell.task
         def wait_for_evictions():
             server_ids = set()
-            for index in range({MAX_INACTIVE_FORK_SERVERS + 2}):
+            for index in range({MAX_FORK_SERVERS + 1}):
                 os.environ["HDF5_PLUGIN_PATH"] = f"/absent/{{index}}"
                 server_ids.add(get_server_id.submit(index).result())
             while all(map(psutil.pid_exists, server_ids)):
@@ -286,4 +286,4 @@ def test_busy_worker_stops_the_fork_servers_that_it_evicted(create_cluster, tmp_
 
         print(wait_for_evictions.submit().result(timeout=120))
     """
-    assert int(run_script(project, source)) == MAX_INACTIVE_FORK_SERVERS + 2
+    assert int(run_script(project, source)) == MAX_FORK_SERVERS + 1

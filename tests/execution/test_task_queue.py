@@ -47,13 +47,13 @@ class QueueDriver:
         self.queue.submit_batch(user, user, group, batch, gc_epoch, is_nested)
         return batch.id
 
-    def pull_tasks(self, worker, size=None, environment=None):
+    def pull_tasks(self, worker, size=None, environment=None, **options):
         self.answer_lookups()
         self.queue.add_worker(worker, protocol.WorkerInfo(worker, 1, environment or {}))
         if size:
             self.queue.dispatcher.costs.discard_cost(b"group")
             self.queue.dispatcher.costs.record_cost(b"group", protocol.LEASE_DURATION / size, 1)
-        grant = self.queue.dispatcher.grant_leases(worker, protocol.PullRequest(1))
+        grant = self.queue.dispatcher.grant_leases(worker, protocol.PullRequest(1, **options))
         return [task_id for lease in grant.leases for task_id in lease.task_ids]
 
     def complete_attempts(self, worker, *attempts):
@@ -212,6 +212,15 @@ def test_small_edit_precedes_backlogs_that_have_not_started(driver):
         driver.submit_calls(f"user-{user_number}", range(100 * user_number, 100 * user_number + 100))
     driver.submit_calls("editor", [5000])
     assert driver.pull_tasks("worker") == [create_key(5000)]
+
+
+def test_preferred_group_precedes_other_backlogs_but_not_a_small_edit(driver):
+    driver.submit_calls("alice", range(100), group_id=b"preferred")
+    driver.submit_calls("alice", range(100, 200))
+    driver.submit_calls("bob", range(200, 300))
+    driver.submit_calls("editor", [5000])
+    leases = [driver.pull_tasks("worker", preferred_groups=[b"preferred"]) for _ in range(102)]
+    assert leases == [[create_key(number)] for number in (5000, *range(100), 200)]
 
 
 def test_nested_tasks_precede_further_parents(driver):

@@ -1,5 +1,6 @@
 """The RPC methods between clients, task queues and workers."""
 
+from collections.abc import Sequence
 from typing import TypeAlias
 
 import msgspec
@@ -122,12 +123,13 @@ class PullRequest(msgspec.Struct, array_like=True):
     """Ask for up to `lease_count` leases. Zero declines a wake-up.
 
     `queue_count` is the number of queues that share the workers. `max_duration` limits each lease of
-    several tasks, in seconds.
+    several tasks, in seconds. If there are `preferred_groups`, the long backlogs of other groups come last.
     """
 
     lease_count: int
     queue_count: int = 1
     max_duration: float = MAX_LEASE_DURATION
+    preferred_groups: Sequence[GroupId] = ()
 
 
 class Lease(msgspec.Struct, array_like=True):

@@ -145,8 +145,10 @@ class TaskRecord(msgspec.Struct, array_like=True, gc=False):
 
 
 class Started(_Message):
+    """`loaded_modules` are separated by spaces."""
+
     process_id: int
-    loaded_modules: frozenset[str]
+    loaded_modules: str
 
 
 class BatchFinished(_Message):

@@ -55,6 +55,8 @@ class ForkServer:
         retain_freed_buffers()
         install_hooks()
         cache_library_states()
+        # Listing them in a task process would copy every page that holds one of the names.
+        self._loaded_modules = " ".join(sys.modules)
 
     def serve_requests(self) -> None:
         """Serve until the worker exits, then kill every task process."""
@@ -85,6 +87,7 @@ class ForkServer:
                         _kill_process_group(process_id)
             case channel.Preload(modules):
                 _import_modules(modules)
+                self._loaded_modules = " ".join(sys.modules)
 
     def _fork_child(self, process_number: int, descriptors: channel.Descriptors) -> None:
         loads = Counter(child.supervisor_index for child in self._children.values())
@@ -113,7 +116,7 @@ class ForkServer:
             for descriptor in descriptors:
                 os.set_inheritable(descriptor, False)
             with contextlib.suppress(EOFError, ConnectionError):
-                serve_batches(descriptors, supervisor)
+                serve_batches(descriptors, supervisor, self._loaded_modules)
             os._exit(0)
         except BaseException:
             traceback.print_exc()

@@ -20,14 +20,16 @@ _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
 _GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
 
 
-def serve_batches(descriptors: channel.Descriptors, supervisor: Supervisor | None) -> None:
+def serve_batches(
+    descriptors: channel.Descriptors, supervisor: Supervisor | None, loaded_modules: str
+) -> None:
     """Run batches until the process is not reusable."""
     connection = socket.socket(fileno=descriptors.connection)
     store = WorkerStore(connection)
     set_process_store_factory(lambda: store)
     runner = TaskRunner(descriptors, supervisor, store)
     preloaded_module_count = len(sys.modules)
-    store.send_message(channel.Started(os.getpid(), frozenset(sys.modules)))
+    store.send_message(channel.Started(os.getpid(), loaded_modules))
     while runner.is_reusable:
         batch = _BATCH_DECODER.decode(channel.receive_message(connection))
         start_time = time.perf_counter()

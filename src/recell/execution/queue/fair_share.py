@@ -1,7 +1,7 @@
 """The order in which lanes receive workers."""
 
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from recell.execution.protocol import EncodedGroup, GroupId
 from recell.execution.queue.records import Lane, WorkerRecord
@@ -24,6 +24,7 @@ class FairShare:
     HALF_LIFE = 10.0
     # A lane's backlog counts as leases, up to this many, so that short lanes go first.
     MAX_CREDIT = 32
+    DEFERRAL_PENALTY = 1e9
 
     def __init__(self) -> None:
         self._shares: dict[str, _UserShare] = {}
@@ -46,7 +47,7 @@ class FairShare:
         self._nested_lanes.pop(lane, None)
         del self._shares[lane.user].lanes[lane.group.id]
 
-    def find_lane(self, worker: WorkerRecord) -> Lane | None:
+    def find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
         """Return the lane from which `worker` should receive its next lease."""
         for lane in reversed(self._nested_lanes):
             if lane.queued and worker.can_run(lane):
@@ -56,11 +57,16 @@ class FairShare:
             if share.lease_count < best_count:
                 for lane in share.lanes.values():
                     if lane.queued and worker.can_run(lane):
-                        if (
-                            count := share.lease_count + min(lane.queued_count, self.MAX_CREDIT)
-                        ) < best_count:
+                        count = share.lease_count + min(lane.queued_count, self.MAX_CREDIT)
+                        is_deferred = (
+                            bool(preferred_groups)
+                            and lane.queued_count > self.MAX_CREDIT
+                            and lane.group.id not in preferred_groups
+                        )
+                        if (count := count + is_deferred * self.DEFERRAL_PENALTY) < best_count:
                             best_lane, best_count = lane, count
-                        break
+                        if not is_deferred:
+                            break
         return best_lane
 
     def record_lease(self, lane: Lane) -> None:

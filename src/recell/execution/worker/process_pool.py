@@ -2,6 +2,7 @@
 
 import logging
 import signal
+import time
 from collections import Counter
 from typing import NamedTuple
 
@@ -12,7 +13,11 @@ from recell.execution.worker.task_process import TaskProcess
 from recell.formats.module_names import get_package
 from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES
 
-MAX_INACTIVE_FORK_SERVERS = 7
+MAX_FORK_SERVERS = 8
+# After evicting a fork server, a worker prefers the groups of the remaining ones for this many seconds. That
+# is about ten times as long as a new server imports xarray (journal/task-processes.md).
+PREFERENCE_DURATION = 15.0
+MAX_PREFERRED_GROUPS = 32
 
 
 class _ServerKey(NamedTuple):
@@ -38,111 +43,136 @@ class ProcessPool:
         self._slot_count = slot_count
         self._scratch_directory = scratch_directory
         self._environ = environ
+        self._counters = counters
         self._variable_names: set[str] = set()
         self._patching_packages: set[str] = set()
-        self._key = _ServerKey()
-        self._inactive: dict[_ServerKey, ForkClient] = {}
-        self._counters = counters
-        self._fork_client = self._start_fork_client()
-        self._replaced: list[ForkClient] = []
         self._can_preload = True
-        self._idle = [self._fork_process()]
+        # These three are ordered by last use.
+        self._servers: dict[_ServerKey, ForkClient] = {}
+        self._group_keys: dict[GroupId, _ServerKey] = {}
+        self._idle: list[TaskProcess] = []
+        self._replaced: list[ForkClient] = []
+        self._preference_deadline = 0.0
+        self._add_idle(self._fork_process(self._use_server(_ServerKey())))
 
     @property
     def preloaded_modules(self) -> set[str]:
-        return self._fork_client.modules
+        return {name for server in self._servers.values() for name in server.modules}
 
     def preload_modules(self, modules: list[str]) -> None:
-        if not self._fork_client.is_running:
-            exit_code = self._fork_client.process.wait()
-            _logger.warning("the fork server exited with code %d; restarting it", exit_code)
-            # If an import crashed it, task processes import for themselves, and the task fails by name.
-            self._can_preload &= exit_code == -signal.SIGKILL
-            self.replace_fork_server()
-        if self._can_preload:
-            self._fork_client.preload_modules(modules)
+        self._use_server(_ServerKey()).preload_modules(modules)
+
+    def list_preferred_groups(self) -> list[GroupId]:
+        """Return the groups that need no new fork server if one was evicted recently, and otherwise none."""
+        if time.monotonic() >= self._preference_deadline:
+            return []
+        return [group_id for group_id, key in self._group_keys.items() if key in self._servers]
 
     def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
         """Return a process that has imported the modules of `group`. It may still be starting."""
-        modules = group.preload_modules
-        self._select_fork_server(group)
-        self.preload_modules(modules)
-        required = self._fork_client.modules.intersection(modules)
-        while self._idle:
-            process = next((idle for idle in self._idle if idle.group_id == group_id), self._idle[0])
+        self._group_keys.pop(group_id, None)
+        self._group_keys[group_id] = key = self._compute_key(group)
+        if len(self._group_keys) > MAX_PREFERRED_GROUPS:
+            del self._group_keys[next(iter(self._group_keys))]
+        server = self._use_server(key)
+        if self._can_preload:
+            server.preload_modules(group.preload_modules)
+        required = server.modules.intersection(group.preload_modules)
+        for process in sorted(self._list_idle(server), key=lambda idle: idle.group_id != group_id):
             self._idle.remove(process)
             if process.is_reusable and required - process.loaded_modules <= process.preloaded_modules:
                 return process
             process.close()
-        return self._fork_process()
+        return self._fork_process(server)
 
     def release_process(self, process: TaskProcess) -> None:
-        if process.is_reusable and process.idle.done() and process.fork_client is self._fork_client:
-            self._idle.append(process)
+        server = process.fork_client
+        is_current = server.is_running and server in self._servers.values()
+        if process.is_reusable and process.idle.done() and is_current:
+            self._add_idle(process)
             return
         process.close()
         self._variable_names.update(process.outdated_variables)
         self._patching_packages.update(process.foreign_patches)
-        is_current = process.fork_client is self._fork_client
-        if process.foreign_patches and process.fork_client not in self._replaced:
-            self.replace_fork_server()
-        names = [
-            name for name in process.imported_modules if get_package(name) not in self._patching_packages
-        ]
-        if not is_current:
-            if self._can_preload and process.fork_client in self._inactive.values():
-                process.fork_client.preload_modules(names)
-            return
-        self.preload_modules(names)
-        for outdated in [
-            idle for idle in self._idle if idle.preloaded_modules is not self._fork_client.modules
-        ]:
-            self._idle.remove(outdated)
-            outdated.close()
-        # One process replaces the closed one, and a second starts while the next task runs.
-        for _ in range(min(2, self._slot_count + 1 - len(self._idle))):
-            self._idle.append(self._fork_process())
+        if is_current and process.foreign_patches:
+            self.replace_fork_servers()
+        elif is_current:
+            self._prepare_processes(server, process.imported_modules)
 
-    def replace_fork_server(self) -> None:
+    def replace_fork_servers(self) -> None:
         """Make later tasks import every library anew. Running tasks finish first."""
-        while self._idle:
-            self._idle.pop().close()
-        self._replaced += [self._fork_client, *self._inactive.values()]
-        self._inactive.clear()
-        self._fork_client = self._start_fork_client()
+        for key in list(self._servers):
+            self._retire_server(key)
+        self._use_server(_ServerKey())
 
     def remove_replaced_servers(self) -> None:
-        self._replaced = [client for client in self._replaced if client.process.poll() is None]
-        for client in self._replaced:
-            client.kill_if_idle()
+        self._replaced = [server for server in self._replaced if server.process.poll() is None]
+        for server in self._replaced:
+            server.kill_if_idle()
 
     def close(self) -> None:
-        for client in (*self._replaced, *self._inactive.values(), self._fork_client):
-            client.close()
+        for server in (*self._replaced, *self._servers.values()):
+            server.close()
 
-    def _select_fork_server(self, group: TaskGroup) -> None:
+    def _compute_key(self, group: TaskGroup) -> _ServerKey:
         view = group.view
         values = {
             name: view.replaced_variables.get(name, view.environ.get(name)) for name in self._variable_names
         }
         overrides = frozenset(item for item in values.items() if item[1] != self._environ.get(item[0]))
         packages = map(get_package, group.preload_modules if self._patching_packages else ())
-        key = _ServerKey(overrides, frozenset(packages) - SELF_CONTAINED_PACKAGES)
-        if key == self._key:
-            return
-        while self._idle:
-            self._idle.pop().close()
-        self._inactive[self._key], self._key = self._fork_client, key
-        self._fork_client = self._inactive.pop(key) if key in self._inactive else self._start_fork_client()
-        if len(self._inactive) > MAX_INACTIVE_FORK_SERVERS:
-            self._replaced.append(self._inactive.pop(next(iter(self._inactive))))
-            self.remove_replaced_servers()
+        return _ServerKey(overrides, frozenset(packages) - SELF_CONTAINED_PACKAGES)
 
-    def _start_fork_client(self) -> ForkClient:
-        variables = {**self._environ, **dict(self._key.variables)}
+    def _use_server(self, key: _ServerKey) -> ForkClient:
+        """Return the running fork server of `key`. Starting it may evict the least recently used one."""
+        if key in self._servers and not self._servers[key].is_running:
+            exit_code = self._servers[key].process.wait()
+            _logger.warning("the fork server exited with code %d; restarting it", exit_code)
+            # If an import crashed it, task processes import for themselves, and the task fails by name.
+            self._can_preload &= exit_code == -signal.SIGKILL
+            self._retire_server(key)
+        server = self._servers[key] = (
+            self._servers.pop(key) if key in self._servers else self._start_server(key)
+        )
+        if len(self._servers) > MAX_FORK_SERVERS:
+            self._retire_server(next(iter(self._servers)))
+            self._preference_deadline = time.monotonic() + PREFERENCE_DURATION
+            self.remove_replaced_servers()
+        return server
+
+    def _start_server(self, key: _ServerKey) -> ForkClient:
+        variables = {**self._environ, **dict(key.variables)}
         environ = {name: value for name, value in variables.items() if value is not None}
         return ForkClient(self._slot_count, self._scratch_directory, environ)
 
-    def _fork_process(self) -> TaskProcess:
+    def _retire_server(self, key: _ServerKey) -> None:
+        self._replaced.append(server := self._servers.pop(key))
+        self._close_idle(self._list_idle(server))
+
+    def _prepare_processes(self, server: ForkClient, modules: list[str]) -> None:
+        """Fork one process to replace a closed one, and a second that starts while the next task runs."""
+        if self._can_preload:
+            server.preload_modules(
+                name for name in modules if get_package(name) not in self._patching_packages
+            )
+        self._close_idle(
+            [idle for idle in self._list_idle(server) if idle.preloaded_modules is not server.modules]
+        )
+        for _ in range(min(2, self._slot_count + 1 - len(self._list_idle(server)))):
+            self._add_idle(self._fork_process(server))
+
+    def _fork_process(self, server: ForkClient) -> TaskProcess:
         self._counters["forks_total"] += 1
-        return TaskProcess(self._fork_client)
+        return TaskProcess(server)
+
+    def _list_idle(self, server: ForkClient) -> list[TaskProcess]:
+        return [process for process in self._idle if process.fork_client is server]
+
+    def _add_idle(self, process: TaskProcess) -> None:
+        self._idle.append(process)
+        self._close_idle(self._idle[: -(self._slot_count + len(self._servers))])
+
+    def _close_idle(self, processes: list[TaskProcess]) -> None:
+        for process in processes:
+            self._idle.remove(process)
+            process.close()

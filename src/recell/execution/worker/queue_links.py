@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -86,7 +86,9 @@ class QueueLinks:
             self._background.cancel_tasks()
             self._node_connections.close()
 
-    def request_leases(self, lease_count: int, max_duration: float) -> None:
+    def request_leases(
+        self, lease_count: int, max_duration: float, preferred_groups: Sequence[protocol.GroupId] = ()
+    ) -> None:
         """Pull until `lease_count` leases are on their way, or every queue is known to be empty."""
         lease_count -= sum(count for count, _ in self._pulls.values())
         while lease_count > 0 and self._with_work:
@@ -97,7 +99,8 @@ class QueueLinks:
             timer = asyncio.get_running_loop().call_later(PULL_TIMEOUT, self._expire_pull, connection)
             self._pulls[connection] = (count, timer)
             connection.notify(
-                protocol.PULL, protocol.PullRequest(count, len(self._connections), max_duration)
+                protocol.PULL,
+                protocol.PullRequest(count, len(self._connections), max_duration, preferred_groups),
             )
             lease_count -= count
 

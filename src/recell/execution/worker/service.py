@@ -130,7 +130,7 @@ class Worker:
 
     def _check_environment(self) -> None:
         if self._environment.detect_change():
-            self._resources.processes.replace_fork_server()
+            self._resources.processes.replace_fork_servers()
             self._links.announce_environment(get_installed_versions())
 
     def _request_leases(self) -> None:
@@ -138,7 +138,11 @@ class Worker:
         self._changed.notify_all()
         has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
         if not (self._is_draining or has_backlog or resources.store.uploader.is_saturated):
-            self._links.request_leases(resources.slots.free_count, resources.slots.max_lease_duration)
+            self._links.request_leases(
+                resources.slots.free_count,
+                resources.slots.max_lease_duration,
+                resources.processes.list_preferred_groups(),
+            )
 
     def _start_lease(self, lease: Lease, queue: Connection) -> None:
         if self._is_draining:

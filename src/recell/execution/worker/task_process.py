@@ -165,7 +165,10 @@ class TaskProcess:
 
     async def _handle_message(self, message: channel.ProcessMessage) -> None:
         if isinstance(message, channel.Started):
-            self._process_id, self.loaded_modules = message.process_id, message.loaded_modules
+            self._process_id, self.loaded_modules = (
+                message.process_id,
+                frozenset(message.loaded_modules.split()),
+            )
             self._set_idle()
         elif isinstance(message, channel.BatchFinished):
             self.is_reusable &= not message.is_exiting

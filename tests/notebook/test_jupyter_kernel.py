@@ -155,6 +155,18 @@ def test_cell_returns_before_its_tasks_and_is_saved_behind_them(project):
     project.check(cells, executed=[])
 
 
+def test_cell_that_returned_before_its_tasks_adopts_a_racing_winner(project):
+    gate = project.log_directory / "gate"
+    draw = f"nonce = os.urandom(8)\nrefs = wait_for_gate.map([1 - os.path.exists('{gate}-second')])"
+    cells = ["import os\n" + GATED_TASK.format(gate=str(gate)), draw, "print(nonce, refs.result())"]
+    with open_kernel(project) as kernel:
+        assert run_cells(kernel, project, cells[:2])[1].status == "running"
+        gate.with_name("gate-second").touch()
+        expected = project.copy_for_colleague().run(cells).texts[2]
+        gate.touch()
+        assert kernel.execute_cell(project.instrument_cell(cells[2])).text == expected
+
+
 def test_new_cells_use_pending_refs_and_are_restored_unless_they_saw_progress(project):
     gate = project.log_directory / "gate"
     cells = [

@@ -26,7 +26,6 @@ from recell.formats.trace import (
 )
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
-from recell.notebook.cell_publication import UndecidedRaceError
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
 from recell.notebook.library_options import add_task_options
@@ -135,7 +134,7 @@ class Executor:
             capture.record.volatile_reasons.insert(0, "raised an exception")
         files = BatchedFiles(self._session.store, self._session.store.put_trees)
         capture.effects = save_effects(capture.trace.writes, files)
-        files.flush()
+        capture.variables.trees += files.take_trees()
         return capture
 
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
@@ -176,14 +175,10 @@ class Executor:
         return create_unindexed_cell(capture.record)
 
     def complete_cell(self, capture: CellCapture, cell: RunningCell) -> SavedCell:
-        """Wait for the tasks of `cell`, and save it. Later cells may have used its values already."""
+        """Wait for the tasks of `cell`, and return it with their results, as `build_cell` does."""
         cell.tasks.wait()
         retry_serialization(capture.variables, self._shell.namespace.globals)
-        own = self.build_cell(capture, cell)
-        with contextlib.suppress(UndecidedRaceError):
-            if (winner := self._engine.prepare_save(own).save_cell(is_background=True)).record is own.record:
-                return winner
-        return own
+        return self.build_cell(capture, cell)
 
     def abandon_cell(self, capture: CellCapture) -> SavedCell:
         """Return a cell for a `capture` that could not be stored. Its values count as unserializable."""

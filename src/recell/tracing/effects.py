@@ -47,6 +47,11 @@ class BatchedFiles:
                 self.flush()
         return tree.content
 
+    def take_trees(self) -> list[ContentTree]:
+        """Return the files that are not stored yet, for a caller that stores them instead of `flush`."""
+        trees, self._trees, self._size = self._trees, [], 0
+        return trees
+
     def flush(self) -> None:
         with self._lock:
             self._put_trees(self._trees)

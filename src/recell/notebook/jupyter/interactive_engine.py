@@ -18,6 +18,7 @@ from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
+from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
@@ -64,6 +65,7 @@ class InteractiveEngine:
         self.executor = Executor(self.engine, shell, supervisor)
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
         self.background_cells: list[RunningCell] = []
+        self._races = LostRaces(self.engine)
         self._shell = shell
         self._request: CellRequest | None = None
         self._idle_execution: CellExecution | None = None
@@ -75,6 +77,8 @@ class InteractiveEngine:
         engine, report, self._request = self.engine, request.report, request
         self.leave_idle_state()
         step = engine.restore_cell(report.index, request.source, is_interactive=True)
+        if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
+            step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss):
             step = self.executor.rebase_cell(report.index, request.source, step)
         if not isinstance(step, Miss):
@@ -120,6 +124,7 @@ class InteractiveEngine:
         execution, self._idle_execution = self._idle_execution, None
         if execution is not None and (capture := self.executor.capture_idle_changes(execution)):
             self._append_capture(self._shell.execution_count - 1, "", capture, None)
+        self._races.adopt_winners()
 
     def enter_idle_state(self) -> None:
         self._commit_saved_steps()
@@ -167,6 +172,9 @@ class InteractiveEngine:
         is_saved = threading.Event()
 
         def wait_until_saved(group: Group) -> None:
+            has_pending_tasks = any(batch.pending_count for batch in cell.tasks.batches)
+            if not has_pending_tasks and early_reads.wait_for_producers(0):
+                is_saved.wait()  # Only the save remains, and it may lose a race.
             if not group.has_errors():  # It holds no pending Refs.
                 return
             reads = self._request.early_reads if self._request else None
@@ -184,7 +192,7 @@ class InteractiveEngine:
             suspend_thread()
             try:
                 early_reads.complete_dependencies(capture.record)
-                step.cell = self.executor.complete_cell(capture, cell)
+                self._races.save_step(step, self.executor.complete_cell(capture, cell))
             except RecellError as error:
                 self._add_notice(f"Cell [{cell.index}] was not saved: {error}")
                 step.cell = self.executor.abandon_cell(capture)

@@ -1,0 +1,64 @@
+"""Adopting another kernel's result for a cell that returned before its tasks, and so before it was saved."""
+
+import collections
+import contextlib
+
+from recell.notebook.cell_index import SavedCell
+from recell.notebook.cell_publication import CellPublication, UndecidedRaceError
+from recell.notebook.dependencies import resolve_reads
+from recell.notebook.engine import Engine, Step
+
+
+class LostRaces:
+    """The steps of `engine` whose cell another kernel may have saved first."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self._races = collections.deque[tuple[Step, CellPublication]]()
+
+    def save_step(self, step: Step, cell: SavedCell) -> None:
+        """Save `cell` as that of `step`, on a background thread."""
+        publication = self._engine.prepare_save(cell)
+        with contextlib.suppress(UndecidedRaceError):
+            if (winner := publication.save_cell(is_background=True)).record is cell.record:
+                step.cell = winner
+                return
+        step.cell = cell
+        self._races.append((step, publication))
+
+    def adopt_winners(self) -> bool:
+        """Decide the races, on the main thread between cells. Return whether the state changed."""
+        state = self._engine.state
+        while self._races:
+            step, publication = self._races.popleft()
+            winner = publication.save_cell()
+            if _describe_changes(winner) == _describe_changes(step.cell):
+                step.cell = winner
+            elif any(step is other for other in self._engine.steps):
+                self._replace_step(step, winner)
+        return self._engine.state is not state
+
+    def _replace_step(self, step: Step, winner: SavedCell) -> None:
+        """Restore `winner` as running its cell again would, unless that would discard later changes."""
+        engine, origin, names = self._engine, step.origin, winner.record.list_written_names()
+        reads = [item.read for item in winner.record.dependencies]
+        is_current = resolve_reads(engine.state, reads) == resolve_reads(step.state, reads) and all(
+            engine.state.bindings.get(name) is step.state.bindings.get(name) for name in names
+        )
+        if is_current:
+            engine.adopt_cell(origin.index, origin.source, winner).cell_id = step.cell_id
+        engine.on_notice(
+            f"Another kernel saved a different result of cell [{origin.index}] first. "
+            f"{'It replaces the one of this kernel. ' * is_current}%recell update applies it to all cells."
+        )
+
+
+def _describe_changes(cell: SavedCell) -> object:
+    """Return what later cells can see of `cell`."""
+    record = cell.record
+    return (
+        [group.compute_identity() for group in record.groups],
+        record.deleted_names,
+        record.settings,
+        cell.entry.effects,
+    )

@@ -7,7 +7,7 @@ import matplotlib
 from matplotlib.cbook import CallbackRegistry
 from matplotlib.transforms import TransformNode
 
-from recell.fingerprint.adapters.standard_library import register_singletons
+from recell.fingerprint.adapters.standard_library import declare_anonymous_sentinel, register_singletons
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import (
     NEW_OBJECT,
@@ -81,6 +81,9 @@ def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
     state = registry.__getstate__()
     registry._cid_gen = itertools.count(state["_cid_gen"])
     state["callbacks"] = {signal: callbacks for signal, callbacks in state["callbacks"].items() if callbacks}
+    for callback in state["callbacks"].get("units", {}).values():
+        if type(event := getattr(callback, "keywords", {}).get("event")) is object:
+            declare_anonymous_sentinel(event)
     state["_cid_gen"] = max(state["_pickled_cids"], default=-1) + 1
     return reduce_with_state(registry, dict(sorted(state.items())))
 

@@ -94,6 +94,11 @@ def _reduce_sentinel(value: object, encoder: Encoder) -> Reduction | Reference:
     return _sentinels[value] or Reduction(object, ())
 
 
+def declare_anonymous_sentinel(value: object) -> None:
+    """Declare that no module holds the bare `object()` `value`, which saves a search of all modules."""
+    _sentinels[value] = None
+
+
 def _find_library_sentinels() -> dict[object, Reference]:
     # A module enters `sys.modules` again when its import ends, so the defining one comes first.
     return {

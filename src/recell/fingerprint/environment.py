@@ -11,6 +11,7 @@ import sys
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from recell.fingerprint.requirements import evaluate_marker, parse_requirements
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
@@ -227,7 +228,14 @@ def _scan_distributions() -> dict[str, _Distribution]:
 @functools.cache
 def _read_requirements(distribution_name: str) -> list[str]:
     """Return the installed distributions that `distribution_name` requires without extras."""
-    return [name for name, marker in _parse_requirements(distribution_name) if _evaluate_marker(marker)]
+    distributions = _scan_distributions()
+    distribution = distributions.get(distribution_name)
+    metadata = _read_metadata(distribution, "METADATA") if distribution else ""
+    return [
+        normalize_name(name)
+        for name, marker in parse_requirements(metadata)
+        if normalize_name(name) in distributions and name != "recell" and evaluate_marker(marker)
+    ]
 
 
 @functools.cache
@@ -258,34 +266,6 @@ def _find_module_entries(package: str) -> list[str]:
             if entries := _index_directory(directory, stat_untraced(directory).st_mtime_ns).get(package):
                 return entries
     return []
-
-
-def _parse_requirements(distribution_name: str) -> list[tuple[str, str]]:
-    """Return the name and marker of each requirement that is installed."""
-    distributions = _scan_distributions()
-    distribution = distributions.get(distribution_name)
-    metadata = _read_metadata(distribution, "METADATA") if distribution else ""
-    return [
-        (normalize_name(name), marker)
-        for name, marker in re.findall(r"\nRequires-Dist: *([\w.-]+)[^;\n]*;?(.*)", metadata)
-        if normalize_name(name) in distributions and name != "recell"
-    ]
-
-
-def _evaluate_marker(marker: str) -> bool:
-    if not marker or "extra" in marker:
-        return not marker
-    # Importing `packaging.markers` takes 30 ms, and most markers are one comparison.
-    if match := re.fullmatch(r"\s*sys_platform *([=!])= *['\"](\w+)['\"]\s*", marker):
-        return (sys.platform == match[2]) == (match[1] == "=")
-    if match := re.fullmatch(r"\s*python_(?:full_)?version *(<|>=) *['\"]3\.(\d+)['\"]\s*", marker):
-        return (sys.version_info.minor < int(match[2])) == (match[1] == "<")
-    from packaging.markers import InvalidMarker, Marker
-
-    try:
-        return Marker(marker.strip()).evaluate()
-    except InvalidMarker:
-        return True
 
 
 def normalize_name(name: str) -> str:

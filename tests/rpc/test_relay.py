@@ -91,11 +91,13 @@ async def test_relayed_connection_is_encrypted_and_ends_with_its_relay(blocked_a
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO and socket filters")
+@pytest.mark.parametrize("is_expecting_push", [False, True])
 @run_async
-async def test_open_connection_is_relayed_when_its_packets_are_lost(monkeypatch):
+async def test_open_connection_is_relayed_when_its_packets_are_lost(monkeypatch, is_expecting_push):
     monkeypatch.setattr(pool_module, "STALL_POLL_INTERVAL", 0.03)
     async with start_server_and_relay() as (server, address, pool, relay):
         await pool.call(address, GET_USER, None)
+        pool.is_expecting_push = lambda: is_expecting_push
         drop_incoming_packets(*server.peers)
         with pytest.raises(ConnectionLostError, match="connection closed"):
             await pool.call(address, GET_USER, None)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import Any, cast
 
 import msgspec
@@ -12,19 +12,18 @@ from recell.formats.digest import Buffer
 from recell.formats.errors import AuthenticationError, RecellError
 from recell.rpc import frames
 from recell.rpc.address import join_address
-from recell.rpc.background import BackgroundTasks
 from recell.rpc.channel import SecureChannel, compute_binding
 from recell.rpc.credential import Credential, Identity
 from recell.rpc.errors import (
     ConnectionLostError,
     ProtocolError,
-    RemoteError,
     RpcTimeoutError,
     decode_error,
     encode_error,
 )
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Method, Request, Response
+from recell.rpc.responder import start_request
 from recell.rpc.tcp import configure_keepalive, measure_stall
 
 DEFAULT_TIMEOUT = 60.0
@@ -32,7 +31,6 @@ DEFAULT_TIMEOUT = 60.0
 MAX_ACTIVE_REQUEST_BYTES = 256 << 20
 """A server stops reading from a peer whose unanswered requests exceed this size."""
 
-_REQUEST_OVERHEAD_BYTES = 16 << 10
 _RECEIVE_BUFFER_BYTES = 128 << 10
 _WRITE_BUFFER_BYTES = 4 << 20
 _COALESCE_BYTES = 16 << 10
@@ -40,7 +38,6 @@ _CONNECTION_ERROR_ID = 0
 
 _logger = logging.getLogger(__name__)
 _encode = msgspec.msgpack.encode
-_handler_tasks = BackgroundTasks()
 
 
 class _ReceiveBuffer(threading.local):
@@ -121,7 +118,7 @@ class Connection(asyncio.BufferedProtocol):
         """
         self.raise_if_closed()
         request_id = self._last_request_id = self._last_request_id + 1
-        self._send_frame(frames.REQUEST, request_id, method.encoded_name, _encode(request))
+        self.send_frame(frames.REQUEST, request_id, method.encoded_name, _encode(request))
         future = self._pending_calls[request_id] = self._loop.create_future()
         timer = None
         if timeout is not None:
@@ -135,7 +132,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def notify(self, method: Method[Request, Any], request: Request) -> None:
         """Send `request` and expect no response. Never blocks, and does nothing on a closed connection."""
-        self._send_frame(frames.NOTIFICATION, 0, method.encoded_name, _encode(request))
+        self.send_frame(frames.NOTIFICATION, 0, method.encoded_name, _encode(request))
 
     async def drain(self) -> None:
         """Wait until the send buffer has room or the connection is closed."""
@@ -159,8 +156,26 @@ class Connection(asyncio.BufferedProtocol):
 
     def refuse_peer(self, error: RecellError) -> None:
         """Close the connection, so that the peer's calls raise `error`."""
-        self._send_frame(frames.ERROR, _CONNECTION_ERROR_ID, b"", encode_error(error))
+        self.send_frame(frames.ERROR, _CONNECTION_ERROR_ID, b"", encode_error(error))
         self._close_with_error(error)
+
+    # For `responder`
+
+    def send_frame(self, kind: int, request_id: int, method_name: bytes, body: bytes) -> None:
+        header = frames.encode_header(kind, request_id, method_name, len(body))
+        if self.transport.is_closing():
+            return
+        self._may_be_stalled = True
+        encrypt_data = self._channel.encrypt_data
+        if len(body) < _COALESCE_BYTES:
+            self.transport.writelines(encrypt_data(header + body))
+        else:
+            self.transport.writelines(encrypt_data(header) + encrypt_data(body))
+
+    def add_active_bytes(self, size: int) -> None:
+        """Count `size` more bytes of unanswered requests, or fewer if it is negative."""
+        self._active_request_bytes += size
+        self._update_reading()
 
     # asyncio.BufferedProtocol
 
@@ -225,20 +240,9 @@ class Connection(asyncio.BufferedProtocol):
             self._on_authenticated(self)
         return data
 
-    def _send_frame(self, kind: int, request_id: int, method_name: bytes, body: bytes) -> None:
-        header = frames.encode_header(kind, request_id, method_name, len(body))
-        if self.transport.is_closing():
-            return
-        self._may_be_stalled = True
-        encrypt_data = self._channel.encrypt_data
-        if len(body) < _COALESCE_BYTES:
-            self.transport.writelines(encrypt_data(header + body))
-        else:
-            self.transport.writelines(encrypt_data(header) + encrypt_data(body))
-
     def _dispatch_frame(self, frame: frames.Frame) -> None:
         if frame.kind in (frames.REQUEST, frames.NOTIFICATION):
-            self._start_request(frame)
+            start_request(self, self._handlers, frame)
             return
         error = decode_error(frame.body) if frame.kind == frames.ERROR else None
         future = self._pending_calls.get(frame.request_id)
@@ -250,49 +254,6 @@ class Connection(asyncio.BufferedProtocol):
             future.set_exception(error)
         else:
             future.set_result(frame.body)
-
-    def _start_request(self, frame: frames.Frame) -> None:
-        request_id = frame.request_id if frame.kind == frames.REQUEST else None
-        try:
-            result = self._handlers.invoke_handler(frame.method_name, frame.body, self)
-            if not hasattr(result, "__await__"):
-                self._send_response(request_id, frame.method_name, result)
-                return
-        except Exception as error:
-            self._send_error(request_id, frame.method_name, error)
-            return
-        size = len(frame.body) + _REQUEST_OVERHEAD_BYTES
-        self._active_request_bytes += size
-        self._update_reading()
-        _handler_tasks.start_task(self._finish_request(request_id, frame.method_name, result, size))
-
-    async def _finish_request(
-        self, request_id: int | None, method_name: bytes, result: Awaitable[Any], size: int
-    ) -> None:
-        try:
-            self._send_response(request_id, method_name, await result)
-        except asyncio.CancelledError:
-            self._send_error(request_id, method_name, ConnectionLostError("the peer cancelled the request"))
-            raise
-        except Exception as error:
-            self._send_error(request_id, method_name, error)
-        finally:
-            self._active_request_bytes -= size
-            self._update_reading()
-
-    def _send_response(self, request_id: int | None, method_name: bytes, response: Any) -> None:
-        if request_id is not None:
-            self._send_frame(frames.RESPONSE, request_id, method_name, _encode(response))
-
-    def _send_error(self, request_id: int | None, method_name: bytes, error: Exception) -> None:
-        name = method_name.decode(errors="replace")
-        if not isinstance(error, RecellError):
-            _logger.error("the handler of %s failed", name, exc_info=error)
-            error = RemoteError(f"{name} failed on the peer: {type(error).__name__}: {error}")
-        if request_id is None:
-            _logger.info("notification %s from %s failed: %s", name, self.address, error)
-        else:
-            self._send_frame(frames.ERROR, request_id, b"", encode_error(error))
 
     def _update_reading(self) -> None:
         # Only servers pause: two peers that both wait for the other to read would deadlock.

@@ -39,6 +39,8 @@ def load_cases():
         for name, case in tomllib.loads(path.read_text()).items():
             missing = [module for module in case.get("requires", ()) if not is_installed(module)]
             marks = [pytest.mark.skipif(bool(missing), reason=f"{missing} not installed")]
+            if "requires" in case:
+                marks.append(pytest.mark.optional_libraries)
             if "known_defect" in case:
                 marks.append(pytest.mark.xfail(reason=case["known_defect"]))
             yield pytest.param(case, id=f"{path.stem}-{name}", marks=marks)

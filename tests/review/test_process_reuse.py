@@ -28,6 +28,11 @@ HAS_FILL_VALUE = "np.ma.array([1.0]).fill_value == -999"
         ("operator.attrgetter('ma.core')(np).default_filler['f'] = -999.0", HAS_FILL_VALUE),
         ("mpl.cm.viridis.set_bad('red')", "mpl.cm.viridis.get_bad()[0] == 1"),
         ("logging.getLogger().setLevel(10)", "logging.getLogger().level == 10"),
+        ("list(map(vars(np.ma.core)['default_' + 'filler'].update, [{'f': -999.0}]))", HAS_FILL_VALUE),
+        (
+            "np.lib._iotools.StringConverter.upgrade_mapper(abs)",
+            "len(np.lib._iotools.StringConverter._mapper) > 10",
+        ),
         ("decimal.getcontext().Emax = 10", "decimal.getcontext().Emax == 10"),
     ],
 )

@@ -33,8 +33,8 @@ from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.error_modes import capture_error_modes
 from recell.tracing.file_digests import FileDigests, FileVersion, hash_files
 from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.options.tasks import capture_options
 from recell.tracing.scope import share_staged_writes, suspend_tracing
-from recell.tracing.task_options import capture_options
 from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 

@@ -6,6 +6,10 @@ import types
 from collections.abc import Iterable
 from typing import Any
 
+from recell.fingerprint.code_analysis import analyze_code
+from recell.fingerprint.modules import is_user_module
+from recell.formats.module_names import get_package
+
 # Positional arguments, keyword arguments and result.
 CacheEntry = tuple[tuple[Any, ...], tuple[tuple[str, Any], ...], Any]
 
@@ -28,6 +32,41 @@ def list_cache_entries(wrapper: Any) -> list[CacheEntry]:
             referents[start + index * stride : start + index * stride + 2] for index in range(entry_count)
         ]
     return [(*_parse_key(key, parameters["typed"], keyword_marker), result) for key, result in items]
+
+
+def list_stateful_entries(wrapper: Any) -> list[CacheEntry]:
+    """Return the entries of `wrapper` that can come to differ from what a new call would return.
+
+    That is all of them if the function reads data besides its arguments, and else the mutable ones.
+    """
+    if not (entries := list_cache_entries(wrapper)) or _reads_outer_data(wrapper):
+        return entries
+    return list(filter(is_mutable, entries))
+
+
+def is_mutable(value: object) -> bool:
+    """An object that is hashed by its content counts as immutable."""
+    cls: Any = type(value)
+    if issubclass(cls, tuple | frozenset):
+        return any(map(is_mutable, value))  # type: ignore[call-overload]
+    is_constant = value is None or issubclass(cls, type | types.FunctionType | types.ModuleType)
+    return cls.__hash__ in (None, object.__hash__) and not is_constant
+
+
+def _reads_outer_data(wrapper: Any) -> bool:
+    """Return whether the function has a closure, or a global that it did not import from another library."""
+    function = wrapper.__wrapped__
+    for name in analyze_code(function.__code__).global_names:
+        if (value := dict.get(function.__globals__, name, wrapper)) is wrapper:
+            continue
+        if type(value) is types.ModuleType:
+            origin = value.__name__
+        else:
+            is_imported = callable(value) and getattr(value, "__name__", None) == name
+            origin = (is_imported and getattr(value, "__module__", None)) or "__main__"
+        if is_user_module(origin) or get_package(origin) == get_package(str(function.__module__)):
+            return True
+    return bool(function.__closure__)
 
 
 def set_cache_entries(wrapper: Any, entries: Iterable[CacheEntry]) -> None:

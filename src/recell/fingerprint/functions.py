@@ -5,12 +5,11 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, resolve_token
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.function_caches import list_cache_entries, set_cache_entries
+from recell.fingerprint.function_caches import list_stateful_entries, set_cache_entries
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
 from recell.fingerprint.scopes import (
@@ -120,23 +119,15 @@ def create_cell() -> types.CellType:
 
 @register_reducer("functools._lru_cache_wrapper")
 def _reduce_cached_function(wrapper: Any, encoder: Encoder) -> Reduction | Reference:
-    """A variable's cache is saved, except immutable results of a function that reads no other variable."""
+    """A variable's cache is saved, except the entries that a new call is sure to reproduce."""
     if reference := reduce_importable(wrapper, encoder):
         return reference
-    function, parameters, entries = wrapper.__wrapped__, wrapper.cache_parameters(), []
-    if (namespace := encoder.context.namespace) is not None and (entries := list_cache_entries(wrapper)):
-        values = (dict.get(namespace, name, wrapper) for name in analyze_code(function.__code__).global_names)
-        if not function.__closure__ and all(
-            item is wrapper or type(item) is types.ModuleType for item in values
-        ):
-            entries = [entry for entry in entries if not is_flat(entry[2:])]
-        if wrapper.cache_info().currsize != parameters["maxsize"]:  # A hit reorders a bounded cache.
-            by_call = {entry[:2]: entry for entry in entries}
-            entries = (
-                [by_call[call] for call in encoder.sort_items(by_call)]
-                if len(by_call) == len(entries)
-                else entries
-            )
+    function, parameters = wrapper.__wrapped__, wrapper.cache_parameters()
+    entries = [] if encoder.context.namespace is None else list_stateful_entries(wrapper)
+    by_call = {entry[:2]: entry for entry in entries}
+    # A hit reorders a bounded cache, which matters only once it is full.
+    if len(by_call) == len(entries) and wrapper.cache_info().currsize != parameters["maxsize"]:
+        entries = [by_call[call] for call in encoder.sort_items(by_call)]
     arguments = (function, parameters["maxsize"], parameters["typed"])
     if entries:  # They may hold instances of a class that is still being built.
         encoder.defer_statement(id(wrapper), make_call(set_cache_entries, wrapper, tuple(entries)))

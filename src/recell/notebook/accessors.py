@@ -10,7 +10,7 @@ from recell.fingerprint.accessors import ACCESSOR_OWNERS, find_accessors
 from recell.formats.module_names import get_package
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.library_state.nodes import Placeholder
-from recell.tracing.library_state.watch import Change
+from recell.tracing.library_state.sections import Change
 
 
 def find_accessor_modules(attributes: set[str]) -> set[str]:

@@ -17,12 +17,10 @@ from recell.notebook.cell_libraries import CellLibraries
 from recell.notebook.cell_source import CellSource
 from recell.notebook.cell_variables import CellVariables
 from recell.notebook.dependencies import resolve_reads
-from recell.notebook.library_options import TASK_OPTION_READS
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.process_settings import is_secret
 from recell.notebook.records import (
     CellRecord,
-    Dependency,
     Message,
     Read,
     ReadKind,
@@ -48,8 +46,8 @@ class CellCapture:
     variables: VariableChanges
     trace: Trace
     messages: list[Message]
+    initial_state: State
     effects: list[FileEffect] = field(default_factory=list)
-    task_options: list[Dependency] = field(default_factory=list)
 
 
 class CellExecution:
@@ -152,9 +150,7 @@ class CellExecution:
             f"set the secret {name}" for name, value in settings.items() if is_secret(name, value)
         ]
         record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
-        return CellCapture(
-            record, variables, trace, messages, task_options=resolve_reads(self._state, TASK_OPTION_READS)
-        )
+        return CellCapture(record, variables, trace, messages, self._state)
 
     def _add_untraced_inputs(
         self,

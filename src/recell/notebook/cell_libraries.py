@@ -15,7 +15,7 @@ from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.accessors import find_accessor_modules
 from recell.notebook.background_work import BACKGROUND_WORK
 from recell.notebook.called_modules import find_called_modules
-from recell.notebook.library_options import NUMPY_ERROR_STATE
+from recell.notebook.library_options import NUMPY_ERROR_OPTIONS
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import get_import_setting
@@ -71,8 +71,9 @@ class CellLibraries:
         for group in changes.groups:
             self.modules.update(*(variable.modules for variable in group.variables.values()))
         self._capture_library_state(changes)
-        self._read_warning_settings(source, messages)
-        return self._capture_process_settings(source, {*get_environment(self.modules), *self.modules})
+        libraries = {*get_environment(self.modules), *self.modules}
+        self._read_warning_settings(source, messages, "numpy" in libraries)
+        return self._capture_process_settings(source, libraries)
 
     def add_observations(self, observations: set[Observation], view: View) -> list[Observation]:
         """Return the cell's traced `observations`, with the inputs that it used through its libraries."""
@@ -135,13 +136,13 @@ class CellLibraries:
             any(group.has_errors() for group in changes.groups),
         )
 
-    def _read_warning_settings(self, source: str, messages: list[Message]) -> None:
+    def _read_warning_settings(self, source: str, messages: list[Message], uses_numpy: bool) -> None:
         """Ignoring warnings cannot affect a cell that showed none while none were ignored or raised."""
-        settings = (SetupScope.WARNINGS.value, NUMPY_ERROR_STATE)
+        settings = (SetupScope.WARNINGS.value, *[NUMPY_ERROR_OPTIONS] * uses_numpy)
         if (
             "warnings" in self.modules
             or any(message.content.get("name") == "stderr" for message in messages)
-            or any(setting in self._state.settings for setting in settings)
+            or any(name.startswith(settings) for name in self._state.settings)
             or any("warnings" in action.packages for action in self._state.setup)
             or source.lstrip().startswith("%%capture")
         ):
@@ -155,13 +156,13 @@ class CellLibraries:
             is_running := bool(runtime.background_work.descriptions)
         ) or BACKGROUND_WORK in self._state.settings:
             settings[BACKGROUND_WORK] = b"running" if is_running else b""
-        read_settings.update(runtime.library_options.list_used_settings(libraries, self._tracker.attributes))
-        cumulative_settings = {}
+        option_settings = {}
         try:
-            cumulative_settings = runtime.library_options.capture_changes()
+            option_settings = runtime.library_options.capture_changes()
         except SerializationError as error:
             self._setup.record_unrestorable_change(f"set a library option that cannot be saved ({error})")
-        read_settings.update(cumulative_settings)
+        packages = self._find_library_usage(self.modules).packages | libraries
+        read_settings |= runtime.library_options.list_used_groups(packages)
         if "matplotlib" in libraries:
             read_settings.add(SetupScope.PLOTS.value)
         if MODULE_PATH in settings or ("sys" in libraries and "path" in self._tracker.attributes):
@@ -174,7 +175,7 @@ class CellLibraries:
             read_settings.add(get_import_setting(name))
             settings[get_import_setting(name)] = runtime.modules.import_digests[name]
         self._reads.update(Read(ReadKind.SETTING, name) for name in read_settings)
-        return settings | cumulative_settings
+        return settings | option_settings
 
     def _capture_replaced_variables(self, view: View) -> list[Observation]:
         """Make the values that the cell replaced part of the state of the libraries that read them."""

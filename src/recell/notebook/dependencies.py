@@ -76,6 +76,9 @@ def _resolve_read(state: State, read: Read) -> Dependency:
             return Dependency(read, _PRESENT if state.is_array_cached(name, int(position)) else b"")
         case ReadKind.EQUAL_CLASS:
             return Dependency(read, _PRESENT if has_equal_class(state, read.name) else b"")
+        case ReadKind.SETTING if read.name.endswith(" options"):
+            values = sorted(value for name, value in state.settings.items() if name.startswith(read.name))
+            return Dependency(read, hash_parts(*values) if values else b"")
         case ReadKind.SETTING:
             value = state.settings.get(read.name)
             return Dependency(read, hash_parts(value) if value else b"")

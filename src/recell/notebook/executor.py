@@ -149,7 +149,7 @@ class Executor:
                 summary.tree,
             )
             record.volatile_reasons += summary.volatile_reasons
-            add_task_options(record, capture.task_options, observations)
+            add_task_options(record, capture.initial_state, observations)
             record.task_count = cell.tasks.get_counts().submitted
             describe_change = self._session.create_validator().describe_change
             cell.task_groups = explain_task_groups(

@@ -13,8 +13,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
-from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, set_cache_entries
-from recell.tracing.library_state.containers import list_cached_objects
+from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, list_stateful_entries, set_cache_entries
 
 PYPLOT = "matplotlib.pyplot"
 OPEN_FIGURES = f"{PYPLOT}:figures"
@@ -88,8 +87,8 @@ def _iterate_data(attributes: Mapping[str, Any], module_name: str, depth: int) -
                 for path, item in _iterate_data(_get_parts(value), module_name, depth - 1):
                     yield f"{name}.{path}", item
         elif cls is CACHED_FUNCTION_TYPE:
-            if value.__module__ == module_name and depth == MAX_DEPTH:
-                yield f"{name}.{_CACHE_KEY}", tuple(list_cached_objects(value))
+            if value.__module__ == module_name:
+                yield f"{name}.{_CACHE_KEY}", tuple(list_stateful_entries(value))
         elif not (
             name.endswith("__")
             or issubclass(cls, ModuleType)
@@ -112,6 +111,8 @@ def _get_parts(definition: Any) -> dict[str, Any]:
 
 
 def _get_child(owner: Any, key: str) -> Any:
+    if isinstance(owner, type) and key in vars(owner):  # `getattr` would unwrap a static method.
+        return vars(owner)[key]
     return owner[int(key)] if key.isdecimal() else getattr(owner, key, None)
 
 

@@ -10,13 +10,16 @@ import types
 from collections.abc import Container, Iterable, Mapping, Set
 from typing import Any
 
+from recell.fingerprint.accessors import ACCESSOR_OWNERS
 from recell.fingerprint.library_objects import Address
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import Items
-from recell.tracing.library_state.nodes import ATOM_TYPES, Node, find_singleton_name
+from recell.tracing.library_state.nodes import ATOM_TYPES, Node
+from recell.tracing.library_state.owners import find_singleton_name
 from recell.tracing.library_state.packages import is_audited
-from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch, revert_changes
+from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch, revert_changes
 
 _SAVED_BY_NAME = (type, types.ModuleType, types.FunctionType, tuple)
 
@@ -49,7 +52,9 @@ class LibraryHistory:
 
     def find_changed_packages(self, packages: Set[str]) -> set[str]:
         changes = [*self._watch.find_changes(packages), *(change for _, change in self._log)]
-        return {change.node.package for change in changes}.intersection(packages)
+        return {change.node.package for change in changes if not _is_sent_to_tasks(change.node)}.intersection(
+            packages
+        )
 
     def create_address(self, node: Node) -> Address | None:
         """Return None if the path to `node` has a key that another process cannot recognize."""
@@ -122,6 +127,16 @@ class LibraryHistory:
             if isinstance(path, str)
             else self.find_node(address).value
         )
+
+
+def _is_sent_to_tasks(node: Node) -> bool:
+    """Return whether `node` holds accessors, methods or colormaps, which task_patches.py passes to tasks."""
+    names = ACCESSOR_OWNERS.get(node.package, ())
+    is_accessor_owner = issubclass(type(node.value), type) and node.value.__name__ in names
+    return is_accessor_owner or (node.package, node.key) in (
+        ("matplotlib", "_cmaps"),
+        ("pandas", "_accessors"),
+    )
 
 
 def _is_literal(key: object) -> bool:

@@ -1,218 +1,140 @@
-"""Process-wide options of libraries, saved as their differences from the values at import.
+"""Library options as settings. Each one that differs from its value at import is the setting `group/key`.
 
-Display options are a setting of their own, and their use is observed: changing how tables print must
-not invalidate the cells that only compute.
+A cell depends on whole groups, but only on those that it used: changing how tables print must not invalidate
+the cells that only compute, or those that only set another option.
 """
 
 import contextlib
 import functools
-import re
-import sys
-from collections.abc import Callable, Container, Iterator
-from dataclasses import dataclass, replace
+from collections.abc import Iterator, Set
 from typing import Any
 
 from recell.formats.trace import Observation, ObservationKind
+from recell.notebook.dependencies import resolve_reads
 from recell.notebook.packed_values import pack_values, unpack_values
-from recell.notebook.records import CellRecord, Dependency, Read, ReadKind
-from recell.notebook.watched_storage import watch_reads
-from recell.tracing.hooks.patching import wrap_function
-from recell.tracing.hooks.plot_options import BACKEND_PARAMETERS, PlotOptionMonitor
+from recell.notebook.records import CellRecord, Read, ReadKind
+from recell.notebook.state import State
+from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.import_hooks import call_after_import
-
-Options = dict[str, Any]
+from recell.tracing.options import monitor
+from recell.tracing.options.stores import OPTION_STORES, Options, copy_containers, is_equal, subtract_options
+from recell.tracing.scope import suspend_tracing
 
 # Ignoring an error only hides a warning, so most cells depend on the other modes alone.
-NUMPY_ERROR_STATE = "numpy error state"
-_NUMPY_ERROR_HANDLING = "numpy error handling"
-
-_PLOT_OPTIONS = "matplotlib rcParams"
-_UNOBSERVED_ATTRIBUTES = frozenset({"get_options", "OPTIONS"})
-_DECIMAL_ATTRIBUTES = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+NUMPY_ERROR_OPTIONS = "numpy error options"
+_NUMPY_HANDLING_OPTIONS = "numpy error handling options"
 
 
-@dataclass(frozen=True)
-class _OptionSet:
-    """The options of `module_name` whose keys match `key_pattern`.
-
-    `storage_path` leads from `sys.modules` to an object through which the library reads all of them.
-    """
-
-    module_name: str
-    get_all_options: Callable[[Any], Options]
-    set_option: Callable[[Any, str, Any], object]
-    key_pattern: str = ""
-    storage_path: tuple[str, ...] = ()
-
-    def get_options(self) -> Options:
-        options, is_selected = (
-            self.get_all_options(sys.modules[self.module_name]),
-            re.compile(self.key_pattern).match,
-        )
-        return {key: value for key, value in options.items() if is_selected(key)}
-
-    def set_options(self, options: Options) -> None:
-        for key, value in _subtract_options(options, self.get_options()).items():
-            self.set_option(sys.modules[self.module_name], key, value)
-
-
-def _get_numpy_options(numpy: Any) -> Options:
-    return {**numpy.get_printoptions(), **{f"error.{key}": value for key, value in numpy.geterr().items()}}
-
-
-def _set_numpy_option(numpy: Any, key: str, value: Any) -> None:
-    setter = numpy.seterr if key.startswith("error.") else numpy.set_printoptions
-    # set_printoptions resets the formatter unless it is passed again.
-    kept = {} if setter is numpy.seterr else {"formatter": numpy.get_printoptions()["formatter"]}
-    setter(**kept | {key.removeprefix("error."): value})
-
-
-def _get_pandas_options(pandas: Any) -> Options:
-    config = sys.modules["pandas._config.config"]
-    return {key: config._get_root(key)[0][key.rpartition(".")[2]] for key in config._registered_options}
-
-
-def _get_matplotlib_options(matplotlib: Any) -> Options:
-    return {
-        key: list(value) if type(value) is list else value
-        for key, value in dict.items(matplotlib.rcParams)
-        if key not in BACKEND_PARAMETERS
-    }
-
-
-def _get_decimal_options(decimal: Any) -> Options:
-    context = decimal.getcontext()
-    return {"traps": dict(context.traps), **{name: getattr(context, name) for name in _DECIMAL_ATTRIBUTES}}
-
-
-_NUMPY = _OptionSet("numpy", _get_numpy_options, _set_numpy_option, "legacy")
-_PANDAS = _OptionSet(
-    "pandas", _get_pandas_options, lambda module, key, value: module.set_option(key, value), "(?!display)"
-)
-_XARRAY = _OptionSet(
-    "xarray",
-    lambda module: module.get_options(),
-    lambda module, key, value: module.set_options(**{key: value}),
-    "(?!display)",
-)
-_OPTION_SETS = {
-    "decimal context": _OptionSet(
-        "decimal", _get_decimal_options, lambda module, key, value: setattr(module.getcontext(), key, value)
-    ),
-    _PLOT_OPTIONS: _OptionSet(
-        "matplotlib", _get_matplotlib_options, lambda module, key, value: module.rcParams.update({key: value})
-    ),
-    "numpy options": _NUMPY,
-    NUMPY_ERROR_STATE: replace(_NUMPY, key_pattern="error"),
-    "numpy print options": replace(
-        _NUMPY, key_pattern="(?!error|legacy)", storage_path=("numpy._core.arrayprint", "format_options")
-    ),
-    "pandas options": _PANDAS,
-    "pandas display options": replace(
-        _PANDAS, key_pattern="display", storage_path=("pandas._config.config", "_global_config", "display")
-    ),
-    "xarray options": _XARRAY,
-    "xarray display options": replace(
-        _XARRAY, key_pattern="display", storage_path=("xarray.core.formatting", "OPTIONS")
-    ),
-}
-# Each name starts with its package. The other options that tasks adopt are set by setup statements.
-TASK_OPTION_READS = [
-    Read(ReadKind.SETTING, name) for name in (_PLOT_OPTIONS, "pandas options", "xarray options")
-]
-
-
-def add_task_options(
-    record: CellRecord, candidates: list[Dependency], observations: set[Observation]
-) -> None:
-    """Replace the `observations` of options, which a cell's tasks made, by dependencies of its `record`."""
+def add_task_options(record: CellRecord, state: State, observations: set[Observation]) -> None:
+    """Replace the `observations` of options, which a cell's tasks made, by dependencies on `state`."""
     observations -= (options := {item for item in observations if item.kind is ObservationKind.OPTIONS})
-    packages = {item.subject for item in options}
-    used = (item for item in candidates if item.read.name.split()[0] in packages)
-    record.dependencies = sorted({*record.dependencies, *used}, key=lambda item: item.read)
+    dependencies = resolve_reads(state, (Read(ReadKind.SETTING, item.subject) for item in options))
+    record.dependencies = sorted({*record.dependencies, *dependencies}, key=lambda item: item.read)
 
 
 class LibraryOptions:
-    """Detects and restores changes to library options. Each set of options is one setting."""
+    """Detects and restores changes to library options. There is one per process."""
 
     def __init__(self, namespace: dict[str, Any]) -> None:
         self._namespace = namespace
         self._defaults: dict[str, Options] = {}
+        # By package, a copy of its storage, and its settings at that time.
         self._snapshots: dict[str, Options] = {}
-        self._applied: dict[str, bytes] = {}
-        # Has only the settings whose use is observed.
-        self._is_used = {NUMPY_ERROR_STATE: False}
-        self._plot_options = PlotOptionMonitor()
+        self._applied: dict[str, dict[str, bytes]] = {}
+        monitor.install_option_hooks()
         for function_name in ("geterr", "seterr"):
-            wrap_function("numpy", function_name, self._use_error_state)
-        for name, option_set in _OPTION_SETS.items():
-            call_after_import(option_set.module_name, functools.partial(self._handle_import, name))
+            wrap_function("numpy", function_name, _read_error_modes)
+        for package in OPTION_STORES:
+            call_after_import(package, functools.partial(self._handle_import, package))
 
     def apply_settings(self, settings: dict[str, bytes]) -> None:
-        self._set_options(settings)
-        self._is_used = dict.fromkeys(self._is_used, False)
-        self._plot_options.reset_usage()
-
-    def _set_options(self, settings: dict[str, bytes]) -> None:
-        for name, option_set in _OPTION_SETS.items():
-            packed = settings.get(name, b"")
-            if packed != self._applied.get(name, b""):
-                __import__(option_set.module_name)
-                option_set.set_options(self._defaults[name] | unpack_values(packed, self._namespace))
-                self._applied[name], self._snapshots[name] = packed, option_set.get_options()
+        expected: dict[str, dict[str, bytes]] = {package: {} for package in self._applied}
+        for name, value in settings.items():
+            if " options/" in name:
+                expected.setdefault(name.partition(" ")[0], {})[name] = value
+        for package, items in expected.items():
+            if items != (applied := self._applied.get(package, {})):
+                __import__(package)
+                keys = (name.partition("/")[2] for name in applied)
+                options = {key: self._defaults[package].get(key) for key in keys}
+                for value in items.values():
+                    options |= unpack_values(value, self._namespace)
+                (store := OPTION_STORES[package]).set_options(options)
+                self._applied[package], self._snapshots[package] = (
+                    items,
+                    copy_containers(store.find_storage()),
+                )
+        monitor.read_options.clear()
+        monitor.assigned_options.clear()
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
         """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""
-        applied, snapshots, is_used = dict(self._applied), dict(self._snapshots), dict(self._is_used)
-        present = {name: _OPTION_SETS[name].get_options() for name in self._defaults}
-        try:
-            self._set_options(settings)
-            self._is_used = dict.fromkeys(self._is_used, False)
-            yield
-        finally:
-            for name, options in (self._defaults | present).items():
-                _OPTION_SETS[name].set_options(options)
-            self._applied, self._snapshots = applied, self._defaults | snapshots
-            self._is_used |= is_used
+        applied, snapshots = dict(self._applied), dict(self._snapshots)
+        present = {package: _list_options(package) for package in snapshots}
+        with monitor.ignore_accesses():
+            try:
+                self.apply_settings(settings)
+                yield
+            finally:
+                for package, options in (self._defaults | present).items():
+                    OPTION_STORES[package].set_options(
+                        self._get_defaults(package, _list_options(package)) | options
+                    )
+                    snapshots.setdefault(package, copy_containers(OPTION_STORES[package].find_storage()))
+                self._applied, self._snapshots = applied, snapshots
 
-    def list_used_settings(self, libraries: Container[str], attributes: set[str]) -> list[str]:
-        """Return the settings that a cell, which names `libraries` and `attributes`, may have used."""
-        is_used = self._is_used
-        if not _UNOBSERVED_ATTRIBUTES.isdisjoint(attributes):
-            is_used = {name: True for name in is_used if is_used[name]}
-        is_used = is_used | {_PLOT_OPTIONS: self._plot_options.is_used(libraries)}
-        return [_NUMPY_ERROR_HANDLING] * ("numpy" in libraries) + [
-            name for name, item in _OPTION_SETS.items() if is_used.get(name, item.module_name in libraries)
-        ]
+    def list_used_groups(self, packages: Set[str]) -> set[str]:
+        """Return the groups on which the running cell, which could reach `packages`, depends."""
+        groups = monitor.list_groups(monitor.list_used_options(packages), packages)
+        return groups | {_NUMPY_HANDLING_OPTIONS} if "numpy" in packages else groups
 
     def capture_changes(self) -> dict[str, bytes]:
-        """Return the settings that changed since they were applied or captured. Raises SerializationError."""
-        changes = {}
-        for name, defaults in list(self._defaults.items()):
-            options = _OPTION_SETS[name].get_options()
-            if _subtract_options(options, self._snapshots[name]):
-                self._snapshots[name] = options
-                difference = _subtract_options(options, defaults)
-                changes[name] = self._applied[name] = pack_values(difference, self._namespace)
-                if name == NUMPY_ERROR_STATE:
-                    modes = (f"{key}={mode}" for key, mode in difference.items() if mode != "ignore")
-                    changes[_NUMPY_ERROR_HANDLING] = " ".join(modes).encode()
+        """Return the settings that the running cell assigned. Raises SerializationError.
+
+        Call it before `list_used_groups`. An assignment that was not observed counts as a use of the group,
+        because another one may have left no trace by assigning the present value.
+        """
+        changes: dict[str, bytes] = {}
+        for package, snapshot in list(self._snapshots.items()):
+            store = OPTION_STORES[package]
+            assigned_keys = {key for owner, key in list(monitor.assigned_options) if owner == package}
+            if is_equal(storage := store.find_storage(), snapshot) and not assigned_keys:
+                continue
+            self._snapshots[package] = copy_containers(storage)
+            previous, options = store.list_options(snapshot), store.list_options(storage)
+            defaults = self._get_defaults(package, options := dict.fromkeys(previous) | options)
+            changed_keys = subtract_options(options, defaults | previous).keys()
+            monitor.read_options.update((package, key) for key in changed_keys - assigned_keys)
+            settings = {}
+            for key in changed_keys | (assigned_keys & options.keys()):
+                packed = pack_values(subtract_options({key: options[key]}, defaults), self._namespace)
+                settings[f"{store.get_group(key)}/{key}"] = packed
+                if store.get_group(key) == NUMPY_ERROR_OPTIONS:
+                    settings[f"{_NUMPY_HANDLING_OPTIONS}/{key}"] = b"" if options[key] == "ignore" else packed
+            applied = self._applied.get(package, {}) | settings
+            self._applied[package] = {name: value for name, value in applied.items() if value}
+            changes |= settings
         return changes
 
-    def _handle_import(self, name: str, module: Any) -> None:
-        self._defaults[name] = self._snapshots[name] = _OPTION_SETS[name].get_options()
-        if watch_reads(_OPTION_SETS[name].storage_path, lambda: self._is_used.update({name: True})):
-            self._is_used[name] = False
+    def _get_defaults(self, package: str, keys: Options) -> Options:
+        """Return the defaults for `keys`, of which a later import or a cell may have added some."""
+        defaults = self._defaults[package]
+        if new_keys := keys.keys() - defaults.keys():
+            with suspend_tracing():
+                library_defaults = OPTION_STORES[package].list_defaults()
+            defaults |= {key: library_defaults.get(key) for key in new_keys}
+        return {key: defaults[key] for key in keys}
 
-    def _use_error_state(self, original: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
-        self._is_used[NUMPY_ERROR_STATE] = True
-        return original(*arguments, **keywords)
+    def _handle_import(self, package: str, module: object) -> None:
+        self._snapshots[package] = copy_containers(OPTION_STORES[package].find_storage())
+        self._defaults[package] = _list_options(package)
 
 
-def _subtract_options(options: Options, base: Options) -> Options:
-    return {
-        key: value
-        for key, value in options.items()
-        if key not in base or not (value is base[key] or (value == base[key]) is True)
-    }
+def _list_options(package: str) -> Options:
+    return (store := OPTION_STORES[package]).list_options(store.find_storage())
+
+
+def _read_error_modes(original: Function, *arguments: Any, **keywords: Any) -> Any:
+    monitor.read_options.add(("numpy", "error.divide"))
+    return original(*arguments, **keywords)

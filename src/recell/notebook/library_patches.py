@@ -10,7 +10,7 @@ from recell.formats.errors import SerializationError
 from recell.notebook.library_history import LibraryHistory
 from recell.notebook.packed_values import unpack_values
 from recell.tracing.library_state.nodes import Difference
-from recell.tracing.library_state.watch import Change
+from recell.tracing.library_state.sections import Change
 
 
 class Patch(NamedTuple):

@@ -1,14 +1,12 @@
 """Choosing the libraries that the kernel watches, and separating the changes that imports make."""
 
 import contextlib
-import importlib._bootstrap
 import itertools
 import sys
-import threading
 from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from types import FrameType
-from typing import Any, Protocol
+from typing import Protocol
 
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
@@ -16,6 +14,7 @@ from recell.formats.module_names import get_package
 from recell.notebook.accessors import list_registered_accessors
 from recell.notebook.library_history import LibraryHistory
 from recell.notebook.local_modules import list_imported_modules
+from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.packages import (
@@ -24,7 +23,13 @@ from recell.tracing.library_state.packages import (
     SELF_CONTAINED_PACKAGES,
     is_audited,
 )
-from recell.tracing.library_state.watch import IMPORT_EPOCH, Change, LibraryWatch
+from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.setter_calls import (
+    install_setter_hooks,
+    read_standard_library_settings,
+    record_generator_use,
+)
+from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch
 from recell.tracing.scope import suspend_tracing
 
 # These reach any package by its name.
@@ -80,7 +85,9 @@ class LibraryTracker:
         self._local_imports: list[str] = []
         self._watches_nested_imports = False
         set_object_directory(self.history)
-        self._install_import_hook()
+        observe_imports(self._observe_import)
+        install_setter_hooks()
+        self.watch.add_probe("IPython", read_standard_library_settings)
 
     def watch_modules(self, module_names: Iterable[str]) -> None:
         """Watch the packages of `module_names`, which notebook code is about to use, and those they use."""
@@ -128,6 +135,7 @@ class LibraryTracker:
         listener, packages = self._listener, self._used_packages
         self._listener, self._used_packages, self._module_count = None, set(), len(sys.modules)
         if commits_changes and packages and listener is not None:
+            record_generator_use(packages)
             is_confined = packages <= SELF_CONTAINED_PACKAGES and packages.isdisjoint(_REFLECTIVE_PACKAGES)
             with suspend_tracing():
                 listener.commit_changes({*packages, "IPython"} if is_confined else None)
@@ -226,7 +234,7 @@ class LibraryTracker:
 
     @contextlib.contextmanager
     def _observe_library_import(self, name: str, is_package: bool) -> Iterator[None]:
-        """Unless it `is_package`, a module that a library imports during a call is part of the call."""
+        """Unless it `is_package`, a module that an unaudited library imports during a call is part of it."""
         package, importer = get_package(name), _find_importer()
         if importer == _WATCH_PACKAGE or package == "recell":
             self._watches_nested_imports = False
@@ -239,6 +247,7 @@ class LibraryTracker:
             is_direct or name == package or not is_audited(package)
         )
         is_separate = can_patch or is_package or (is_direct and importer != "recell")
+        is_separate |= is_audited(package) and package == importer and self.watch.has_package(package)
         pending_nodes = self._prepare_library_import(importer) if is_separate else set()
         if can_patch and is_watched:
             self._watch_audited_packages()
@@ -270,21 +279,6 @@ class LibraryTracker:
                 with suspend_tracing():
                     self.watch.add_packages([] if any(map(is_audited, self._library_imports)) else [package])
             self._library_imports.pop()
-
-    def _install_import_hook(self) -> None:
-        bootstrap: Any = importlib._bootstrap
-        load_module, thread_id = bootstrap._load_unlocked, threading.get_ident()
-
-        def load_observed_module(spec: ModuleSpec) -> Any:
-            if threading.get_ident() != thread_id:
-                return load_module(spec)
-            with self._observe_import(spec):
-                return load_module(spec)
-
-        # `warnings` skips frames of such a file, so a module's warnings still point at its importer.
-        code = load_observed_module.__code__
-        load_observed_module.__code__ = code.replace(co_filename="<frozen importlib._bootstrap>")
-        bootstrap._load_unlocked = load_observed_module
 
 
 def _find_importer() -> str:

@@ -50,7 +50,8 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
             planned = PlannedCell(index, "uncertain" if reason else "restore", reason)
         paths = {item.path for item in load_record(engine.session.store, cell.entry.effects, Effects).files}
         engine.index.pending_paths |= paths
-        for name in {*written_names, *cell.record.list_written_names(), *cell.record.settings, *paths}:
+        settings = (name.partition("/")[0] for name in cell.record.settings)
+        for name in {*written_names, *cell.record.list_written_names(), *settings, *paths}:
             if planned.status == "restore":
                 writers.pop(name, None)
             else:

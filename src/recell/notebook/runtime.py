@@ -32,7 +32,6 @@ from recell.notebook.packed_values import unpack_values
 from recell.notebook.process_settings import ProcessSettings
 from recell.notebook.random_state import create_random_states
 from recell.notebook.records import SetupAction, get_owner_module
-from recell.notebook.setter_calls import SetterCalls
 from recell.notebook.setup_player import SetupPlayer
 from recell.notebook.shell import TrackedShell
 from recell.notebook.shell_settings import read_shell_settings
@@ -86,7 +85,6 @@ class Runtime:
         self.background_work = BackgroundWork()
         self.libraries = LibraryTracker()
         self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))
-        self.libraries.watch.add_probe("IPython", SetterCalls().read_items)
         self.library_caches = LibraryCaches(self.libraries.watch)
         self._player = SetupPlayer(
             self.libraries,

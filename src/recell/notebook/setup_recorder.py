@@ -29,7 +29,8 @@ from recell.tracing.library_state.packages import (
     SELF_CONTAINED_PACKAGES,
     is_audited,
 )
-from recell.tracing.library_state.watch import IMPORT_EPOCH, Change
+from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.watch import IMPORT_EPOCH
 
 # A patch is part of its cell's record, which every run loads. A larger change is restored by a replay.
 MAX_PATCH_SIZE = 2**20

@@ -17,7 +17,8 @@ from typing import Any
 from recell.fingerprint.modules import is_local_module
 from recell.formats.module_names import get_package
 from recell.notebook.bytecode import iterate_attribute_paths
-from recell.tracing.library_state.nodes import find_singleton_name
+from recell.tracing.library_state.owners import find_singleton_name
+from recell.tracing.options.stores import OPTION_STORES
 
 
 class SetupScope(enum.Enum):
@@ -53,11 +54,12 @@ _SETUP_MAGICS = {
 PLOT_PACKAGES = {"cartopy", "matplotlib", "matplotlib_inline", "seaborn"}
 # Functions whose whole effect is saved as a setting, by package.
 _CAPTURED_FUNCTIONS = {
+    **dict.fromkeys(OPTION_STORES, frozenset({"set_options"})),
     "decimal": {"setcontext"},
     "matplotlib": {"set_cmap"},
     "numpy": {"set_printoptions", "set_state"},
     "pandas": {"set_option"},
-    "xarray": {"set_options"},
+    "sklearn": {"set_config"},
 }
 _DEFINITIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef)
 

@@ -5,12 +5,11 @@ from collections.abc import Set
 from recell.client.dask.local_semantics import has_client
 from recell.fingerprint.library_objects import find_changed_packages
 from recell.formats.errors import SerializationError
-from recell.tracing.task_options import OPTION_PACKAGES
 
 
 def check_library_state(packages: Set[str]) -> None:
     """Raise SerializationError if a function that uses `packages` would miss such a change on a worker."""
-    if not has_client() and (changed := find_changed_packages(packages - OPTION_PACKAGES)):
+    if not has_client() and (changed := find_changed_packages(packages)):
         raise SerializationError(
             f"the notebook changed the state of {', '.join(sorted(changed))}, which workers do not have "
             "(open a Client() if the function does not need it)"

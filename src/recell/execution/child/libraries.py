@@ -20,7 +20,8 @@ from recell.tracing.library_graph import (
     take_imports,
 )
 from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, list_changed_names, pack_observations
-from recell.tracing.task_options import TaskOptions
+from recell.tracing.options.monitor import read_options
+from recell.tracing.options.tasks import TaskOptions, list_option_subjects
 from recell.tracing.view import IMPLICIT_VARIABLES
 
 _SERIALIZER_PREFIX = "recell.fingerprint."
@@ -42,11 +43,12 @@ class GroupLibraries:
         self._group = group
         self.direct_modules = set(group.preload_modules)
         self.modules = self._group_modules = frozenset(group.preload_modules)
-        self._observations: dict[tuple[Usage, frozenset[Subject]], list[Observation]] = {}
+        self._observations: dict[tuple[Usage, int, frozenset[tuple[str, str]]], list[Observation]] = {}
         take_imports()
 
     def begin_task(self) -> None:
         self.modules = self._group_modules
+        read_options.clear()
         if pending_imports:
             self.collect_imports(is_loading=True)
 
@@ -75,8 +77,10 @@ class GroupLibraries:
         if not self.modules:
             return []
         usage = find_usage(self.modules)
-        if (key := (usage, _get_task_options().take_subjects(usage.packages))) not in self._observations:
-            self._observations[key] = self._observe_subjects(usage.subjects | key[1])
+        key = (usage, len(self.direct_modules), frozenset(read_options))
+        if key not in self._observations:
+            options = list_option_subjects(usage.packages | self.direct_modules)
+            self._observations[key] = self._observe_subjects(usage.subjects | options)
         return self._observations[key]
 
     def _observe_subjects(self, subjects: frozenset[Subject]) -> list[Observation]:
@@ -91,6 +95,7 @@ class GroupLibraries:
 def cache_library_states() -> None:
     """Read the metadata and state of the loaded libraries, so that forked processes need not."""
     take_imports()
+    _get_task_options()
     watch_loaded_libraries()
     LibraryInputs(_library_view).observe_subjects(find_usage(list_libraries()).subjects)
 

@@ -1,140 +1,128 @@
-"""Detects the state that a task leaves in installed libraries.
+"""Detects the state that a task leaves in installed libraries."""
 
-Unaudited packages are compared whole. That takes milliseconds for the audited ones, such as xarray, so only
-those parts are compared that the task's code can name (journal/task-processes.md).
-"""
-
+import contextlib
+import functools
+import itertools
 import re
 import sys
-import types
-from collections.abc import Iterable, Set
-from typing import Any
+from collections.abc import Iterator, Set
+from importlib.machinery import ModuleSpec
+from types import ModuleType
 
-from recell.execution.child.dict_snapshot import DictSnapshot
 from recell.fingerprint.code import decoded_code
-from recell.fingerprint.code_analysis import analyze_code, iterate_code
-from recell.fingerprint.modules import ModuleSnapshot, is_user_module
+from recell.fingerprint.code_analysis import iterate_code
+from recell.fingerprint.function_caches import is_mutable
+from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
+from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
-from recell.tracing.library_state.containers import get_attribute_dict
-from recell.tracing.library_state.packages import IGNORED_DATA, is_audited
-from recell.tracing.library_state.watch import LibraryWatch
+from recell.tracing.library_state.containers import FUNCTION_CACHE
+from recell.tracing.library_state.packages import (
+    AUDITED_PACKAGES,
+    ENGINE_PACKAGES,
+    SELF_CONTAINED_PACKAGES,
+    is_audited,
+)
+from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.setter_calls import call_counts, install_setter_hooks
+from recell.tracing.library_state.watch import INITIAL_EPOCH, LibraryWatch
+from recell.tracing.scope import suspend_tracing
 
-# The functions with which audited packages are configured.
+# Such a function may change what the watch cannot read: a native setting or an attribute of the process.
 _SETTER_NAME = re.compile(
-    r"(re|un)?set(?!diff|xor|attr$|item$|$)|(de|un)?register|add_?[A-Za-z]|(un)?install|enable|disable|use$"
-    r"|use_|init$|\w+Config$|\w+_limit$|\w*textdomain$|putenv|tzset"
+    r"(re|un)?set(?!diff|xor|attr$|item$|_options?$|$)|(de|un)?register|(un)?install|enable|disable|use$|use_"
+    r"|\w+Config$|\w+_limits?$|putenv|nice$|signal$"
 )
-_REFLECTION_NAMES = frozenset(
-    {"eval", "exec", "vars", "modules", "__dict__", "__globals__", "__subclasses__"}
-    | {"__import__", "import_module", "resolve_name", "getmodule", "attrgetter", "methodcaller", "patch"}
-)
-# The methods that change an object of an audited package, which one of its functions may have returned.
-_MUTATING_METHODS = {
-    "h5py": {"get_config"},
-    "logging": {"setLevel", "addHandler", "removeHandler", "addFilter"},
-    "matplotlib": {"set_bad", "set_over", "set_under", "set_extremes", "addfont", "get_named_colors_mapping"},
-    "pint": {"define", "load_definitions", "add_context", "enable_contexts", "setup_matplotlib", "formatter"},
-}
-# With these, an attribute assignment can reach a class that the code does not name.
-_LOOKUP_NAMES = frozenset({"type", "getattr", "__class__", "__bases__", "__mro__", "__func__"})
-_IMMUTABLE_TYPE_FLAG = 1 << 8
+# With these, code can reach any package.
+_REFLECTION_NAMES = frozenset({"eval", "exec", "modules", "__globals__", "__subclasses__", "patch"})
 
 library_watch = LibraryWatch()
+_is_importing = False
 
 
 def watch_loaded_libraries() -> None:
-    """Record the state of the unaudited libraries. Processes forked from this one inherit the record."""
-    packages = {name for name in list(sys.modules) if "." not in name and not is_audited(name)}
-    library_watch.add_packages(name for name in packages if not is_user_module(name))
+    """Record the state of the third-party libraries. Processes forked from this one inherit the record."""
+    install_setter_hooks()
+    _watch_new_modules()
+    library_watch.commit_changes(library_watch.find_changes(), INITIAL_EPOCH)
+
+
+def _watch_new_modules() -> None:
+    packages = library_watch.list_unwatched_packages() - sys.stdlib_module_names - ENGINE_PACKAGES
+    library_watch.add_packages(itertools.filterfalse(is_user_module, packages))
 
 
 class LibraryChanges:
-    """The present state of what the loaded user code can reach from `module_names`."""
+    """The present state of the packages that the loaded user code can reach from `module_names`."""
 
     def __init__(self, module_names: Set[str]) -> None:
+        _install_import_hook()
+        names = {
+            name
+            for code in decoded_code.values()
+            for nested in iterate_code(code)
+            for name in nested.co_names
+        }
+        modules = {
+            sys.modules[name]
+            for name in sys.modules.keys() & {*module_names, *map(get_package, module_names)}
+        }
+        self._calls_setter = False
+        for module in (pending := list(modules)):
+            attributes = {name: vars(module)[name] for name in names & vars(module).keys()}
+            self._calls_setter |= module.__name__ != "recell" and any(map(_SETTER_NAME.match, attributes))
+            pending += (new := {item for item in attributes.values() if type(item) is ModuleType} - modules)
+            modules |= new
+        self._packages = {get_package(module.__name__) for module in modules}
+        if names & _REFLECTION_NAMES:
+            self._packages.update(map(get_package, list(sys.modules)))
+        self._call_count = call_counts.total()
         watch_loaded_libraries()
-        self._names: set[str] = set()
-        self._namespaces: dict[int, Any] = {}
-        self._whole_packages: set[str] = set()
-        self._containers: list[Any] = []
-        self._calls_setter = assigns_attributes = False
-        for code in decoded_code.values():
-            assigns_attributes |= analyze_code(code).writes_outer_state
-            for nested in iterate_code(code):
-                self._names.update(nested.co_names)
-                if "getattr" in nested.co_names or _REFLECTION_NAMES.intersection(nested.co_names):
-                    texts = [item for item in nested.co_consts if type(item) is str]
-                    self._names.update(*(text.split(".") for text in texts))
-                    module_names = {*module_names, *(sys.modules.keys() & map(get_package, texts))}
-        # A global may hold a library's class or function under another name.
-        scopes = (vars(module) for module in list(sys.modules.values()) if type(module) is ModuleSnapshot)
-        for value in (value for scope in scopes for value in scope.values() if _is_definition(value)):
-            self._names.update(getattr(value, "__qualname__", "").split("."))
-        for name in {*module_names, *map(get_package, module_names)}.intersection(sys.modules):
-            self._add_namespace(sys.modules[name], name)
-            for value in list(get_attribute_dict(sys.modules[name]).values()) if assigns_attributes else ():
-                if issubclass(type(value), type) and value.__module__ == name:  # It may be an argument.
-                    self._namespaces[id(value)] = get_attribute_dict(value)
-        # A function of an unaudited library may configure any library that it uses.
-        self._whole_packages |= find_usage(
-            frozenset(name for name in module_names if not is_audited(get_package(name)))
-        ).packages
-        if self._names & _REFLECTION_NAMES or (assigns_attributes and self._names & _LOOKUP_NAMES):
-            self._whole_packages.update(find_usage(frozenset(module_names)).packages)
-            self._whole_packages.update(map(get_package, module_names))
-        library_watch.add_packages(self._whole_packages)
-        self._calls_setter |= any(
-            self._names & names for package, names in _MUTATING_METHODS.items() if package in sys.modules
-        )
-        self._container_copies = [container.copy() for container in self._containers]
-        self._snapshot = DictSnapshot(self._namespaces.values())
-        self._module_names = set(sys.modules)
-        self._module_count = len(sys.modules)
+        for package in itertools.filterfalse(is_audited, find_usage(frozenset(module_names)).packages):
+            self._packages |= library_watch.find_referenced_packages(package) & sys.stdlib_module_names
+        library_watch.add_packages(self._packages & sys.stdlib_module_names)
 
-    def has_changed(self, packages: Iterable[str]) -> bool:
-        """Return whether a task that used `packages`, also indirectly, may have left state in them."""
-        compared = self._whole_packages.union(name for name in packages if not is_audited(name))
-        if compared and len(sys.modules) != self._module_count:
-            self._module_count = len(sys.modules)
-            # The initial state of a module that the task imported is unknown.
-            if not compared.isdisjoint(map(get_package, sys.modules.keys() - self._module_names)):
-                return True
-        if self._calls_setter or self._containers != self._container_copies or self._snapshot.has_changed():
-            return True
-        return bool(
-            compared and (any(map(library_watch.is_opaque, compared)) or library_watch.find_changes(compared))
+    def has_changed(self, packages: frozenset[str]) -> bool:
+        """Return whether a task that used `packages`, also indirectly, may have left state in a library."""
+        return (
+            self._calls_setter
+            or self._call_count != call_counts.total()
+            or any(map(library_watch.is_opaque, packages - AUDITED_PACKAGES))
+            or any(map(_can_affect_tasks, library_watch.find_changes(self._packages | packages)))
         )
 
-    def _add_namespace(self, owner: object, module_name: str) -> None:
-        attributes = get_attribute_dict(owner)
-        if id(attributes) in self._namespaces or get_package(module_name) == "recell":
-            return
-        self._namespaces[id(attributes)] = attributes
-        for name in self._names.intersection(attributes):
-            value, cls = attributes[name], type(attributes[name])
-            if f"{module_name}:{name}" in IGNORED_DATA or name == "environ":
-                continue
-            if issubclass(cls, types.ModuleType):
-                self._add_namespace(value, value.__name__)
-            elif type(owner) is types.ModuleType and _SETTER_NAME.match(name):
-                # The setting may be in native code. ProcessState compares xarray's options.
-                self._calls_setter |= name != "set_options"
-            elif name.endswith("register") if _is_definition(value) else _is_mutable(cls):
-                self._whole_packages.add(get_package(module_name))
-                if cls in (dict, list, set):  # LibraryWatch takes private and inner containers for caches.
-                    self._containers.append(value)
-            elif cls is types.FunctionType:
-                self._add_namespace(value, module_name)
-            elif issubclass(cls, type):
-                for base in value.__mro__:
-                    if not base.__flags__ & _IMMUTABLE_TYPE_FLAG:
-                        self._add_namespace(base, module_name)
+
+def _can_affect_tasks(change: Change) -> bool:
+    """An immutable result in a `functools` cache stays valid until another change, which ends the process."""
+    return change.node.accessor is not FUNCTION_CACHE or is_mutable(
+        tuple(change.difference.assigned_items.values())
+    )
 
 
-def _is_mutable(cls: type) -> bool:
-    return cls.__hash__ is None or not cls.__flags__ & _IMMUTABLE_TYPE_FLAG
+@functools.cache
+def _install_import_hook() -> None:
+    observe_imports(_observe_import)
 
 
-def _is_definition(value: object) -> bool:
-    return issubclass(type(value), type | types.BuiltinFunctionType) or hasattr(type(value), "__get__")
+@contextlib.contextmanager
+def _observe_import(spec: ModuleSpec) -> Iterator[None]:
+    """Watch the modules that a task imports before it can change them.
+
+    What a self-contained package registers meanwhile is no change, because a worker may have preloaded it.
+    """
+    global _is_importing
+    if _is_importing:
+        yield
+        return
+    _is_importing = True
+    try:
+        with suspend_tracing():
+            changed_nodes = {change.node for change in library_watch.find_changes()}
+        yield
+    finally:
+        with suspend_tracing():
+            if get_package(spec.name) in SELF_CONTAINED_PACKAGES:
+                changes = [item for item in library_watch.find_changes() if item.node not in changed_nodes]
+                library_watch.commit_changes(changes, INITIAL_EPOCH)
+            _watch_new_modules()
+        _is_importing = False

@@ -7,17 +7,18 @@ from collections.abc import Iterator
 from types import ModuleType
 
 from recell.execution.child.library_changes import library_watch, watch_loaded_libraries
-from recell.execution.child.process_state import read_library_options
 from recell.formats.module_names import get_package
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import NAMESPACE
 from recell.tracing.library_state.packages import AUDITED_PACKAGES, SELF_CONTAINED_PACKAGES
-from recell.tracing.library_state.watch import INITIAL_EPOCH, Change
+from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.watch import INITIAL_EPOCH
+from recell.tracing.options.stores import OPTION_STORES, Options, subtract_options
 
 _patching_packages: set[str] = set()
 # While an import is watched, this holds the options that each library had before it.
-_initial_options: list[dict[str, object]] = []
+_initial_options: list[dict[str, Options]] = []
 
 
 @contextlib.contextmanager
@@ -28,15 +29,14 @@ def watch_import(package: str) -> Iterator[None]:
         return
     _watch_audited_packages()
     watch_loaded_libraries()
-    library_watch.commit_changes(library_watch.find_changes(), INITIAL_EPOCH)
-    _initial_options.append(read_library_options())
+    _initial_options.append(_read_options())
     try:
         yield
     finally:
-        initial, present = _initial_options.pop(), read_library_options()
+        initial, present = _initial_options.pop(), _read_options()
         changes = library_watch.find_changes()
         library_watch.commit_changes(changes, INITIAL_EPOCH)
-        has_set_options = any(repr(present[name]) != repr(initial[name]) for name in initial)
+        has_set_options = any(subtract_options(initial[name], present[name]) for name in initial)
         if has_set_options or any(change.node.package != package and _is_patch(change) for change in changes):
             _patching_packages.add(package)
 
@@ -44,6 +44,15 @@ def watch_import(package: str) -> Iterator[None]:
 def list_foreign_patches(modules: list[str]) -> list[str]:
     """Return the loaded patching packages that importing `modules` would not have loaded."""
     return sorted(_patching_packages and _patching_packages - find_usage(frozenset(modules)).packages)
+
+
+def _read_options() -> dict[str, Options]:
+    storages = {package: store.find_storage() for package, store in OPTION_STORES.items()}
+    return {
+        package: OPTION_STORES[package].list_options(item)
+        for package, item in storages.items()
+        if item is not None
+    }
 
 
 @functools.cache
@@ -56,7 +65,7 @@ def _watch_audited_packages() -> None:
 def _watch_dependency(module: ModuleType) -> None:
     if _initial_options and not _is_audited_import_running(module):
         library_watch.add_packages()
-        _initial_options[0] = read_library_options() | _initial_options[0]
+        _initial_options[0] = _read_options() | _initial_options[0]
 
 
 def _is_audited_import_running(finished: ModuleType) -> bool:

@@ -2,12 +2,11 @@
 
 import _thread
 import contextlib
-import operator
 import posix
 import sys
 import threading
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any
 
 from recell.execution.child.libraries import GroupLibraries
@@ -16,23 +15,15 @@ from recell.execution.messages import TaskGroup
 from recell.fingerprint.code import decoded_code
 from recell.formats.module_names import get_package
 from recell.tracing.library_graph import find_usage
+from recell.tracing.options.stores import OPTION_STORES, copy_containers
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.untraced_status import get_untraced_status
-from recell.tracing.task_options import copy_containers, list_option_readers
-
-_read_context = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
-    **list_option_readers(),
-    "flox.options": operator.attrgetter("OPTIONS"),
+    **{store.module_name: store.read_storage for store in OPTION_STORES.values()},
     "os": lambda os: [os.environ._data, _read_umask()],
-    "decimal": lambda decimal: [_read_context(context := decimal.getcontext()), context.traps.copy()],
-    "locale": lambda locale: locale.setlocale(locale.LC_ALL),
-    "numpy": lambda numpy: [numpy.geterr(), numpy.get_printoptions()],
-    "dask.config": lambda config: config.config,
     "fsspec.implementations.memory": lambda memory: len(memory.MemoryFileSystem.store),
-    "sklearn._config": lambda config: config.get_config(),
     "matplotlib": lambda matplotlib: list(dict.values(matplotlib.rcParams)),
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
 }
@@ -91,35 +82,22 @@ class ProcessState:
         modules = frozenset(self.libraries.direct_modules)
         packages = {*find_usage(modules).packages, *map(get_package, modules)}
         if packages - sys.stdlib_module_names or "sys" in packages:
-            packages |= {"os", "decimal", "locale"}
+            packages |= {"os", "decimal"}
         if packages - sys.stdlib_module_names - {"numpy", "scipy"}:
             packages |= {"fsspec", "matplotlib"}  # pandas and xarray use these without requiring them.
-        return list(
-            _find_readers(name for name in _SETTINGS_READERS if get_package(name) in packages).values()
-        )
+        readers: list[tuple[Callable[[Any], object], object]] = []
+        for name, read_settings in _SETTINGS_READERS.items():
+            if get_package(name) in packages and name in sys.modules:
+                with contextlib.suppress(AttributeError):  # This version keeps its settings elsewhere.
+                    read_settings(sys.modules[name])
+                    readers.append((read_settings, sys.modules[name]))
+        return readers
 
     def _read_settings(self) -> list[object]:
         settings = [_identify_working_directory(), sys.path, sys.stdout, sys.stderr, _count_threads()]
         for read_settings, module in self._readers:
             settings.append(read_settings(module))
         return settings
-
-
-def read_library_options() -> dict[str, object]:
-    """Return a copy of the options of each loaded library. Dask's grow as its subpackages are imported."""
-    names = (
-        name for name in _SETTINGS_READERS if name not in sys.stdlib_module_names and name != "dask.config"
-    )
-    return {name: copy_containers(read(module)) for name, (read, module) in _find_readers(names).items()}
-
-
-def _find_readers(module_names: Iterable[str]) -> dict[str, tuple[Callable[[Any], object], object]]:
-    readers: dict[str, tuple[Callable[[Any], object], object]] = {}
-    for name in sys.modules.keys() & module_names:
-        with contextlib.suppress(AttributeError):  # This version of the library keeps its settings elsewhere.
-            _SETTINGS_READERS[name](sys.modules[name])
-            readers[name] = (_SETTINGS_READERS[name], sys.modules[name])
-    return readers
 
 
 def _identify_working_directory() -> object:

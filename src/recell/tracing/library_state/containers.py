@@ -11,10 +11,8 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from recell.fingerprint.function_caches import CacheEntry, list_cache_entries
+from recell.fingerprint.function_caches import list_stateful_entries, set_cache_entries
 from recell.formats.errors import SerializationError
-from recell.formats.module_names import get_package
-from recell.tracing.library_state.packages import is_audited
 
 Items = dict[Any, Any]
 
@@ -29,11 +27,13 @@ _FIELD_NAMES: dict[type, tuple[str, ...]] = {
     types.MethodType: ("__self__", "__func__"),
 }
 
+get_class_attributes = vars(type)["__dict__"].__get__
+
 
 class Accessor(NamedTuple):
     """`write(value, removed_keys, assigned_items)` is None if the object can only be compared.
 
-    Unless `is_computed`, the items can change only if the object's direct references do.
+    Unless `is_computed`, the items can change only if the object's attributes or direct references do.
     If `is_positional`, a change is written by removing and assigning all items.
     """
 
@@ -46,13 +46,18 @@ class Accessor(NamedTuple):
 def get_attribute_dict(value: object) -> Items:
     """Return the writable dictionary of a module, class or instance."""
     if issubclass(type(value), type):
-        return gc.get_referents(vars(type)["__dict__"].__get__(value))[0]  # type: ignore[no-any-return]
+        return gc.get_referents(get_class_attributes(value))[0]  # type: ignore[no-any-return]
     return object.__getattribute__(value, "__dict__")  # type: ignore[no-any-return]
+
+
+def _copy_attributes(value: object) -> Items:
+    is_class = issubclass(type(value), type)
+    return (get_class_attributes(value) if is_class else object.__getattribute__(value, "__dict__")).copy()  # type: ignore[no-any-return]
 
 
 def _read_fields(value: object) -> Items:
     fields = {}
-    for name in _list_field_names(type(value)):  # type: ignore[arg-type]
+    for name in list_field_names(type(value)):  # type: ignore[arg-type]
         try:
             fields[name] = object.__getattribute__(value, name)
         except (AttributeError, ValueError):  # An empty slot or cell.
@@ -61,7 +66,7 @@ def _read_fields(value: object) -> Items:
 
 
 @functools.cache
-def _list_field_names(cls: type) -> tuple[str, ...]:
+def list_field_names(cls: type) -> tuple[str, ...]:
     attributes = {name: item for base in reversed(cls.__mro__) for name, item in vars(base).items()}
     return _FIELD_NAMES.get(cls) or tuple(
         name
@@ -130,19 +135,14 @@ def _get_bit_generator(generator: Any) -> Any:
     return getattr(generator, "bit_generator", generator)
 
 
-def list_cached_objects(function: Any) -> list[CacheEntry]:
-    """Return the entries of a `functools` cache whose results are containers or unaudited instances."""
-    return [
-        entry
-        for entry in list_cache_entries(function)
-        if issubclass(cls := type(entry[2]), dict | list | set)
-        or (cls.__dictoffset__ and not is_audited(get_package(cls.__module__)))
-    ]
+def _read_function_cache(function: Any) -> Items:
+    return {entry[:2]: entry[2] for entry in list_stateful_entries(function)}
 
 
-def _read_cached_singleton(function: Any) -> Items:
-    entries = list_cached_objects(function) if function.cache_info().currsize == 1 else []
-    return {arguments: result for arguments, keywords, result in entries if not (arguments or keywords)}
+def _write_function_cache(function: Any, removed_keys: list[Any], items: Items) -> None:
+    removed = set(removed_keys)
+    kept = {key: result for key, result in _read_function_cache(function).items() if key not in removed}
+    set_cache_entries(function, [(*key, result) for key, result in (kept | items).items()])
 
 
 def _read_context_variable(variable: contextvars.ContextVar[Any]) -> Items:
@@ -163,7 +163,7 @@ def _write_logger(logger: Any, removed_keys: list[Any], items: Items) -> None:
     logger.setLevel(logger.level)  # Clears the caches of effective levels.
 
 
-NAMESPACE = Accessor(lambda value: get_attribute_dict(value).copy(), _write_fields)
+NAMESPACE = Accessor(_copy_attributes, _write_fields)
 FIELDS = Accessor(_read_fields, _write_fields)
 MAPPING = Accessor(lambda value: _add_attributes(value, dict(dict.items(value))), _write_mapping)
 SEQUENCE = Accessor(_read_sequence, _write_sequence, is_positional=True)
@@ -174,11 +174,11 @@ GENERATOR = Accessor(
     lambda generator, _, items: _get_bit_generator(generator).__setstate__(pickle.loads(items["state"])),
     is_computed=True,
 )
-CACHED_SINGLETON = Accessor(_read_cached_singleton)
+FUNCTION_CACHE = Accessor(_read_function_cache, _write_function_cache, is_computed=True)
 WEAK_REGISTRY = Accessor(lambda registry: dict(registry.data), is_computed=True)
 COUNTER = Accessor(lambda counter: {"text": repr(counter)}, is_computed=True)
 CONTEXT_VARIABLE = Accessor(
     _read_context_variable, lambda variable, _, items: variable.set(items["value"]), is_computed=True
 )
 THREAD_LOCAL = Accessor(lambda local: {"__dict__": local.__dict__})
-LOGGER = Accessor(_read_logger, _write_logger, is_computed=True)
+LOGGER = Accessor(_read_logger, _write_logger)

@@ -1,9 +1,12 @@
 """The settings that audited packages keep in native code or per thread, read through their functions."""
 
+import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import Accessor, Items
+from recell.tracing.library_state.setter_calls import SETTERS, call_counts
 
 
 class _Settings(NamedTuple):
@@ -21,23 +24,18 @@ def _pair_functions(**setter_names: str) -> _Settings:
     )
 
 
-def _read_dask_options(dask: Any) -> Items:
-    """Return the options that shape graphs. Importing a subpackage adds others."""
-    options = {}
-    pending = [
-        (name, dask.config.get(name, None)) for name in ("array", "dataframe", "optimization", "recell")
-    ]
-    for name, value in pending:
-        if isinstance(value, dict):
-            pending += [(f"{name}.{key}", item) for key, item in value.items()]
-        else:
-            options[name] = value
-    return options
+def _read_hdf5_settings(h5py: Any) -> Items:
+    return {name: getattr(h5py.get_config(), name) for name in ("bool_names", "complex_names", "track_order")}
+
+
+def _write_hdf5_settings(h5py: Any, items: Items) -> None:
+    for name, value in items.items():
+        setattr(h5py.get_config(), name, value)
 
 
 def _read_plot_defaults(holoviews: Any) -> Items:
-    """Return what `opts.defaults` and `output` set."""
-    items = {"output": repr(holoviews.Store.output_settings.options)}
+    """Return what `opts.defaults`, `output` and `config` set."""
+    items = {"output": repr(holoviews.Store.output_settings.options), "config": repr(holoviews.config)}
     for backend, tree in holoviews.Store._options.items():
         for path, node in tree.data.items():
             items |= {f"{backend} {path} {name}": repr(group.kwargs) for name, group in node.groups.items()}
@@ -46,7 +44,7 @@ def _read_plot_defaults(holoviews: Any) -> Items:
 
 _SETTINGS = {
     "csv": _pair_functions(field_size_limit="field_size_limit"),
-    "dask": _Settings(_read_dask_options, lambda dask, items: dask.config.set(items)),
+    "h5py": _Settings(_read_hdf5_settings, _write_hdf5_settings),
     "holoviews": _Settings(_read_plot_defaults, None),
     "locale": _Settings(
         lambda locale: {"locale": locale.setlocale(locale.LC_ALL)},
@@ -57,11 +55,13 @@ _SETTINGS = {
         lambda dates, items: vars(dates).update(items),
     ),
     "numpy": _pair_functions(getbufsize="setbufsize", geterrcall="seterrcall"),
+    "plotly.io": _Settings(
+        lambda io: {"templates": tuple(io.templates), "template": str(io.templates.default)}, None
+    ),
+    "polars.config": _Settings(lambda config: config.Config.state(if_set=True), None),
+    "pyproj.network": _pair_functions(is_network_enabled="set_network_enabled"),
     "scipy.special": _Settings(
         lambda special: special.geterr(), lambda special, items: special.seterr(**items)
-    ),
-    "sklearn": _Settings(
-        lambda module: module.get_config(), lambda module, items: module.set_config(**items)
     ),
     "socket": _pair_functions(getdefaulttimeout="setdefaulttimeout"),
     "sys": _pair_functions(
@@ -72,6 +72,8 @@ _SETTINGS = {
 
 def create_settings_accessor(module_name: str) -> Accessor | None:
     """Return the accessor for the native settings of a module, if it has any."""
+    if module_name in SETTERS and get_package(module_name) not in sys.stdlib_module_names:
+        return Accessor(lambda _: {"call count": call_counts[module_name]}, is_computed=True)
     if module_name not in _SETTINGS:
         return None
     read_items, write_items = _SETTINGS[module_name]

@@ -1,42 +1,32 @@
 """Finding the changes to libraries' Python-level data, by the identity of what each object references."""
 
 import contextlib
-import gc
 import itertools
 import sys
 import types
 from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
-from typing import Any, NamedTuple
+from typing import Any
 
-from recell.fingerprint.addresses import pack_ids
 from recell.formats.module_names import get_package
+from recell.tracing.library_state.audited_selection import iterate_audited_children
 from recell.tracing.library_state.containers import (
-    CACHED_SINGLETON,
-    MAPPING,
+    FUNCTION_CACHE,
     NAMESPACE,
     WEAK_REGISTRY,
     Accessor,
     Items,
     get_attribute_dict,
 )
+from recell.tracing.library_state.exemptions import TRACKED_ELSEWHERE, is_exempt_module
 from recell.tracing.library_state.native_settings import create_settings_accessor
-from recell.tracing.library_state.nodes import (
-    ATOM_TYPES,
-    Difference,
-    Node,
-    compute_difference,
-    find_defining_package,
-    has_identical_items,
+from recell.tracing.library_state.nodes import ATOM_TYPES, Node, compute_difference
+from recell.tracing.library_state.owners import find_defining_package
+from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
+from recell.tracing.library_state.sections import Change, Section, create_sections
+from recell.tracing.library_state.selection import (
     has_unreadable_state,
-    list_audited_children,
     select_accessor,
-)
-from recell.tracing.library_state.packages import (
-    ENGINE_PACKAGES,
-    IGNORED_DATA,
-    STATELESS_NATIVE_PACKAGES,
-    is_audited,
 )
 
 # The epoch of the objects that a module has when it is first watched.
@@ -44,7 +34,6 @@ INITIAL_EPOCH = b""
 # The epoch of changes by imports, which another process may perform at another time.
 IMPORT_EPOCH = b"import"
 
-_SECTION_SIZE = 48
 _STATELESS_TYPES = ATOM_TYPES | {
     types.CodeType,
     types.GetSetDescriptorType,
@@ -53,15 +42,6 @@ _STATELESS_TYPES = ATOM_TYPES | {
     types.WrapperDescriptorType,
 }
 _FOREIGN_FUNCTION_PACKAGES = frozenset({"ctypes", "_ctypes", "cffi", "_cffi_backend"})
-
-
-class Change(NamedTuple):
-    """`node` went from `old_items` to `new_items`."""
-
-    node: Node
-    old_items: Items
-    new_items: Items
-    difference: Difference
 
 
 class LibraryWatch:
@@ -76,7 +56,7 @@ class LibraryWatch:
         self.array_nodes: dict[int, Node] = {}
         self.registry_nodes: list[Node] = []
         self.native_nodes: dict[str, Node] = {}
-        self._sections: dict[str, list[_Section]] = {}
+        self._sections: dict[str, list[Section]] = {}
         self._references: dict[str, set[str]] = {}
         self._opaque_packages: set[str] = set()
         self._cached_functions: dict[str, set[Any]] = {}
@@ -88,6 +68,11 @@ class LibraryWatch:
     def list_packages(self) -> list[str]:
         return list(self._sections)
 
+    def list_unwatched_packages(self) -> set[str]:
+        """Return the packages that have imported modules which are not watched."""
+        self._collect_new_modules()
+        return set(self._unwatched_names)
+
     def has_package(self, package: str) -> bool:
         return package in self._sections
 
@@ -95,9 +80,8 @@ class LibraryWatch:
         """Watch `packages` too, and the newly imported modules of all watched packages."""
         for package in set(packages) - ENGINE_PACKAGES:
             self._sections.setdefault(package, [])
-        if len(sys.modules) != len(self._seen_names):
-            self._collect_new_modules()
-        packages = [package for package in self._unwatched_names if package in self._sections]
+        self._collect_new_modules()
+        packages = sorted(self._unwatched_names.keys() & self._sections.keys() - ENGINE_PACKAGES)
         if packages:
             self._collect_ignored_objects()
         # An object that two packages reference belongs to the first.
@@ -111,7 +95,7 @@ class LibraryWatch:
         node = Node(
             None, Accessor(lambda _: read_items(), is_computed=True), package, None, "", INITIAL_EPOCH
         )
-        self._sections.setdefault(package, []).append(_Section([node]))
+        self._sections.setdefault(package, []).append(Section([node]))
 
     def find_changes(self, packages: Iterable[str] | None = None) -> list[Change]:
         """Return the uncommitted changes to the state of `packages`, by default of all watched ones."""
@@ -129,7 +113,7 @@ class LibraryWatch:
             if change.node.accessor is WEAK_REGISTRY and epoch != IMPORT_EPOCH:
                 # Watching the registered objects would keep them alive.
                 self._opaque_packages.add(change.node.package)
-            self._add_nodes(self._create_children(change.node, epoch), epoch)
+            self._add_nodes(self._create_children([change.node], epoch), epoch)
 
     @contextlib.contextmanager
     def undo_changes(self, committed_changes: Iterable[Change] = ()) -> Iterator[None]:
@@ -151,32 +135,41 @@ class LibraryWatch:
         """Return the packages whose modules, definitions or data the unaudited `package` holds."""
         return set(filter(sys.modules.__contains__, self._references.get(package, ())))
 
+    def is_tracked_elsewhere(self, value: object) -> bool:
+        return value is not None and id(value) in self._ignored
+
     def mark_opaque(self, packages: Iterable[str]) -> None:
         """Declare that the state of `packages` can change unobserved, as it does in their own threads."""
         self._opaque_packages.update(packages)
 
     def is_opaque(self, package: str) -> bool:
         """Return whether the watched `package` may have state that cannot be read, as in native code."""
-        return not (is_audited(package) or package in STATELESS_NATIVE_PACKAGES) and (
+        return not is_audited(package) and (
             package in self._opaque_packages
             or not _FOREIGN_FUNCTION_PACKAGES.isdisjoint(self.find_referenced_packages(package))
         )
 
     def _collect_new_modules(self) -> None:
+        if len(sys.modules) == len(self._seen_names):
+            return
         names = list(sys.modules)
         for name in itertools.filterfalse(self._seen_names.__contains__, names):
             self._unwatched_names.setdefault(get_package(name), []).append(name)
         self._seen_names = set(names)
 
     def _collect_ignored_objects(self) -> None:
-        for module_name, _, name in (location.partition(":") for location in IGNORED_DATA):
+        for module_name, _, name in (location.partition(":") for location in TRACKED_ELSEWHERE):
             if issubclass(type(module := sys.modules.get(module_name)), types.ModuleType):
                 value = get_attribute_dict(module).get(name)
                 self._ignored[id(value)] = value
 
     def _create_module_nodes(self, name: str) -> list[Node]:
         module, package = sys.modules.get(name), get_package(name)
-        if not issubclass(type(module), types.ModuleType) or id(module) in self.nodes or name in IGNORED_DATA:
+        if (
+            not issubclass(type(module), types.ModuleType)
+            or id(module) in self.nodes
+            or is_exempt_module(name)
+        ):
             return []
         node = Node(module, NAMESPACE, package, None, name, INITIAL_EPOCH)
         if getattr(node.items.get("__spec__"), "_initializing", False):
@@ -194,16 +187,25 @@ class LibraryWatch:
         return [node, self.native_nodes[name]]
 
     def _add_nodes(self, nodes: list[Node], epoch: bytes) -> None:
-        """Watch the new `nodes`, which are of one package, and their descendants."""
-        for node in nodes:
-            nodes += self._create_children(node, epoch)
-        mutable_nodes = [node for node in nodes if type(node.value) is not tuple]
-        for start in range(0, len(mutable_nodes), _SECTION_SIZE):
-            self._sections[nodes[0].package].append(_Section(mutable_nodes[start : start + _SECTION_SIZE]))
+        """Watch the new `nodes`, which are of one package and depth, and their descendants."""
+        level = nodes
+        while level:
+            level = self._create_children(level, epoch)
+            nodes = nodes + level
+        if nodes:
+            self._sections[nodes[0].package] += create_sections(nodes)
 
-    def _create_children(self, parent: Node, epoch: bytes) -> list[Node]:
-        if is_audited(parent.package):
-            return self._create_audited_children(parent, epoch)
+    def _create_children(self, parents: list[Node], epoch: bytes) -> list[Node]:
+        if not is_audited(package := parents[0].package):
+            return [child for parent in parents for child in self._create_unaudited_children(parent, epoch)]
+        children = []
+        for object_id, value, accessor, parent, key in iterate_audited_children(parents, self.nodes):
+            if object_id not in self._ignored:
+                children.append(node := Node(value, accessor, package, parent, key, epoch))
+                self.nodes[object_id] = node
+        return children
+
+    def _create_unaudited_children(self, parent: Node, epoch: bytes) -> list[Node]:
         nodes, package, children = self.nodes, parent.package, list[Node]()
         references = self._references.setdefault(package, set())
         for key, value in parent.items.items():
@@ -224,7 +226,7 @@ class LibraryWatch:
 
     def _register_node(self, node: Node) -> Node:
         value = node.value
-        if node.accessor is CACHED_SINGLETON:
+        if node.accessor is FUNCTION_CACHE:
             package = get_package(getattr(value, "__module__", node.package))
             self._cached_functions.setdefault(package, set()).add(value)
         elif node.accessor is WEAK_REGISTRY:
@@ -236,61 +238,8 @@ class LibraryWatch:
         self.nodes[id(value)] = node
         return node
 
-    def _create_audited_children(self, parent: Node, epoch: bytes) -> list[Node]:
-        children = []
-        for key, accessor in list_audited_children(parent):
-            value = parent.items[key]
-            if (object_id := id(value)) not in self.nodes and object_id not in self._ignored:
-                self.nodes[object_id] = Node(value, accessor, parent.package, parent, key, epoch)
-                children.append(self.nodes[object_id])
-        return children
-
 
 def revert_changes(changes: list[Change]) -> None:
     for node, old_items, new_items, _ in reversed(changes):
         if difference := compute_difference(node, new_items, old_items):
             difference.apply_to(node)
-
-
-class _Section:
-    """Nodes that are compared together, by the addresses of all that they reference.
-
-    The items of the nodes keep those objects alive, so an address is not reused.
-    """
-
-    def __init__(self, nodes: list[Node]) -> None:
-        self._computed_nodes = [node for node in nodes if node.accessor.is_computed]
-        self._nodes = [node for node in nodes if not node.accessor.is_computed]
-        self._mappings = [node.value for node in self._nodes if node.accessor is MAPPING]
-        self._referrers = [
-            get_attribute_dict(node.value) if node.accessor is NAMESPACE else node.value
-            for node in self._nodes
-            if node.accessor is not MAPPING
-        ]
-        self._addresses: bytes | None = self._read_addresses()
-
-    def find_changes(self) -> list[Change]:
-        addresses, changes = self._read_addresses(), []
-        if addresses != self._addresses:
-            changes = _compare_nodes(self._nodes)
-            self._addresses = None if changes else addresses
-        return changes + _compare_nodes(self._computed_nodes)
-
-    def _read_addresses(self) -> bytes:
-        referents: list[Any] = gc.get_referents(*self._referrers)
-        # The collector does not visit string keys.
-        for get_view in (dict.keys, dict.values):
-            referents += itertools.chain.from_iterable(map(get_view, self._mappings))
-        return pack_ids(referents)
-
-
-def _compare_nodes(nodes: list[Node]) -> list[Change]:
-    """Return the changes to the state of `nodes`, and commit the changes to their caches."""
-    changes = []
-    for node in nodes:
-        if not has_identical_items(node.items, items := node.accessor.read(node.value)):
-            if difference := compute_difference(node, node.items, items):
-                changes.append(Change(node, node.items, items, difference))
-            else:
-                node.items = items
-    return changes

@@ -1,0 +1,117 @@
+"""Which objects below the modules of an audited package are watched.
+
+These are its classes, the instances in its modules, and their containers, except the known caches. Unlike in
+other packages, functions, descriptors and nested instances are not searched: the audit lists what they hold.
+"""
+
+import enum
+import functools
+import types
+from collections.abc import Iterator, Mapping
+from itertools import chain, compress, repeat
+from typing import Any
+
+from recell.fingerprint.addresses import iterate_ids
+from recell.formats.module_names import get_package
+from recell.tracing.library_state import containers
+from recell.tracing.library_state.containers import ATTRIBUTES_KEY, FIELDS, NAMESPACE, Accessor
+from recell.tracing.library_state.exemptions import is_cache, is_exempt_class, is_exempt_module
+from recell.tracing.library_state.nodes import Node
+from recell.tracing.library_state.owners import get_class_bases, get_class_module, get_class_package
+from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
+from recell.tracing.library_state.selection import IMMUTABLE_TYPE_FLAG, find_accessor, find_container_accessor
+
+# A larger container is a table, such as a colormap, whose rows are constant.
+_MAX_SEARCHED_ITEM_COUNT = 32
+# An audited package uses these for caches, counters and constants.
+_UNAUDITED_ONLY_ACCESSORS = (
+    containers.FUNCTION_CACHE,
+    containers.COUNTER,
+    containers.DIGEST,
+    containers.WEAK_REGISTRY,
+)
+
+
+class _AccessorsByType(dict[type, Accessor | None]):
+    """The accessor for each type of value that an audited package holds. A hit runs no Python code."""
+
+    def __init__(self, includes_instances: bool) -> None:
+        self._includes_instances = includes_instances
+
+    def __missing__(self, cls: type) -> Accessor | None:
+        accessor = _find_audited_accessor(cls)
+        is_instance = accessor in (NAMESPACE, containers.FIELDS, containers.LOGGER)
+        return self.setdefault(cls, accessor if self._includes_instances or not is_instance else None)
+
+
+_get_global_accessor = _AccessorsByType(includes_instances=True).__getitem__
+_get_item_accessor = _AccessorsByType(includes_instances=False).__getitem__
+
+
+def iterate_audited_children(
+    parents: list[Node], known_objects: Mapping[int, object]
+) -> Iterator[tuple[int, Any, Accessor, Node, Any]]:
+    """Yield the id, value, accessor, parent and key of the items of `parents` to watch.
+
+    All of `parents` are of one package, and either all or none are modules. They have tens of thousands of
+    items, so Python code runs only for the distinct candidates that are not in `known_objects`.
+    """
+    get_accessor = _get_item_accessor if parents[0].parent else _get_global_accessor
+    parents = [
+        item for item in parents if item.accessor is NAMESPACE or len(item.items) <= _MAX_SEARCHED_ITEM_COUNT
+    ]
+    dictionaries = [parent.items for parent in parents]
+    values = list(chain.from_iterable(map(dict.values, dictionaries)))
+    accessors: list[Any] = list(map(get_accessor, map(type, values)))
+    candidates = list(compress(values, accessors))
+    items = zip(
+        iterate_ids(candidates),
+        candidates,
+        filter(None, accessors),
+        compress(chain.from_iterable(map(repeat, parents, map(len, dictionaries))), accessors),
+        compress(chain.from_iterable(dictionaries), accessors),
+        strict=True,
+    )
+    for item in items:
+        if item[0] not in known_objects and _is_watched(item[1], item[3], item[4]):
+            yield item
+
+
+def _is_watched(value: Any, parent: Node, key: Any) -> bool:
+    if issubclass(cls := type(value), type):
+        is_constant = value.__flags__ & IMMUTABLE_TYPE_FLAG or issubclass(cls, enum.EnumType)
+        return not is_constant and _find_watching_package(get_class_module(value)) == parent.package
+    has_attributes = parent.accessor is NAMESPACE or parent.accessor is FIELDS
+    return not (
+        (has_attributes and str(key).endswith("__"))
+        or key is ATTRIBUTES_KEY
+        or (cls is tuple and not any(map(_get_item_accessor, map(type, value))))
+        or (cls is dict and "__builtins__" in value)
+        or (has_attributes and is_cache(parent.value, key))
+    )
+
+
+@functools.cache
+def _find_watching_package(module_name: str) -> str | None:
+    return None if is_exempt_module(module_name) else get_package(module_name)
+
+
+def _find_audited_accessor(cls: Any) -> Accessor | None:
+    if issubclass(cls, type):
+        return NAMESPACE
+    is_descriptor = cls is types.MethodType or any("__get__" in vars(base) for base in get_class_bases(cls))
+    if (
+        is_descriptor
+        or issubclass(cls, enum.Enum | types.ModuleType | functools.partial)
+        or is_exempt_class(cls)
+    ):
+        return None
+    accessor, package = find_accessor(cls), get_class_package(cls)
+    if accessor is None and not (cls.__flags__ & IMMUTABLE_TYPE_FLAG or package in ENGINE_PACKAGES):
+        accessor = find_container_accessor(cls) or containers.FIELDS
+    elif not is_audited(package):  # Its caches are unknown.
+        return None
+    if accessor is containers.FIELDS:
+        names = containers.list_field_names(cls)
+        return NAMESPACE if "__dict__" in names else accessor if names else None
+    return None if accessor in _UNAUDITED_ONLY_ACCESSORS else accessor

@@ -1,0 +1,79 @@
+"""The data of libraries that is not watched, because it is a cache or because other code tracks it."""
+
+# ruff: noqa: SIM905
+
+import functools
+import types
+
+from recell.formats.module_names import get_package
+from recell.tracing.library_state.known_caches import KNOWN_CACHES
+from recell.tracing.library_state.owners import (
+    find_defining_package,
+    get_class_bases,
+    get_class_module,
+    get_class_name,
+    get_class_package,
+)
+
+# The interpreter and common libraries add these to modules and classes as they are used.
+BOOKKEEPING_NAMES = frozenset(
+    """
+    __all__ __annotations__ __builtins__ __dataclass_fields__ __loader__ __orig_bases__ __parameters__
+    __path__ __pyx_capi__ __slotnames__ __slots__ __spec__ __test__ __warningregistry__
+    open_dataset_parameters
+    """.split()
+)
+# These objects are not watched in any package that references them.
+TRACKED_ELSEWHERE = frozenset(
+    """
+    copyreg:dispatch_table dask.config:config linecache:cache matplotlib:rcParams numpy.random.mtrand:_rand
+    os:environ os:environb pandas._config.config:_global_config posix:environ random:_inst sys:argv
+    sys:meta_path sys:modules sys:path sys:path_hooks sys:path_importer_cache warnings:filters
+    xarray.core.options:OPTIONS
+    """.split()
+)
+
+
+def is_exempt_module(module_name: str) -> bool:
+    return f"{module_name}.".startswith(_list_exempt_prefixes(get_package(module_name)))
+
+
+def is_exempt_class(cls: type) -> bool:
+    """Return whether no attribute of the instances of `cls` is state."""
+    return "*" in _list_class_entries(cls) or is_exempt_module(get_class_module(cls))
+
+
+def is_cache(owner: object, name: str) -> bool:
+    """Return whether the attribute `name` of an audited module, class or instance `owner` is no state."""
+    return "cache" in str(name).lower() or name in _list_owner_entries(owner)
+
+
+def is_lazy_registry(owner: object, name: object) -> bool:
+    """Return whether audited packages add to the attribute `name` of `owner` as they are used."""
+    return type(name) is str and f"{name}+" in _list_owner_entries(owner)
+
+
+def _list_owner_entries(owner: object) -> frozenset[str]:
+    if issubclass(cls := type(owner), types.ModuleType):
+        return _list_package_entries(find_defining_package(owner))
+    return _list_class_entries(owner if issubclass(cls, type) else cls)
+
+
+@functools.cache
+def _list_package_entries(package: str) -> frozenset[str]:
+    return frozenset(KNOWN_CACHES.get(package, "").split())
+
+
+@functools.cache
+def _list_exempt_prefixes(package: str) -> tuple[str, ...]:
+    entries = (entry for entry in _list_package_entries(package) if entry.startswith("."))
+    return tuple(f"{package}{entry.rstrip('.')}." for entry in entries)
+
+
+@functools.cache
+def _list_class_entries(cls: type) -> frozenset[str]:
+    """Return the attribute names that are listed for `cls` or one of its bases."""
+    prefix = f"{get_class_name(cls)}."
+    entries = _list_package_entries(get_class_package(cls))
+    own_names = frozenset(entry.removeprefix(prefix) for entry in entries if entry.startswith(prefix))
+    return own_names.union(*map(_list_class_entries, get_class_bases(cls)[1:]))

@@ -1,0 +1,156 @@
+"""Comparing many objects with their snapshots at once.
+
+Reading the version tags of dictionaries instead of their entries makes a comparison cheap enough to follow
+every task (journal/library-state.md).
+"""
+
+import collections
+import ctypes
+import gc
+import itertools
+import operator
+import sys
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+from recell.fingerprint.addresses import iterate_ids, pack_ids
+from recell.tracing.library_state.containers import (
+    ATTRIBUTES_KEY,
+    LOGGER,
+    MAPPING,
+    NAMESPACE,
+    Items,
+    get_attribute_dict,
+    get_class_attributes,
+)
+from recell.tracing.library_state.nodes import Difference, Node, compute_difference, has_identical_items
+
+_MAX_REFERRER_COUNT = 256
+_SIZED_TYPES = (list, set, collections.deque)
+# `ma_version_tag` of PEP 509 is the fourth word of a dictionary. Python 3.14 removed it, and 3.13 does not
+# update it for the attributes of an instance.
+_VERSION_WORD_INDEX = 3
+_HAS_VERSIONS = (
+    sys.implementation.name == "cpython" and sys.version_info < (3, 14) and object.__basicsize__ == 16
+)
+_HAS_INSTANCE_VERSIONS = sys.version_info < (3, 13)
+_MEMORY_WORDS = memoryview((ctypes.c_char * (sys.maxsize & ~7)).from_address(0)).cast("B").cast("Q")
+
+
+class Change(NamedTuple):
+    """`node` went from `old_items` to `new_items`."""
+
+    node: Node
+    old_items: Items
+    new_items: Items
+    difference: Difference
+
+
+class Section:
+    """Nodes that are compared together. This base class reads each of them."""
+
+    def __init__(self, nodes: list[Node]) -> None:
+        self._nodes = nodes
+
+    def find_changes(self) -> list[Change]:
+        return _compare_nodes(self._nodes)
+
+
+class _VersionedSection(Section):
+    def __init__(self, nodes: list[Node]) -> None:
+        super().__init__(nodes)
+        self._dictionaries = _list_dictionaries(nodes)  # Keeps the memory of their tags allocated.
+        indexes = [address // 8 + _VERSION_WORD_INDEX for address in iterate_ids(self._dictionaries)]
+        self._read_versions = operator.itemgetter(*indexes, indexes[0])  # Always returns a tuple.
+        self._versions = self._read_versions(_MEMORY_WORDS)
+
+    def find_changes(self) -> list[Change]:
+        if (versions := self._read_versions(_MEMORY_WORDS)) == self._versions:
+            return []
+        changes = _compare_nodes(itertools.compress(self._nodes, map(operator.ne, versions, self._versions)))
+        # A node with a change stays outdated, because the change may or may not be committed.
+        changed_nodes = {change.node for change in changes}
+        is_current = map(operator.not_, map(changed_nodes.__contains__, [*self._nodes, None]))
+        self._versions = tuple(map(operator.mul, versions, is_current)) if changes else versions
+        return changes
+
+
+class _ReferentSection(Section):
+    """Compares the addresses of all that the nodes reference. Their items keep those objects alive."""
+
+    def __init__(self, nodes: list[Node]) -> None:
+        super().__init__(nodes)
+        self._dictionaries = _list_dictionaries(list(filter(_has_dictionary, nodes)))
+        self._referrers = [node.value for node in nodes if not _has_dictionary(node)]
+        self._sized = [item for item in self._referrers if type(item) in _SIZED_TYPES]
+        self._signature: object = self._read_signature()
+
+    def find_changes(self) -> list[Change]:
+        if (signature := self._read_signature()) == self._signature:
+            return []
+        changes = super().find_changes()
+        self._signature = None if changes else signature
+        return changes
+
+    def _read_signature(self) -> object:
+        """The lengths reveal an item that moved from one container to the next."""
+        referents: list[Any] = gc.get_referents(*self._referrers)
+        for get_view in (dict.keys, dict.values) if self._dictionaries else ():
+            referents += itertools.chain.from_iterable(map(get_view, self._dictionaries))
+        return pack_ids(referents), *map(len, self._sized), *map(dict.__len__, self._dictionaries)
+
+
+def create_sections(nodes: list[Node]) -> list[Section]:
+    versioned, computed, referrers = list[Node](), list[Node](), list[Node]()
+    for node in nodes:
+        if (
+            _HAS_VERSIONS
+            and _has_dictionary(node)
+            and (_HAS_INSTANCE_VERSIONS or not _has_instance_dictionary(node))
+        ):
+            versioned.append(node)
+        elif type(node.value) is not tuple:
+            (computed if node.accessor.is_computed else referrers).append(node)
+    sections: list[Section] = [
+        _ReferentSection(referrers[start : start + _MAX_REFERRER_COUNT])
+        for start in range(0, len(referrers), _MAX_REFERRER_COUNT)
+    ]
+    return sections + [
+        create(group) for create, group in ((_VersionedSection, versioned), (Section, computed)) if group
+    ]
+
+
+def _has_dictionary(node: Node) -> bool:
+    return node.accessor is NAMESPACE or node.accessor is MAPPING or node.accessor is LOGGER
+
+
+def _has_instance_dictionary(node: Node) -> bool:
+    if node.accessor is MAPPING:
+        return type(node.key) is str and node.key in ("__dict__", ATTRIBUTES_KEY)
+    return node.parent is not None and not issubclass(type(node.value), type)
+
+
+def _list_dictionaries(nodes: list[Node]) -> list[Items]:
+    classes = [node.value for node in nodes if issubclass(type(node.value), type)]
+    # The only referent of a class's mapping proxy is its dictionary.
+    class_dictionaries = iter(gc.get_referents(*map(get_class_attributes, classes)))
+    return [
+        node.value
+        if node.accessor is MAPPING
+        else next(class_dictionaries)
+        if issubclass(type(node.value), type)
+        else get_attribute_dict(node.value)
+        for node in nodes
+    ]
+
+
+def _compare_nodes(nodes: Iterable[Node]) -> list[Change]:
+    """Return the changes to the state of `nodes`, and commit the changes to their caches."""
+    changes = []
+    for node in nodes:
+        if not has_identical_items(node.items, items := node.accessor.read(node.value)):
+            if difference := compute_difference(node, node.items, items):
+                changes.append(Change(node, node.items, items, difference))
+            else:
+                node.items = items
+    return changes

@@ -1,0 +1,1 @@
+"""Library options: reading and writing them, observing their use, and passing them to tasks."""

@@ -1,0 +1,100 @@
+"""The library options that a client has set and its tasks adopt, such as `xr.set_options` and `rcParams`.
+
+They travel in the view, by group, as differences from the defaults. A task observes the groups that it used.
+"""
+
+import contextlib
+import functools
+import pickle
+import re
+from collections.abc import Mapping
+
+from recell.formats.errors import SerializationError
+from recell.formats.trace import ObservationKind, PackedOptions
+from recell.tracing.import_hooks import call_after_import
+from recell.tracing.options import monitor
+from recell.tracing.options.stores import (
+    OPTION_STORES,
+    Options,
+    OptionStore,
+    copy_containers,
+    is_equal,
+    subtract_options,
+)
+
+# Importing dask.dataframe sets this, so it would depend on what the client and the worker have loaded.
+_FIXED_OPTIONS: dict[str, Options] = {"pandas": {"compute.use_numexpr": False}}
+
+# For each store, a copy of its storage and the result of packing that.
+_captured: dict[OptionStore, tuple[Options, dict[str, PackedOptions]]] = {}
+
+
+def capture_options() -> dict[str, PackedOptions]:
+    """Return the changed options of the loaded libraries, by group. The caller suspends tracing."""
+    options: dict[str, PackedOptions] = {}
+    for store in OPTION_STORES.values():
+        if (storage := store.find_storage()) is not None:
+            if store not in _captured or not is_equal(storage, _captured[store][0]):
+                _captured[store] = (copy_containers(storage), _pack_changes(store, storage))
+            options |= _captured[store][1]
+    return options
+
+
+class TaskOptions:
+    """Keeps the libraries of a task process, also those that it imports later, at a client's options."""
+
+    def __init__(self) -> None:
+        self._options: Mapping[str, PackedOptions] = {}
+        self._replaced: dict[str, Options] = {}
+        monitor.install_option_hooks()
+        for package in OPTION_STORES:
+            call_after_import(package, lambda module: self._apply_options(module.__name__))
+
+    def adopt_options(self, options: Mapping[str, PackedOptions]) -> None:
+        if options != self._options:
+            self._options = options
+            for package in OPTION_STORES:
+                self._apply_options(package)
+
+    def _apply_options(self, package: str) -> None:
+        store, values = OPTION_STORES[package], dict(_FIXED_OPTIONS.get(package, {}))
+        if (storage := store.find_storage()) is None:
+            return
+        for group, packed in self._options.items():
+            values |= pickle.loads(packed.data) if group.startswith(f"{package} ") else {}
+        if (replaced := self._replaced.pop(package, {})) or values:
+            initial = store.list_options(storage) | replaced
+            self._replaced[package] = {key: initial.get(key) for key in values}
+            with monitor.ignore_accesses():
+                store.set_options(replaced | values)
+
+
+def list_option_subjects(packages: frozenset[str]) -> frozenset[tuple[ObservationKind, str]]:
+    """Return the groups of options on which the task that just ran, and could reach `packages`, depends."""
+    options = (
+        (package, key)
+        for package, key in monitor.list_used_options(packages)
+        if not re.match(OPTION_STORES[package].client_pattern, key)
+    )
+    return frozenset((ObservationKind.OPTIONS, group) for group in monitor.list_groups(options, packages))
+
+
+def _pack_changes(store: OptionStore, storage: Options) -> dict[str, PackedOptions]:
+    from recell.fingerprint.values import hash_value
+
+    options, groups = store.list_options(storage), dict[str, Options]()
+    for key, value in sorted(subtract_options(options, _list_defaults(store, frozenset(options))).items()):
+        with contextlib.suppress(pickle.PicklingError, AttributeError, TypeError, SerializationError):
+            if (
+                not re.match(store.client_pattern, key)
+                and hash_value(value)
+                and b"__main__" not in pickle.dumps(value)
+            ):
+                groups.setdefault(store.get_group(key), {})[key] = value
+    return {group: PackedOptions(hash_value(items), pickle.dumps(items)) for group, items in groups.items()}
+
+
+@functools.cache
+def _list_defaults(store: OptionStore, keys: frozenset[str]) -> Options:
+    """`keys` only key the cache. An import can add options with their defaults."""
+    return store.list_defaults()

@@ -38,5 +38,6 @@ def test_every_change_is_found_until_it_is_committed(monkeypatch, package, state
     for value in range(1, 100):
         assert not watch.find_changes()
         module.change_state(value)
-        assert len(watch.find_changes()) == len(changes := watch.find_changes()) > 0
+        changes = watch.find_changes()
+        assert len(watch.find_changes()) == len(changes) > 0
         watch.commit_changes(changes, INITIAL_EPOCH)

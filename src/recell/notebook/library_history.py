@@ -133,10 +133,7 @@ def _is_sent_to_tasks(node: Node) -> bool:
     """Return whether `node` holds accessors, methods or colormaps, which task_patches.py passes to tasks."""
     names = ACCESSOR_OWNERS.get(node.package, ())
     is_accessor_owner = issubclass(type(node.value), type) and node.value.__name__ in names
-    return is_accessor_owner or (node.package, node.key) in (
-        ("matplotlib", "_cmaps"),
-        ("pandas", "_accessors"),
-    )
+    return is_accessor_owner or (node.package, node.key) == ("matplotlib", "_cmaps")
 
 
 def _is_literal(key: object) -> bool:

@@ -46,6 +46,28 @@ def test_equal_upstream_result_stops_invalidation(project):
     )
 
 
+def test_results_fetched_while_tasks_run_are_complete_or_raise(project):
+    source = """
+        import time
+        from recell.formats.errors import ContentMissingError
+
+        @recell.task
+        def create_bytes(size):
+            time.sleep(0.005)
+            if size < 0:
+                raise ContentMissingError("raised by the task", ())
+            return bytes(size)
+
+        sizes = [index * 1000 if index % 3 else index for index in range(60)]
+        print(list(map(len, create_bytes.map(sizes).result())) == sizes)
+        try:
+            create_bytes.map([*sizes, -1]).result()
+        except ContentMissingError as error:
+            print(error)
+    """
+    assert run_script(project, source)[0] == "True\nraised by the task"
+
+
 def test_refs_in_containers_arrive_as_values(project):
     output, _ = run_script(
         project,

@@ -77,6 +77,17 @@ def test_missing_chunk_is_reported_as_a_miss_of_its_content():
     assert raised.value.digests == (get_digest(tree.content),)
 
 
+@pytest.mark.parametrize("frame_sizes", [[1000], [1000, 1000], [100_000]])
+def test_corrupt_content_is_refused(frame_sizes):
+    store = MemoryBlobStore()
+    tree = build_tree(Payload(list(map(random.Random(0).randbytes, frame_sizes))))
+    blob = store[tree.nodes[0].digest] = encode_blob(tree.nodes[0])
+    blob.data = memoryview(bytes(blob.data[:-1]) + bytes([blob.data[-1] ^ 1]))
+
+    with pytest.raises(CorruptDataError):
+        asyncio.run(ContentClient(store).get([tree.content]))
+
+
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
 def test_compressed_blob_is_verified(dtype):
     body = np.linspace(280, 300, 50_001, dtype=dtype).tobytes() + b"odd"

@@ -26,7 +26,10 @@ RECOVERY_BATCH_LENGTH = 1024
 
 
 def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
-    """Return the values of the contents in `blocks`, then print the output of finished tasks."""
+    """Return the values of the contents in `blocks`, then print the output of finished tasks.
+
+    An empty block means that the next one is not ready yet.
+    """
     from recell.fingerprint.values import deserialize_inline
 
     values: list[Any] = []
@@ -93,8 +96,10 @@ class _Download:
 
 
 def _split_blocks(blocks: Iterator[list[Content]]) -> Iterator[tuple[list[Content], list[int]]]:
-    """Yield batches of about PREFETCH_BATCH_SIZE bytes, with the size of each content."""
+    """Yield batches of about PREFETCH_BATCH_SIZE bytes, with their contents' sizes, and empty blocks."""
     for contents in blocks:
+        if not contents:
+            yield [], []
         sizes = list(map(get_size, contents))
         offsets = list(itertools.accumulate(sizes, initial=0))
         batch_count = max(round(offsets[-1] / PREFETCH_BATCH_SIZE), 1)
@@ -106,25 +111,30 @@ def _split_blocks(blocks: Iterator[list[Content]]) -> Iterator[tuple[list[Conten
 
 
 def _stream_batches(session: Session, blocks: Iterator[list[Content]]) -> Iterator[Iterable[list[Buffer]]]:
-    batches = _split_blocks(blocks)
+    batches = _split_blocks(itertools.chain(blocks, [[]]))
     downloads: collections.deque[_Download] = collections.deque()
     try:
-        while True:
-            for batch in itertools.islice(batches, PREFETCH_DEPTH - len(downloads)):
-                downloads.append(_Download(session.store, *batch))
-            if not downloads:
-                return
-            try:
-                frames = downloads[0].wait_for_frames()
-            except ContentMissingError:
-                break
-            downloads.popleft()
-            yield frames
+        for contents, sizes in batches:
+            if contents:
+                downloads.append(_Download(session.store, contents, sizes))
+            while len(downloads) >= (PREFETCH_DEPTH if contents else 1):
+                try:
+                    payloads = downloads[0].wait_for_frames()
+                except ContentMissingError:
+                    started = [download.contents for download in downloads]
+                    yield from _recover_batches(
+                        session, itertools.chain(started, (batch for batch, _ in batches))
+                    )
+                    return
+                downloads.popleft()
+                yield payloads
     finally:
         for download in downloads:
             download.cancel()
-    # A long request finds many lost results, so that their producers rerun in parallel.
-    later_contents = (content for contents, _ in batches for content in contents)
-    remaining = itertools.chain(*(download.contents for download in downloads), later_contents)
+
+
+def _recover_batches(session: Session, batches: Iterable[list[Content]]) -> Iterator[list[list[Buffer]]]:
+    """A long request finds many lost results, so that their producers rerun in parallel."""
+    remaining = itertools.chain.from_iterable(batches)
     while contents := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):
         yield session.store.run(session.evaluator.lineage.fetch_contents(contents))

@@ -107,8 +107,7 @@ class RefList(Sequence[Ref]):
         """Return the values in order, or raise the exception of the first task in the list that fails."""
         if timeout is not None:
             _require_done(self, timeout)
-        starts = range(0, len(self), FETCH_BLOCK_LENGTH)
-        return fetch_values(self[start : start + FETCH_BLOCK_LENGTH].get_contents() for start in starts)
+        return fetch_values(self._iterate_blocks())
 
     def wait(self, timeout: float | None = None) -> bool:
         """Block until every task is saved or has failed, fetching nothing. Return False on timeout."""
@@ -133,6 +132,18 @@ class RefList(Sequence[Ref]):
                 raise error
             contents += map(column.results.__getitem__, indices)
         return cast(list[Content], contents)
+
+    def _iterate_blocks(self) -> Iterator[list[Content]]:
+        """Yield the contents in blocks, and an empty block before waiting for a task."""
+        start = 0
+        while start < len(self):
+            block = self[start : start + FETCH_BLOCK_LENGTH]
+            if any(column.has_pending(indices) for column, indices in block.segments):
+                yield []
+                # Blocks shrink towards the end, so that little is left to fetch after the last task.
+                block = block[: max((len(self) - start) // 4, 1)]
+            yield block.get_contents()
+            start += len(block)
 
     def __len__(self) -> int:
         return self._offsets[-1]

@@ -76,6 +76,10 @@ class ResultColumn:
         self.errors.update(dict.fromkeys(pending, error))
         self.set_results(pending, [NO_CONTENT] * len(pending))
 
+    def has_pending(self, indices: range) -> bool:
+        """Unlike `wait`, this does not count as a poll, so user code must not learn the answer."""
+        return bool(self.pending_count) and None in map(self.results.__getitem__, indices)
+
     def wait(self, indices: range, timeout: float | None = None) -> bool:
         """Block until every one of `indices` has a result or an error. Return False on timeout."""
         results, position = self.results, 0

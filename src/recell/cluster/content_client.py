@@ -8,12 +8,14 @@ from typing import Protocol, TypeVar
 
 from recell.cluster.pipeline import map_concurrently
 from recell.formats.batches import split_by_length, split_by_size
-from recell.formats.blob import Blob, Node, decode_blob, encode_blob
+from recell.formats.blob import Blob, Node, decode_blob, encode_blob, hash_node
 from recell.formats.content import Content, Payload, get_digest, get_roots, get_size, is_stored
 from recell.formats.digest import Buffer, Digest, split_digests
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.merkle import (
     CHUNK_SIZE,
+    ONE_FRAME_HEADER,
+    ONE_FRAME_OFFSET,
     ChunkedLayout,
     ContentTree,
     FrameAssembler,
@@ -97,7 +99,7 @@ class ContentClient:
         blobs = await self._get_blobs(digests)
         leaves = [blob for blob in blobs if blob and not blob.children and blob.size < MIN_THREADED_BLOB_SIZE]
         if len(leaves) == len(blobs):
-            stored: Iterator[list[Buffer]] = map(_read_leaf, map(decode_blob, leaves))
+            stored: Iterator[list[Buffer]] = _read_leaves(leaves)
         else:
             stored = await self._read_roots(digests, await _decode_blobs(blobs))
         if len(contents) == len(digests):
@@ -198,6 +200,16 @@ def _require_node(node: Node | None, root_digest: Digest) -> Node:
     if node is None:
         raise _create_missing_error([root_digest])
     return node
+
+
+def _read_leaves(blobs: list[Blob]) -> Iterator[list[Buffer]]:
+    """Verify each blob and yield its frames. The commonest layout takes a shorter path."""
+    for blob in blobs:
+        data = blob.data
+        if data[: len(ONE_FRAME_HEADER)] == ONE_FRAME_HEADER and hash_node(b"", data) == blob.digest:
+            yield [data[ONE_FRAME_OFFSET:]]
+        else:
+            yield _read_leaf(decode_blob(blob))
 
 
 def _read_leaf(root: Node) -> list[Buffer]:

@@ -34,6 +34,8 @@ _SINGLE_BLOB_LAYOUT = 2
 _CHUNKED_LAYOUT = 3
 _SINGLE_BLOB_HEADER = struct.Struct("<B3xI")  # layout, frame count
 _CHUNKED_HEADER = struct.Struct("<BBQQ")  # layout, depth, frame count, chunk count
+ONE_FRAME_HEADER = _SINGLE_BLOB_HEADER.pack(_SINGLE_BLOB_LAYOUT, 1)
+ONE_FRAME_OFFSET = len(ONE_FRAME_HEADER) + 8
 
 
 class ContentTree(msgspec.Struct):

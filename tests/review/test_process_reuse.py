@@ -5,7 +5,7 @@ import pytest
 from tests.support.notebooks import Project
 
 SCRIPT = """
-import decimal, importlib, logging, operator, matplotlib as mpl, numpy as np, recell
+import decimal, importlib, logging, operator, tempfile, matplotlib as mpl, numpy as np, recell
 from unittest import mock
 
 @recell.task
@@ -33,6 +33,8 @@ HAS_FILL_VALUE = "np.ma.array([1.0]).fill_value == -999"
             "np.lib._iotools.StringConverter.upgrade_mapper(abs)",
             "len(np.lib._iotools.StringConverter._mapper) > 10",
         ),
+        ("np.seterr.scale = 1", "hasattr(np.seterr, 'scale')"),
+        ("tempfile.tempdir = 'scratch'", "tempfile.tempdir == 'scratch'"),
         ("decimal.getcontext().Emax = 10", "decimal.getcontext().Emax == 10"),
     ],
 )

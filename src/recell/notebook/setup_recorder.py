@@ -39,6 +39,9 @@ MAX_PATCH_SIZE = 2**20
 _ISOLATED_PACKAGES = (
     SELF_CONTAINED_PACKAGES - sys.stdlib_module_names - ENGINE_PACKAGES - {"pylab", "threadpoolctl"}
 )
+_PARTLY_WATCHED_PACKAGES = (
+    sys.stdlib_module_names | ENGINE_PACKAGES | {"cartopy", "matplotlib", "numba", "pylab", "threadpoolctl"}
+)
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.URL)
 
 
@@ -112,12 +115,14 @@ class SetupRecorder:
 
     def record_statement(self, statement: ast.stmt) -> None:
         scope, is_repeatable = self._classifier.classify_statement(statement)
-        if scope is None:
+        if scope is None or not (is_repeatable or self._may_escape_observation(statement)):
             return
         source = ast.unparse(statement)
         try:
             action = self._create_action(statement, source)
         except SerializationError:
+            if not self._may_escape_observation(statement):
+                return
             action, is_repeatable = SetupAction(statement=source), False
         settings = self._find_library_settings(statement, action) or {scope.value}
         for setting in settings:
@@ -206,6 +211,11 @@ class SetupRecorder:
         inputs = [item for item in observations if item.kind in _CONTENT_KINDS]
         for setting in self._input_dependent_settings:
             self._extend_digest(setting, compute_variant(inputs))
+
+    def _may_escape_observation(self, statement: ast.stmt) -> bool:
+        """Return whether the setup `statement` can change unwatched state, such as filters or a backend."""
+        packages = self._classifier.list_configured_packages(statement)
+        return any(package in _PARTLY_WATCHED_PACKAGES or is_local_module(package) for package in packages)
 
     def _find_library_settings(self, statement: ast.stmt, action: SetupAction) -> set[str]:
         """Return the settings of the libraries that `statement` configures, unless it may affect others."""

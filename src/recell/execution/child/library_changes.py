@@ -3,11 +3,12 @@
 import contextlib
 import functools
 import itertools
+import os
 import re
 import sys
 from collections.abc import Iterator, Set
 from importlib.machinery import ModuleSpec
-from types import ModuleType
+from types import FunctionType, ModuleType
 
 from recell.fingerprint.code import decoded_code
 from recell.fingerprint.code_analysis import iterate_code
@@ -16,14 +17,15 @@ from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
-from recell.tracing.library_state.containers import FUNCTION_CACHE
+from recell.tracing.library_state.containers import FUNCTION_CACHE, MAPPING, SEQUENCE
+from recell.tracing.library_state.exemptions import is_cache, is_exempt_module
+from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.packages import (
     AUDITED_PACKAGES,
     ENGINE_PACKAGES,
     SELF_CONTAINED_PACKAGES,
-    is_audited,
 )
-from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.sections import Change, create_sections
 from recell.tracing.library_state.setter_calls import call_counts, install_setter_hooks
 from recell.tracing.library_state.watch import INITIAL_EPOCH, LibraryWatch
 from recell.tracing.scope import suspend_tracing
@@ -57,39 +59,63 @@ class LibraryChanges:
 
     def __init__(self, module_names: Set[str]) -> None:
         _install_import_hook()
+        watch_loaded_libraries()
         names = {
-            name
-            for code in decoded_code.values()
-            for nested in iterate_code(code)
-            for name in nested.co_names
+            name for code in decoded_code.values() for item in iterate_code(code) for name in item.co_names
         }
-        modules = {
-            sys.modules[name]
-            for name in sys.modules.keys() & {*module_names, *map(get_package, module_names)}
-        }
-        self._calls_setter = False
-        for module in (pending := list(modules)):
-            attributes = {name: vars(module)[name] for name in names & vars(module).keys()}
-            self._calls_setter |= module.__name__ != "recell" and any(map(_SETTER_NAME.match, attributes))
-            pending += (new := {item for item in attributes.values() if type(item) is ModuleType} - modules)
-            modules |= new
+        modules = _find_named_modules({*module_names, *map(get_package, module_names)}, names)
+        setter_names = set(filter(_SETTER_NAME.match, names))
+        self._calls_setter = any(setter_names & vars(module).keys() for module in modules)
         self._packages = {get_package(module.__name__) for module in modules}
         if names & _REFLECTION_NAMES:
             self._packages.update(map(get_package, list(sys.modules)))
-        self._call_count = call_counts.total()
-        watch_loaded_libraries()
-        for package in itertools.filterfalse(is_audited, find_usage(frozenset(module_names)).packages):
+        for package in find_usage(frozenset(module_names)).packages - AUDITED_PACKAGES:
             self._packages |= library_watch.find_referenced_packages(package) & sys.stdlib_module_names
         library_watch.add_packages(self._packages & sys.stdlib_module_names)
+        self._call_counts = call_counts.copy()
+        containers = [vars(os.environ)["_data"], *_list_unwatched_containers(modules, names)]
+        self._sections = create_sections(
+            [
+                Node(item, MAPPING if type(item) is dict else SEQUENCE, "", None, "", b"")
+                for item in containers
+            ]
+        )
 
     def has_changed(self, packages: frozenset[str]) -> bool:
         """Return whether a task that used `packages`, also indirectly, may have left state in a library."""
+        changes = library_watch.find_changes(self._packages | packages)
+        for section in self._sections:
+            changes += section.find_changes()
         return (
             self._calls_setter
-            or self._call_count != call_counts.total()
+            or any(map(_can_affect_tasks, changes))
+            or call_counts.items() != self._call_counts.items()
             or any(map(library_watch.is_opaque, packages - AUDITED_PACKAGES))
-            or any(map(_can_affect_tasks, library_watch.find_changes(self._packages | packages)))
         )
+
+
+def _find_named_modules(module_names: set[str], attribute_names: set[str]) -> list[ModuleType]:
+    """Return the loaded `module_names`, and the modules that chains of `attribute_names` reach from them."""
+    modules = [sys.modules[name] for name in module_names - {"recell"} if name in sys.modules]
+    for module in modules:
+        values = map(vars(module).get, attribute_names)
+        modules += {value for value in values if type(value) is ModuleType and value not in modules}
+    return modules
+
+
+def _list_unwatched_containers(modules: list[ModuleType], attribute_names: set[str]) -> list[object]:
+    """Return the caches and function attributes that code can change through `attribute_names`."""
+    containers: list[object] = []
+    for module in modules:
+        if is_exempt_module(module.__name__) or any(
+            is_cache(module, name) for name in attribute_names & vars(module).keys()
+        ):
+            containers.append(vars(module))
+        for value in map(vars(module).get, attribute_names - {"modules"}):
+            value = vars(value) if type(value) is FunctionType else value
+            if type(value) in (dict, list, set) and id(value) not in library_watch.nodes:
+                containers.append(value)
+    return containers
 
 
 def _can_affect_tasks(change: Change) -> bool:

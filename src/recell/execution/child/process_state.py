@@ -2,7 +2,6 @@
 
 import _thread
 import contextlib
-import posix
 import sys
 import threading
 import warnings
@@ -15,16 +14,13 @@ from recell.execution.messages import TaskGroup
 from recell.fingerprint.code import decoded_code
 from recell.formats.module_names import get_package
 from recell.tracing.library_graph import find_usage
-from recell.tracing.options.stores import OPTION_STORES, copy_containers
+from recell.tracing.options.stores import OPTION_STORES, copy_containers, is_equal
 from recell.tracing.scope import suspend_tracing
-from recell.tracing.seccomp.untraced_status import get_untraced_status
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     **{store.module_name: store.read_storage for store in OPTION_STORES.values()},
-    "os": lambda os: [os.environ._data, _read_umask()],
     "fsspec.implementations.memory": lambda memory: len(memory.MemoryFileSystem.store),
-    "matplotlib": lambda matplotlib: list(dict.values(matplotlib.rcParams)),
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
 }
 
@@ -49,8 +45,8 @@ class ProcessState:
         self._counts = counts
         with suspend_tracing():
             self._library_changes = LibraryChanges(libraries.direct_modules)
-            self._readers = self._select_readers()
-            self._settings = copy_containers(self._read_settings())
+            self._interpreter_settings = copy_containers(_read_interpreter_settings())
+            self._module_settings = self._copy_module_settings()
         self._module_names = _SETTINGS_READERS.keys() & sys.modules.keys()
         self._module_count = len(sys.modules)
 
@@ -71,49 +67,36 @@ class ProcessState:
             self._module_count = len(sys.modules)
             if self._module_names != _SETTINGS_READERS.keys() & sys.modules.keys():
                 return True
-        try:
-            return self._read_settings() != self._settings or self._library_changes.has_changed(
-                find_usage(libraries.modules).packages
-            )
-        except Exception:  # A setting now has a value that cannot be compared, such as an array.
-            return True
+        for read_settings, module, settings in self._module_settings:
+            if not is_equal(read_settings(module), settings):
+                return True
+        return (
+            _read_interpreter_settings() != self._interpreter_settings
+            or self._library_changes.has_changed(find_usage(libraries.modules).packages)
+        )
 
-    def _select_readers(self) -> list[tuple[Callable[[Any], object], object]]:
+    def _copy_module_settings(self) -> list[tuple[Callable[[Any], object], object, object]]:
+        """Return the reader, the module and the present settings for each module that a task can reach."""
         modules = frozenset(self.libraries.direct_modules)
         packages = {*find_usage(modules).packages, *map(get_package, modules)}
         if packages - sys.stdlib_module_names or "sys" in packages:
-            packages |= {"os", "decimal"}
+            packages.add("decimal")
         if packages - sys.stdlib_module_names - {"numpy", "scipy"}:
             packages |= {"fsspec", "matplotlib"}  # pandas and xarray use these without requiring them.
-        readers: list[tuple[Callable[[Any], object], object]] = []
+        copies: list[tuple[Callable[[Any], object], object, object]] = []
         for name, read_settings in _SETTINGS_READERS.items():
-            if get_package(name) in packages and name in sys.modules:
+            if get_package(name) in packages and (module := sys.modules.get(name)):
                 with contextlib.suppress(AttributeError):  # This version keeps its settings elsewhere.
-                    read_settings(sys.modules[name])
-                    readers.append((read_settings, sys.modules[name]))
-        return readers
-
-    def _read_settings(self) -> list[object]:
-        settings = [_identify_working_directory(), sys.path, sys.stdout, sys.stderr, _count_threads()]
-        for read_settings, module in self._readers:
-            settings.append(read_settings(module))
-        return settings
+                    copies.append((read_settings, module, copy_containers(read_settings(module))))
+        return copies
 
 
-def _identify_working_directory() -> object:
-    status = get_untraced_status("")
-    return status.st_dev, status.st_ino
-
-
-def _read_umask() -> int:
-    posix.umask(mask := posix.umask(0o077))
-    return mask
+def _read_interpreter_settings() -> list[object]:
+    return [sys.path, sys.stdout, sys.stderr, _thread._count() and _count_threads()]
 
 
 def _count_threads() -> int:
     """Count the threads besides the main one, except the idle I/O threads that Zarr keeps."""
-    if not _thread._count():
-        return 0
     return sum(
         not thread.name.startswith(("MainThread", "zarr_", "asyncio_")) for thread in threading.enumerate()
     )

@@ -57,9 +57,7 @@ def iterate_audited_children(
     items, so Python code runs only for the distinct candidates that are not in `known_objects`.
     """
     get_accessor = _get_item_accessor if parents[0].parent else _get_global_accessor
-    parents = [
-        item for item in parents if item.accessor is NAMESPACE or len(item.items) <= _MAX_SEARCHED_ITEM_COUNT
-    ]
+    parents = list(filter(_is_searched, parents))
     dictionaries = [parent.items for parent in parents]
     values = list(chain.from_iterable(map(dict.values, dictionaries)))
     accessors: list[Any] = list(map(get_accessor, map(type, values)))
@@ -75,6 +73,12 @@ def iterate_audited_children(
     for item in items:
         if item[0] not in known_objects and _is_watched(item[1], item[3], item[4]):
             yield item
+
+
+def _is_searched(node: Node) -> bool:
+    if node.accessor is not NAMESPACE:
+        return node.parent is not None and len(node.items) <= _MAX_SEARCHED_ITEM_COUNT
+    return node.parent is not None or _find_watching_package(node.key) is not None
 
 
 def _is_watched(value: Any, parent: Node, key: Any) -> bool:

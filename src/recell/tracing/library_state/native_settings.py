@@ -54,6 +54,10 @@ _SETTINGS = {
         lambda dates: {"_epoch": dates._epoch or dates.mpl.rcParams["date.epoch"]},
         lambda dates, items: vars(dates).update(items),
     ),
+    "numba.core.config": _Settings(
+        lambda config: {name: getattr(config, name) for name in ("BOUNDSCHECK", "DISABLE_JIT")},
+        lambda config, items: vars(config).update(items),
+    ),
     "numpy": _pair_functions(getbufsize="setbufsize", geterrcall="seterrcall"),
     "plotly.io": _Settings(
         lambda io: {"templates": tuple(io.templates), "template": str(io.templates.default)}, None

@@ -7,7 +7,12 @@ from typing import Any, NamedTuple
 
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, FIELDS, NAMESPACE, Accessor, Items
-from recell.tracing.library_state.exemptions import BOOKKEEPING_NAMES, is_cache, is_lazy_registry
+from recell.tracing.library_state.exemptions import (
+    BOOKKEEPING_NAMES,
+    is_cache,
+    is_exempt_module,
+    is_lazy_registry,
+)
 from recell.tracing.library_state.owners import find_defining_package, get_class_bases, is_unaudited_code
 from recell.tracing.library_state.packages import is_audited
 
@@ -100,6 +105,8 @@ def _is_state(namespace: Node, name: str, old: object, new: object) -> bool:
         return True
     if issubclass(type(new), types.ModuleType) or is_cache(namespace.value, name):
         return False
+    if namespace.parent is None and is_exempt_module(namespace.key):
+        return callable(new) and is_unaudited_code(new)
     return old is not _MISSING or is_unaudited_code(new) or not _is_lazy_attribute(namespace, name)
 
 

@@ -18,7 +18,7 @@ from recell.tracing.library_state.containers import (
     Items,
     get_attribute_dict,
 )
-from recell.tracing.library_state.exemptions import TRACKED_ELSEWHERE, is_exempt_module
+from recell.tracing.library_state.exemptions import TRACKED_ELSEWHERE
 from recell.tracing.library_state.native_settings import create_settings_accessor
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node, compute_difference
 from recell.tracing.library_state.owners import find_defining_package
@@ -165,11 +165,7 @@ class LibraryWatch:
 
     def _create_module_nodes(self, name: str) -> list[Node]:
         module, package = sys.modules.get(name), get_package(name)
-        if (
-            not issubclass(type(module), types.ModuleType)
-            or id(module) in self.nodes
-            or is_exempt_module(name)
-        ):
+        if not issubclass(type(module), types.ModuleType) or id(module) in self.nodes:
             return []
         node = Node(module, NAMESPACE, package, None, name, INITIAL_EPOCH)
         if getattr(node.items.get("__spec__"), "_initializing", False):

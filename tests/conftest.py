@@ -1,6 +1,7 @@
 """Fixtures that start real clusters."""
 
 import os
+import signal
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -10,6 +11,8 @@ from tests.support.cluster import LocalCluster
 
 # Otherwise every process that imports numpy spins one idle OpenBLAS thread per core for 0.1 s.
 os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
+# A shell starts a background job with SIGINT ignored, which the tested processes would inherit.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -56,4 +56,5 @@ This is the list at the end of the review. The first three were then narrowed: [
 - Equal unseeded calls in separate `compute()` calls share one result, so a bootstrap loop gets identical members.
 - A delayed function that writes to a global array through another function changes only a copy.
 - A task that changes private state of an audited package through a call that is not named like a setter passes it to later tasks.
-- Using a statsmodels result or an xarray `groupby` object changes its digest, so tasks that hold it rerun.
+- Using a statsmodels result or an xarray `groupby` object changes its digest, so tasks that hold it rerun. This is
+  [fixed](equal-values.md#lazily-filled-attributes), except for `summary()`, which does change the result.

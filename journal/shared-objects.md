@@ -24,6 +24,11 @@ Two checks failed on the way. Comparing the joint encoding of base and copy reje
 copied; the check now compares the copy's content and which base objects it reaches. Pairing against the live base failed because use
 had created empty `attrs` dictionaries (21 objects against 19); both sides are now loaded anew.
 
+`ds["u"] = ...` and `ds = ds.sel(...)` still depended on every member. Their saved value cannot be paired with the present one, which is
+not equal to it. Recording which objects a cell changed would need a snapshot of each. But what an unread member with an unchanged digest
+reaches is known to be intact. So the present members are moved to the group as the cell found it, must share only such objects, and are
+then moved to the saved group. That loads three groups, so a cell that took less than a second per 100 MB executes instead.
+
 ## Classes and indexes
 
 Counting a class or an index as shared would put all instances, or all tables derived from one source, in one group. Neither
@@ -31,6 +36,11 @@ joins groups. A cell that mutates one saves its holders again and depends on the
 
 For classes, the first design only made a reader of an instance also read the class's variable. Forty fuzzer seeds passed. A larger
 campaign found the stale case: mutate the class, then rebind its name.
+
+Reading that variable also reran the readers of old instances whenever the name was redefined, and a change to the old class through one
+instance missed the others. Holders now carry the class's token, and a cell that mutated one compares the class's digest. Two equal
+definitions had one token and loaded as one class. `recell run` now gives the second a new token. The Jupyter kernel does not, because a
+second "Run All" would then restore no cell that makes an instance.
 
 For indexes, the first design ignored sharing, and a review found `index.name = ...` not reaching the frame. A stored id per index
 would not work, because a restored cell would carry the id of an older, equal execution of its source. Records store links

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import posix
 import sys
 import time
 from collections.abc import Sequence
@@ -67,8 +68,8 @@ class TaskRunner:
         self._library_path = list(sys.path)
         self._initial_directory = os.getcwd()
         self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
-        self._umask = os.umask(0o077)
-        os.umask(self._umask)
+        self._umask = posix.umask(0o077)
+        posix.umask(self._umask)
         self._function: LoadedFunction | None = None
         self._initial_files = OpenFiles()
         self._random_use = RandomUseDetector()
@@ -103,7 +104,7 @@ class TaskRunner:
         is_first_task = self._function is None
         # Restoring these two is cheaper than detecting that the previous task changed them.
         os.fchdir(self._directory_descriptor)
-        os.umask(self._umask)
+        posix.umask(self._umask)
         try:
             with tracer.observe(group.view, stage_writes=True):
                 if self._function is None:

@@ -15,6 +15,7 @@ SOURCES = {
     "task_variable": "recell.task(lambda: COUNT('') and len(os.environ['API_TOKEN'])).submit().result()",
     "variable_passed_to_program": "os.system('test -n ' + os.environ['API_TOKEN'])",
     "variable_loaded_from_file": "os.environ['CDSAPI_KEY'] = open('.env').read()",
+    "dask_option": "import dask\ndask.config.set({'archive.access': os.environ['API_TOKEN']});",
     "credential_file": "open(os.environ['XDG_CONFIG_HOME'] + '/credentials', 'w').write(open('.env').read())",
     "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
 }

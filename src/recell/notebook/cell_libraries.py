@@ -4,7 +4,6 @@ import sys
 
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
-from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.formats.trace import (
     Observation,
@@ -156,11 +155,7 @@ class CellLibraries:
             is_running := bool(runtime.background_work.descriptions)
         ) or BACKGROUND_WORK in self._state.settings:
             settings[BACKGROUND_WORK] = b"running" if is_running else b""
-        option_settings = {}
-        try:
-            option_settings = runtime.library_options.capture_changes()
-        except SerializationError as error:
-            self._setup.record_unrestorable_change(f"set a library option that cannot be saved ({error})")
+        option_settings = runtime.library_options.capture_changes(self._setup.record_unrestorable_change)
         packages = self._find_library_usage(self.modules).packages | libraries
         read_settings |= runtime.library_options.list_used_groups(packages)
         if "matplotlib" in libraries:

@@ -15,6 +15,7 @@ from recell.fingerprint.library_objects import Address
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import Items
+from recell.tracing.library_state.native_settings import NUMBA_GENERATORS
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_singleton_name
 from recell.tracing.library_state.packages import is_audited
@@ -52,7 +53,7 @@ class LibraryHistory:
 
     def find_changed_packages(self, packages: Set[str]) -> set[str]:
         changes = [*self._watch.find_changes(packages), *(change for _, change in self._log)]
-        return {change.node.package for change in changes if not _is_sent_to_tasks(change.node)}.intersection(
+        return {change.node.package for change in changes if _is_missing_in_tasks(change.node)}.intersection(
             packages
         )
 
@@ -129,11 +130,11 @@ class LibraryHistory:
         )
 
 
-def _is_sent_to_tasks(node: Node) -> bool:
-    """Return whether `node` holds accessors, methods or colormaps, which task_patches.py passes to tasks."""
+def _is_missing_in_tasks(node: Node) -> bool:
+    """Tasks get accessors, methods and colormaps through task_patches.py, and have their own generators."""
     names = ACCESSOR_OWNERS.get(node.package, ())
     is_accessor_owner = issubclass(type(node.value), type) and node.value.__name__ in names
-    return is_accessor_owner or (node.package, node.key) == ("matplotlib", "_cmaps")
+    return not (is_accessor_owner or node.key in ("_cmaps", NUMBA_GENERATORS))
 
 
 def _is_literal(key: object) -> bool:

@@ -6,12 +6,14 @@ the cells that only compute, or those that only set another option.
 
 import contextlib
 import functools
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from typing import Any
 
+from recell.formats.errors import SerializationError
 from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.packed_values import pack_values, unpack_values
+from recell.notebook.process_settings import may_contain_secret
 from recell.notebook.records import CellRecord, Read, ReadKind
 from recell.notebook.state import State
 from recell.tracing.hooks.patching import Function, wrap_function
@@ -47,23 +49,21 @@ class LibraryOptions:
         for package in OPTION_STORES:
             call_after_import(package, functools.partial(self._handle_import, package))
 
-    def apply_settings(self, settings: dict[str, bytes]) -> None:
-        expected: dict[str, dict[str, bytes]] = {package: {} for package in self._applied}
+    def apply_settings(self, settings: dict[str, bytes], resets_options: bool = False) -> None:
+        """`resets_options` also reverts the changes since the last call, as by repeated setup statements."""
+        expected: dict[str, dict[str, bytes]] = {package: {} for package in list(self._snapshots)}
         for name, value in settings.items():
             if " options/" in name:
                 expected.setdefault(name.partition(" ")[0], {})[name] = value
         for package, items in expected.items():
-            if items != (applied := self._applied.get(package, {})):
+            is_outdated = resets_options and not is_equal(
+                OPTION_STORES[package].find_storage(), self._snapshots.get(package)
+            )
+            if is_outdated or items != self._applied.get(package, {}):
                 __import__(package)
-                keys = (name.partition("/")[2] for name in applied)
-                options = {key: self._defaults[package].get(key) for key in keys}
-                for value in items.values():
-                    options |= unpack_values(value, self._namespace)
-                (store := OPTION_STORES[package]).set_options(options)
-                self._applied[package], self._snapshots[package] = (
-                    items,
-                    copy_containers(store.find_storage()),
-                )
+                values = (unpack_values(value, self._namespace) for value in items.values())
+                self._set_options(package, {key: item for value in values for key, item in value.items()})
+                self._applied[package] = items
         monitor.read_options.clear()
         monitor.assigned_options.clear()
 
@@ -77,20 +77,17 @@ class LibraryOptions:
                 self.apply_settings(settings)
                 yield
             finally:
-                for package, options in (self._defaults | present).items():
-                    OPTION_STORES[package].set_options(
-                        self._get_defaults(package, _list_options(package)) | options
-                    )
-                    snapshots.setdefault(package, copy_containers(OPTION_STORES[package].find_storage()))
-                self._applied, self._snapshots = applied, snapshots
+                for package in list(self._snapshots):
+                    self._set_options(package, present.get(package, {}))
+                self._applied, self._snapshots = applied, self._snapshots | snapshots
 
     def list_used_groups(self, packages: Set[str]) -> set[str]:
         """Return the groups on which the running cell, which could reach `packages`, depends."""
         groups = monitor.list_groups(monitor.list_used_options(packages), packages)
         return groups | {_NUMPY_HANDLING_OPTIONS} if "numpy" in packages else groups
 
-    def capture_changes(self) -> dict[str, bytes]:
-        """Return the settings that the running cell assigned. Raises SerializationError.
+    def capture_changes(self, report_unsaved: Callable[[str], None]) -> dict[str, bytes]:
+        """Return the settings that the running cell assigned. `report_unsaved` gets why one is missing.
 
         Call it before `list_used_groups`. An assignment that was not observed counts as a use of the group,
         because another one may have left no trace by assigning the present value.
@@ -108,7 +105,11 @@ class LibraryOptions:
             monitor.read_options.update((package, key) for key in changed_keys - assigned_keys)
             settings = {}
             for key in changed_keys | (assigned_keys & options.keys()):
-                packed = pack_values(subtract_options({key: options[key]}, defaults), self._namespace)
+                try:
+                    packed = self._pack_option(package, subtract_options({key: options[key]}, defaults))
+                except SerializationError as error:
+                    report_unsaved(f"set a library option that cannot be saved ({error})")
+                    packed, self._defaults[package][key] = b"", options[key]
                 settings[f"{store.get_group(key)}/{key}"] = packed
                 if store.get_group(key) == NUMPY_ERROR_OPTIONS:
                     settings[f"{_NUMPY_HANDLING_OPTIONS}/{key}"] = b"" if options[key] == "ignore" else packed
@@ -116,6 +117,18 @@ class LibraryOptions:
             self._applied[package] = {name: value for name, value in applied.items() if value}
             changes |= settings
         return changes
+
+    def _pack_option(self, package: str, option: Options) -> bytes:
+        """Dask's configuration takes any key, and often has the credentials of a cluster."""
+        if package == "dask" and may_contain_secret(repr(option).encode()):
+            raise SerializationError("it looks like a secret")
+        return pack_values(option, self._namespace)
+
+    def _set_options(self, package: str, options: Options) -> None:
+        """Set `options`, and reset all others of `package`."""
+        store = OPTION_STORES[package]
+        store.set_options(self._get_defaults(package, _list_options(package)) | options)
+        self._snapshots[package] = copy_containers(store.find_storage())
 
     def _get_defaults(self, package: str, keys: Options) -> Options:
         """Return the defaults for `keys`, of which a later import or a cell may have added some."""
@@ -127,8 +140,8 @@ class LibraryOptions:
         return {key: defaults[key] for key in keys}
 
     def _handle_import(self, package: str, module: object) -> None:
-        self._snapshots[package] = copy_containers(OPTION_STORES[package].find_storage())
         self._defaults[package] = _list_options(package)
+        self._snapshots[package] = copy_containers(OPTION_STORES[package].find_storage())
 
 
 def _list_options(package: str) -> Options:

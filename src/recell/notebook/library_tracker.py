@@ -138,7 +138,9 @@ class LibraryTracker:
             record_generator_use(packages)
             is_confined = packages <= SELF_CONTAINED_PACKAGES and packages.isdisjoint(_REFLECTIVE_PACKAGES)
             with suspend_tracing():
-                listener.commit_changes({*packages, "IPython"} if is_confined else None)
+                listener.commit_changes(
+                    filter(is_audited, self.watch.list_packages()) if is_confined else None
+                )
 
     @contextlib.contextmanager
     def use_listener(self, listener: ChangeListener | None) -> Iterator[None]:

@@ -106,7 +106,7 @@ class Runtime:
             with self.shell.mute_outputs():
                 self._player.perform_actions(actions)
         self.modules.record_initial_data()
-        self.library_options.apply_settings(state.settings)
+        self.library_options.apply_settings(state.settings, resets_options=bool(actions))
         self.variables.load_variables(filter(get_owner_module, state.bindings))
         for random_state in self.random_states:
             random_state.apply_settings(state.settings)

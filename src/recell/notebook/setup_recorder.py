@@ -31,6 +31,7 @@ from recell.tracing.library_state.packages import (
 )
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH
+from recell.tracing.options.stores import OPTION_STORES
 
 # A patch is part of its cell's record, which every run loads. A larger change is restored by a replay.
 MAX_PATCH_SIZE = 2**20
@@ -39,9 +40,8 @@ MAX_PATCH_SIZE = 2**20
 _ISOLATED_PACKAGES = (
     SELF_CONTAINED_PACKAGES - sys.stdlib_module_names - ENGINE_PACKAGES - {"pylab", "threadpoolctl"}
 )
-_PARTLY_WATCHED_PACKAGES = (
-    sys.stdlib_module_names | ENGINE_PACKAGES | {"cartopy", "matplotlib", "numba", "pylab", "threadpoolctl"}
-)
+# The audited packages whose setters change nothing that is exempt from observation.
+_OBSERVED_PACKAGES = OPTION_STORES.keys() - {"matplotlib"}
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.URL)
 
 
@@ -214,8 +214,8 @@ class SetupRecorder:
 
     def _may_escape_observation(self, statement: ast.stmt) -> bool:
         """Return whether the setup `statement` can change unwatched state, such as filters or a backend."""
-        packages = self._classifier.list_configured_packages(statement)
-        return any(package in _PARTLY_WATCHED_PACKAGES or is_local_module(package) for package in packages)
+        packages = self._classifier.list_configured_packages(statement) - _OBSERVED_PACKAGES
+        return any(is_audited(package) or is_local_module(package) for package in packages)
 
     def _find_library_settings(self, statement: ast.stmt, action: SetupAction) -> set[str]:
         """Return the settings of the libraries that `statement` configures, unless it may affect others."""

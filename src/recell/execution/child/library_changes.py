@@ -19,6 +19,7 @@ from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import FUNCTION_CACHE, MAPPING, SEQUENCE
 from recell.tracing.library_state.exemptions import is_cache, is_exempt_module
+from recell.tracing.library_state.native_settings import NUMBA_GENERATORS
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.packages import (
     AUDITED_PACKAGES,
@@ -76,7 +77,7 @@ class LibraryChanges:
         containers = [vars(os.environ)["_data"], *_list_unwatched_containers(modules, names)]
         self._sections = create_sections(
             [
-                Node(item, MAPPING if type(item) is dict else SEQUENCE, "", None, "", b"")
+                Node(item, MAPPING if isinstance(item, dict) else SEQUENCE, "", None, "", b"")
                 for item in containers
             ]
         )
@@ -113,16 +114,16 @@ def _list_unwatched_containers(modules: list[ModuleType], attribute_names: set[s
             containers.append(vars(module))
         for value in map(vars(module).get, attribute_names - {"modules"}):
             value = vars(value) if type(value) is FunctionType else value
-            if type(value) in (dict, list, set) and id(value) not in library_watch.nodes:
+            if issubclass(type(value), dict | list | set) and id(value) not in library_watch.nodes:
                 containers.append(value)
     return containers
 
 
 def _can_affect_tasks(change: Change) -> bool:
     """An immutable result in a `functools` cache stays valid until another change, which ends the process."""
-    return change.node.accessor is not FUNCTION_CACHE or is_mutable(
-        tuple(change.difference.assigned_items.values())
-    )
+    if change.node.accessor is FUNCTION_CACHE:
+        return is_mutable(tuple(change.difference.assigned_items.values()))
+    return bool(change.node.key != NUMBA_GENERATORS)
 
 
 @functools.cache

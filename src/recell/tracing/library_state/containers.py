@@ -11,7 +11,7 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from recell.fingerprint.function_caches import list_stateful_entries, set_cache_entries
+from recell.fingerprint.function_caches import is_mutable, list_stateful_entries, set_cache_entries
 from recell.formats.errors import SerializationError
 
 Items = dict[Any, Any]
@@ -136,7 +136,8 @@ def _get_bit_generator(generator: Any) -> Any:
 
 
 def _read_function_cache(function: Any) -> Items:
-    return {entry[:2]: entry[2] for entry in list_stateful_entries(function)}
+    """A key that is hashed by identity, as `self` usually is, would match no restored object."""
+    return {entry[:2]: entry[2] for entry in list_stateful_entries(function) if not is_mutable(entry[:2])}
 
 
 def _write_function_cache(function: Any, removed_keys: list[Any], items: Items) -> None:

@@ -1,5 +1,6 @@
 """The settings that audited packages keep in native code or per thread, read through their functions."""
 
+import pickle
 import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -7,6 +8,9 @@ from typing import Any, NamedTuple
 from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import Accessor, Items
 from recell.tracing.library_state.setter_calls import SETTERS, call_counts
+
+# The module that holds the random generators of compiled functions.
+NUMBA_GENERATORS = "numba._helperlib"
 
 
 class _Settings(NamedTuple):
@@ -33,6 +37,16 @@ def _write_hdf5_settings(h5py: Any, items: Items) -> None:
         setattr(h5py.get_config(), name, value)
 
 
+def _read_numba_generators(helpers: Any) -> Items:
+    getter_names = ("rnd_get_np_state_ptr", "rnd_get_py_state_ptr")
+    return {name: pickle.dumps(helpers.rnd_get_state(getattr(helpers, name)())) for name in getter_names}
+
+
+def _write_numba_generators(helpers: Any, items: Items) -> None:
+    for getter_name, state in items.items():
+        helpers.rnd_set_state(getattr(helpers, getter_name)(), pickle.loads(state))
+
+
 def _read_plot_defaults(holoviews: Any) -> Items:
     """Return what `opts.defaults`, `output` and `config` set."""
     items = {"output": repr(holoviews.Store.output_settings.options), "config": repr(holoviews.config)}
@@ -54,6 +68,7 @@ _SETTINGS = {
         lambda dates: {"_epoch": dates._epoch or dates.mpl.rcParams["date.epoch"]},
         lambda dates, items: vars(dates).update(items),
     ),
+    NUMBA_GENERATORS: _Settings(_read_numba_generators, _write_numba_generators),
     "numba.core.config": _Settings(
         lambda config: {name: getattr(config, name) for name in ("BOUNDSCHECK", "DISABLE_JIT")},
         lambda config, items: vars(config).update(items),

@@ -136,6 +136,13 @@ def _write_numpy_option(numpy: Any, key: str, value: Any) -> None:
         numpy.set_printoptions(**kept | {key: value})
 
 
+def _read_pandas_defaults(config: Any) -> Options:
+    """Return those of a task process. pandas has another column limit in a kernel."""
+    return {key: option.defval for key, option in config._registered_options.items()} | {
+        "display.max_columns": 0
+    }
+
+
 def _write_dask_option(config: Any, key: str, value: Any) -> None:
     config.set({key: value})
     if value is None and config.get(key, config, config.merge(*config.defaults)) is config:
@@ -184,7 +191,7 @@ OPTION_STORES = {
             "pandas._config.config",
             lambda config: config._global_config,
             lambda config, key, value: config.set_option(key, value),
-            lambda config: {key: option.defval for key, option in config._registered_options.items()},
+            _read_pandas_defaults,
             find_topic=lambda key: "display" if key.startswith(("display.", "styler.")) else "",
             is_nested=True,
             client_pattern=r"mode\.(chained_assignment|performance_warnings)|compute\.use_numexpr",

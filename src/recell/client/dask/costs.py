@@ -20,7 +20,7 @@ from recell.formats.module_names import get_package
 SAVE_COST_PER_BYTE = 32
 FETCH_COST_PER_BYTE = 4
 STEP_COST = 20_000
-PART_COST = 200_000
+PART_COST = 1_000_000
 FILE_OPEN_COST = 6_000_000
 # Multiplies the square root of the product of the three matrices' sizes. It assumes 40 GFLOPS in float32.
 MATRIX_PRODUCT_COST = 1 / 80
@@ -31,6 +31,8 @@ MAX_SERIAL_COST = 2_000_000_000
 # Tasks that slice a block of this size are merged, up to this cost, instead of saving the block.
 MIN_MERGED_BLOCK_SIZE = 2**20
 MAX_MERGED_COST = 2 * MAX_SERIAL_COST
+# The broadcast blocks with one operation are saved by about this many tasks.
+PEER_TASK_COUNT = 8
 # A step with this many operands is a level of a reduction tree. Its operands are saved only once they are
 # MIN_REDUCTION_RATIO times smaller than the data behind them, or to stay under MAX_SERIAL_COST.
 MIN_TREE_WIDTH = 4

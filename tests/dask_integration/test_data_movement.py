@@ -145,3 +145,14 @@ def test_formula_saves_under_a_tenth_of_its_input(session, source):
         array = da.from_zarr(source).map_blocks(lambda block: np.sqrt(block**2 + offset))  # noqa: B023
         assert measure_saved_size(session, array.max()) < source.nbytes / 10
         assert array.max().compute() == array.max().compute(scheduler="sync")
+
+
+def test_days_of_a_climatology_are_saved_by_a_few_tasks(session):
+    values = da.random.default_rng().random((800, 8), chunks=(50, 8))
+    days = xr.DataArray(values, {"day": ("time", np.arange(800) % 50)}, ["time", "lat"]).groupby("day")
+    result = (days - days.mean()).sum("lat")
+    with session.record_tasks() as log:
+        xr.testing.assert_identical(result.compute(), result.compute(scheduler="sync"))
+    part_lists = RefList.from_column(log.batches[0]).result()
+    assert sum(map(len, part_lists)) == 50
+    assert len(part_lists) <= costs.PEER_TASK_COUNT

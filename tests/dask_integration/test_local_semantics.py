@@ -85,6 +85,7 @@ MUTATING_CALLS = {
     "dask.delayed(lambda pair: pair[0].append(pair[1]) or 7)((log, dask.delayed(abs)(-2)))": "log",
     "dask.delayed(lambda _: len(log))(dask.delayed(list.append)(log, 3))": "log",
     "da.ones(2).map_blocks(lambda block, items: items.append(4) or block, items=log, meta=output[:0])": "log",
+    "da.ones(2).map_blocks(lambda x, block_id, y: y.append(8) or x, y=log, meta=output[:0])": "log",
     "dask.bag.from_sequence([5]).map(lambda item: log.append(item) or item).sum()": "log",
     "dask.delayed(set_item)(output, 1)": "output",
     "dask.delayed(set_item)(container=totals, key='a')": "totals",

@@ -4,6 +4,8 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
+
 from recell.client.dask.costs import Kind, Profile
 from recell.client.dask.expressions import compile_code
 
@@ -28,8 +30,7 @@ class Operation:
     is_data: bool
 
 
-@dataclass(slots=True, eq=False, repr=False)
-class Node:
+class Node(msgspec.Struct, eq=False):
     """One application of `operation`. `key` is Dask's, and appears only in labels.
 
     `is_block` says that the value is part of an array or dataframe. `size` is its size in bytes, or 0.
@@ -53,6 +54,9 @@ class Node:
     task_cost: int = 0
     level: int = 0
     container: Any = None
+
+    def __repr__(self) -> str:
+        return f"<Node {self.key!r}>"
 
 
 @dataclass(slots=True)

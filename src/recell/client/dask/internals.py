@@ -6,6 +6,7 @@ materialized.
 """
 
 import math
+import operator
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeAlias
 
@@ -48,6 +49,8 @@ DaskKey: TypeAlias = Any
 Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
 
 _ABSENT = object()
+_SLICING_MODULES = ("dask.array._shuffle", "dask.array.chunk")
+_get_bounds = operator.attrgetter("start", "stop", "step")
 _LAYER_CACHE_NAMES = ("_cached_dict", "_dims", "has_legacy_tasks")
 
 
@@ -145,6 +148,23 @@ def _encode_task(
     return [CALL, encode_literal(task.func, constants), arguments, keywords]
 
 
+def _summarize_slice(task: Any) -> tuple[Any, ...] | None:
+    """Return a value that determines the operation of `task`, if it only slices a block.
+
+    Such tasks are most of the graph of a `groupby`, and this is faster than encoding them.
+    """
+    if getattr(task.func, "__module__", None) not in _SLICING_MODULES or len(task.args) != 2 or task.kwargs:
+        return None
+    block, index = task.args
+    if type(block) is not TaskRef:
+        return None
+    if type(index) is TaskRef:
+        return (task.func, None) if index.key != block.key else None
+    if type(index) is not tuple or set(map(type, index)) != {slice}:
+        return None
+    return task.func, *map(_get_bounds, index)
+
+
 def _make_dataset_portable(info: dict[str, Any]) -> dict[str, Any]:
     """Return what `read_parquet` found out about a dataset, with its paths relative to their roots."""
     if not is_local_file_system(info["fs"]) or "plan" not in info:
@@ -199,6 +219,7 @@ class GraphSource:
         self._block_sizes: dict[str, int] = {}
         self._default_size = 0
         self._constants: dict[int, Constant] = {}
+        self._slice_operations: dict[tuple[Any, ...], Operation] = {}
         self._operations: dict[tuple[Any, ...], Operation] = {}
 
     def add_graph(self, graph: Any) -> None:
@@ -245,6 +266,12 @@ class GraphSource:
 
     def define_key(self, key: DaskKey) -> Definition:
         task = self._tasks.get(key, _ABSENT)
+        if type(task) is Task and (signature := _summarize_slice(task)):
+            if signature not in self._slice_operations:
+                self._slice_operations[signature] = self._translate_task(task)[0]
+            return self._slice_operations[signature], [
+                item.key for item in task.args if type(item) is TaskRef
+            ]
         if task is not _ABSENT:
             is_modern = isinstance(task, GraphNode)
             return self._define_task(key, task if is_modern else convert_legacy_task(key, task, self))
@@ -267,9 +294,12 @@ class GraphSource:
         return self._translate_task(task)
 
     def _translate_task(self, task: Any) -> tuple[Operation, list[DaskKey]]:
-        """An opaque function may mutate its arguments, so its lists and dicts keep their identity."""
+        """An opaque function may mutate its arguments, so its lists and dicts keep their identity.
+
+        A LITERAL operation may be given such a function as an operand.
+        """
         operation, keys = self._create_operation(task, None)
-        if operation.profile.kind is Kind.OPAQUE and not operation.is_data:
+        if operation.profile.kind in (Kind.LITERAL, Kind.OPAQUE) and not operation.is_data:
             return self._create_operation(task, self._add_container)
         return operation, keys
 

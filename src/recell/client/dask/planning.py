@@ -14,41 +14,40 @@ from recell.client.dask.graph import Graph, Node
 
 def propagate_local_nodes(graph: Graph) -> None:
     """Make LOCAL every descendant of a LOCAL node, and every literal that no task uses."""
+    literal_kind, local_kind = Kind.LITERAL, Kind.LOCAL
     local_nodes: set[Node] = set()
     for node in graph.nodes:
-        if node.kind is Kind.LOCAL or (local_nodes and not local_nodes.isdisjoint(node.operands)):
-            node.kind, node.is_saved = Kind.LOCAL, False
+        if node.kind is local_kind or (local_nodes and not local_nodes.isdisjoint(node.operands)):
+            node.kind, node.is_saved = local_kind, False
             local_nodes.add(node)
-    task_operands: set[Node] = set()
+    unused_literals = {node for node in graph.nodes if node.kind is literal_kind}
     for node in reversed(graph.nodes):
-        if node.kind is Kind.LITERAL and node not in task_operands:
-            node.kind = Kind.LOCAL
-        elif node.kind is not Kind.LOCAL:
-            task_operands.update(node.operands)
+        if node in unused_literals:
+            node.kind = local_kind
+        elif node.kind is not local_kind:
+            unused_literals.difference_update(node.operands)
 
 
 def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
     """Set the planning fields of each node. Return the slices that tasks take of each node."""
-    nodes = [node for node in graph.nodes if Kind.LITERAL < node.kind < Kind.LOCAL]
+    slice_kind, persisted_kind, local_kind = Kind.SLICE, Kind.PERSISTED, Kind.LOCAL
+    nodes = [node for node in graph.nodes if node.kind and node.kind is not local_kind]
     slices: defaultdict[Node, list[Node]] = defaultdict(list)
     whole_operands: list[Node] = []
+    partial_results: set[Node] = set()
     for node in nodes:
-        if node.kind is Kind.SLICE:
+        if node.kind is slice_kind:
             slices[node.operands[0]].append(node)
         else:
             whole_operands += node.operands
+            if len(node.operands) >= costs.MIN_TREE_WIDTH and node.kind is Kind.INEXACT:
+                partial_results.update(node.operands)
     use_counts = Counter(whole_operands)
-    partial_results = {
-        operand
-        for node in nodes
-        if node.kind is Kind.INEXACT and len(node.operands) >= costs.MIN_TREE_WIDTH
-        for operand in node.operands
-    }
     for node in nodes:
-        if node.kind >= Kind.PERSISTED:
+        if node.kind >= persisted_kind:
             mark_saved(node)
             continue
-        if node.kind is Kind.SLICE:
+        if node.kind is slice_kind:
             _plan_slice(node, len(slices[node.operands[0]]))
         else:
             _plan_step(node)

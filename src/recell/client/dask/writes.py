@@ -33,7 +33,8 @@ class Write(NamedTuple):
 
 def find_independent_writes(graph: Graph) -> list[Write] | None:
     """Return the writes of `graph`, or None if it may write to an array that it reads."""
-    nodes = [node for node in graph.nodes if node.operation.profile.kind is Kind.LOCAL]
+    local_kind = Kind.LOCAL
+    nodes = [node for node in graph.nodes if node.operation.profile.kind is local_kind]
     if not nodes:
         return []
     read_paths = {None, *map(locate_array, list_read_constants(graph.nodes))}

@@ -60,11 +60,13 @@ class _Grouping:
         }
         self.mergeable_roots = {*graph.outputs, *(node for node in graph.nodes if node.is_saved)}
         self._peer_counts = Counter(node.operation.code for node in self._broadcast_nodes)
+        local_kind, opaque_kind = Kind.LOCAL, Kind.OPAQUE
+        local_nodes = (node for node in graph.nodes if node.kind is local_kind)
+        self._client_nodes = {*graph.outputs, *(operand for node in local_nodes for operand in node.operands)}
         self._tasks: dict[Node, _Task] = {}
         self._open_tasks: dict[tuple[int, bytes], _Task] = {}
         self._split_parts: set[Node] = set()
         roots = self.mergeable_roots | self._broadcast_nodes
-        opaque_kind = Kind.OPAQUE
         for node in graph.nodes:
             for operand in node.operands:
                 if (level := operand.level + (node.kind is opaque_kind or operand in roots)) > node.level:
@@ -85,11 +87,7 @@ class _Grouping:
         ):
             self._save_with_peers(node)
             return {node}
-        save_cost = min(whole_cost, split_cost)
-        if repeat_cost <= save_cost:
-            return roots
-        is_large = node.size >= costs.MIN_MERGED_BLOCK_SIZE
-        if is_large and self._merge_tasks(tasks, costs.MAX_MERGED_COST + save_cost):
+        if self._limit_repetition(node, tasks, min(whole_cost, split_cost)):
             return roots
         if split_cost < whole_cost:
             self._split_parts.update(parts)
@@ -115,23 +113,38 @@ class _Grouping:
         self._tasks[node] = task
         mark_saved(node)
 
-    def _merge_tasks(self, tasks: set[_Task], max_cost: int) -> bool:
-        """Merge `tasks` if none needs another, and they are short and reduce their input."""
-        if (cost := sum(task.cost for task in tasks)) > max_cost:
+    def _limit_repetition(self, node: Node, tasks: set[_Task], save_cost: int) -> bool:
+        """Merge `tasks` until recomputing `node` in each costs at most `save_cost`, or return False."""
+        merged_tasks: dict[int, _Task] = {}
+        gains: defaultdict[int, int] = defaultdict(lambda: -node.cost)
+        for task in tasks:
+            if all(map(self._can_merge_root, task.roots)):
+                merged = merged_tasks.setdefault(level := task.roots[0].level, _Task([], 0))
+                merged.roots += task.roots
+                merged.cost += task.cost
+                gains[level] += node.cost
+        max_cost = save_cost + costs.MAX_MERGED_COST * (node.size >= costs.MIN_MERGED_BLOCK_SIZE)
+        options = sorted((task.cost, level) for level, task in merged_tasks.items() if task.cost <= max_cost)
+        excess_cost = (len(tasks) - 1) * node.cost - save_cost
+        if excess_cost > sum(gains[level] for _, level in options):
             return False
-        roots = [root for task in tasks for root in task.roots]
-        can_merge = (
-            self.mergeable_roots.issuperset(roots)
-            and len({root.level for root in roots}) == 1
-            and all(
-                root.is_saved or root.size * costs.MIN_REDUCTION_RATIO <= root.loaded_size for root in roots
-            )
-        )
-        if can_merge:
-            self._tasks.update(dict.fromkeys(roots, _Task(roots, cost)))
-            for root in roots:
-                mark_saved(root)
-        return can_merge
+        for cost, level in options:
+            merged = merged_tasks[level]
+            # Short tasks are merged in any case, except exact ones, which the client may compute itself.
+            is_short = cost < min(gains[level], costs.MIN_TASK_COST)
+            if gains[level] and (
+                excess_cost > 0 or (is_short and not all(root.is_exact for root in merged.roots))
+            ):
+                excess_cost -= gains[level]
+                for root in merged.roots:
+                    self._tasks[root] = merged
+                    mark_saved(root)
+        return True
+
+    def _can_merge_root(self, root: Node) -> bool:
+        """Merging saves `root`, whereas a large input of an opaque function would keep only its digest."""
+        is_small = root.size * costs.MIN_REDUCTION_RATIO <= root.loaded_size
+        return root in self.mergeable_roots and (root.is_saved or is_small or root in self._client_nodes)
 
     def list_tasks(self, graph: Graph) -> list[list[Node]]:
         tasks: dict[object, list[Node]] = {}

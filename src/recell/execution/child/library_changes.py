@@ -60,7 +60,7 @@ class LibraryChanges:
 
     def __init__(self, module_names: Set[str]) -> None:
         _install_import_hook()
-        watch_loaded_libraries()
+        _watch_new_modules()
         names = {
             name for code in decoded_code.values() for item in iterate_code(code) for name in item.co_names
         }
@@ -70,9 +70,15 @@ class LibraryChanges:
         self._packages = {get_package(module.__name__) for module in modules}
         if names & _REFLECTION_NAMES:
             self._packages.update(map(get_package, list(sys.modules)))
-        for package in find_usage(frozenset(module_names)).packages - AUDITED_PACKAGES:
+        used_packages = find_usage(frozenset(module_names)).packages
+        for package in used_packages - AUDITED_PACKAGES:
             self._packages |= library_watch.find_referenced_packages(package) & sys.stdlib_module_names
         library_watch.add_packages(self._packages & sys.stdlib_module_names)
+        # Comparing copies memory pages of the fork server, which is wasted if the process ends anyway.
+        if not (self._calls_setter or any(map(library_watch.is_opaque, used_packages))):
+            library_watch.commit_changes(
+                library_watch.find_changes(self._packages | used_packages), INITIAL_EPOCH
+            )
         self._call_counts = call_counts.copy()
         containers = [vars(os.environ)["_data"], *_list_unwatched_containers(modules, names)]
         self._sections = create_sections(
@@ -84,15 +90,12 @@ class LibraryChanges:
 
     def has_changed(self, packages: frozenset[str]) -> bool:
         """Return whether a task that used `packages`, also indirectly, may have left state in a library."""
+        if self._calls_setter or any(map(library_watch.is_opaque, packages - AUDITED_PACKAGES)):
+            return True
         changes = library_watch.find_changes(self._packages | packages)
         for section in self._sections:
             changes += section.find_changes()
-        return (
-            self._calls_setter
-            or any(map(_can_affect_tasks, changes))
-            or call_counts.items() != self._call_counts.items()
-            or any(map(library_watch.is_opaque, packages - AUDITED_PACKAGES))
-        )
+        return any(map(_can_affect_tasks, changes)) or call_counts.items() != self._call_counts.items()
 
 
 def _find_named_modules(module_names: set[str], attribute_names: set[str]) -> list[ModuleType]:

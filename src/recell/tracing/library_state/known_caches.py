@@ -81,11 +81,11 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "gettext": "_translations",
     "h5py": "File._in_memory_file_counter",
     "holoviews": """
-        Callback._background_task Callback._callbacks ColorbarPlot._colorbars FULL_TRACEBACK
-        MPLRenderer._rcParams MPLRenderer.drawn Renderer._last_plot Renderer._plots Renderer.last_plot
-        Store._custom_options Store._id_counter Store._options Store._options_context Store._weakrefs
-        Store.load_counter_offset StoreOptions._errors_recorded Stream.registry _LazyModule.* _module_count
-        archive sanitize_identifier_fn._lookup_table
+        Callback._background_task Callback._callbacks ColorbarPlot._colorbars DynamicMap._deep_indexable
+        FULL_TRACEBACK MPLRenderer._rcParams MPLRenderer.drawn Renderer._last_plot Renderer._plots
+        Renderer.last_plot Store._custom_options Store._id_counter Store._options Store._options_context
+        Store._weakrefs Store.load_counter_offset StoreOptions._errors_recorded Stream.registry _LazyModule.*
+        _module_count archive sanitize_identifier_fn._lookup_table
         """,
     "http": "logger",
     "hvplot": "Interactive._fig _METHOD_DOCS",
@@ -126,6 +126,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         """,
     "numpy_groupies": ".npg_numba",
     "openpyxl": "ALL_TEMP_FILES TIME_FORMATS _TYPES",
+    "os": "supports_dir_fd supports_effective_ids supports_fd supports_follow_symlinks",
     "packaging": "Version.*",
     "pandas": """
         ._config ._testing .core.computation.expressions .io.clipboard DirNamesMixin._accessors

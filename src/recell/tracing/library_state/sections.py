@@ -9,8 +9,9 @@ import ctypes
 import gc
 import itertools
 import operator
+import struct
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from recell.fingerprint.addresses import iterate_ids, pack_ids
@@ -26,6 +27,7 @@ from recell.tracing.library_state.containers import (
 from recell.tracing.library_state.nodes import Difference, Node, compute_difference, has_identical_items
 
 _MAX_REFERRER_COUNT = 256
+_MIN_VECTORIZED_COUNT = 128
 _SIZED_TYPES = (list, set, collections.deque)
 # `ma_version_tag` of PEP 509 is the fourth word of a dictionary. Python 3.14 removed it, and 3.13 does not
 # update it for the attributes of an instance.
@@ -34,7 +36,8 @@ _HAS_VERSIONS = (
     sys.implementation.name == "cpython" and sys.version_info < (3, 14) and object.__basicsize__ == 16
 )
 _HAS_INSTANCE_VERSIONS = sys.version_info < (3, 13)
-_MEMORY_WORDS = memoryview((ctypes.c_char * (sys.maxsize & ~7)).from_address(0)).cast("B").cast("Q")
+# numpy rejects a buffer at address 0, so this starts at the second word.
+_MEMORY_WORDS = memoryview((ctypes.c_char * (sys.maxsize & ~7)).from_address(8)).cast("B").cast("Q")
 
 
 class Change(NamedTuple):
@@ -60,18 +63,17 @@ class _VersionedSection(Section):
     def __init__(self, nodes: list[Node]) -> None:
         super().__init__(nodes)
         self._dictionaries = _list_dictionaries(nodes)  # Keeps the memory of their tags allocated.
-        indexes = [address // 8 + _VERSION_WORD_INDEX for address in iterate_ids(self._dictionaries)]
-        self._read_versions = operator.itemgetter(*indexes, indexes[0])  # Always returns a tuple.
-        self._versions = self._read_versions(_MEMORY_WORDS)
+        indexes = [address // 8 - 1 + _VERSION_WORD_INDEX for address in iterate_ids(self._dictionaries)]
+        self._read_versions = _create_word_reader(indexes)
+        self._versions = self._read_versions()
 
     def find_changes(self) -> list[Change]:
-        if (versions := self._read_versions(_MEMORY_WORDS)) == self._versions:
+        if (versions := self._read_versions()) == self._versions:
             return []
-        changes = _compare_nodes(itertools.compress(self._nodes, map(operator.ne, versions, self._versions)))
-        # A node with a change stays outdated, because the change may or may not be committed.
-        changed_nodes = {change.node for change in changes}
-        is_current = map(operator.not_, map(changed_nodes.__contains__, [*self._nodes, None]))
-        self._versions = tuple(map(operator.mul, versions, is_current)) if changes else versions
+        is_modified = map(operator.ne, memoryview(versions).cast("Q"), memoryview(self._versions).cast("Q"))
+        changes = _compare_nodes(itertools.compress(self._nodes, is_modified))
+        if not changes:  # A change may or may not be committed.
+            self._versions = versions
         return changes
 
 
@@ -118,6 +120,20 @@ def create_sections(nodes: list[Node]) -> list[Section]:
     return sections + [
         create(group) for create, group in ((_VersionedSection, versioned), (Section, computed)) if group
     ]
+
+
+def _create_word_reader(indexes: list[int]) -> Callable[[], bytes]:
+    """numpy's loop is three times as fast after a task, because its cache misses overlap."""
+    if len(indexes) >= _MIN_VECTORIZED_COUNT and hasattr(
+        numpy := sys.modules.get("numpy", sys), "frombuffer"
+    ):
+        take_words, index_array = numpy.frombuffer(_MEMORY_WORDS, "Q").take, numpy.array(indexes)
+        return lambda: take_words(index_array).tobytes()
+    get_words, pack_words = (
+        operator.itemgetter(*indexes, indexes[0]),
+        struct.Struct(f"{len(indexes) + 1}Q").pack,
+    )
+    return lambda: pack_words(*get_words(_MEMORY_WORDS))  # The repeated index makes the result a tuple.
 
 
 def _has_dictionary(node: Node) -> bool:

@@ -26,7 +26,7 @@ from recell.tracing.library_state.packages import (
     ENGINE_PACKAGES,
     SELF_CONTAINED_PACKAGES,
 )
-from recell.tracing.library_state.sections import Change, create_sections
+from recell.tracing.library_state.sections import Change, Section, create_sections, merge_small_sections
 from recell.tracing.library_state.setter_calls import call_counts, install_setter_hooks
 from recell.tracing.library_state.watch import INITIAL_EPOCH, LibraryWatch
 from recell.tracing.scope import suspend_tracing
@@ -79,6 +79,7 @@ class LibraryChanges:
             library_watch.commit_changes(
                 library_watch.find_changes(self._packages | used_packages), INITIAL_EPOCH
             )
+        self._merged_sections: dict[tuple[frozenset[str], int], list[Section]] = {}
         self._call_counts = call_counts.copy()
         containers = [vars(os.environ)["_data"], *_list_unwatched_containers(modules, names)]
         self._sections = create_sections(
@@ -90,12 +91,17 @@ class LibraryChanges:
 
     def has_changed(self, packages: frozenset[str]) -> bool:
         """Return whether a task that used `packages`, also indirectly, may have left state in a library."""
-        if self._calls_setter or any(map(library_watch.is_opaque, packages - AUDITED_PACKAGES)):
-            return True
-        changes = library_watch.find_changes(self._packages | packages)
-        for section in self._sections:
-            changes += section.find_changes()
-        return any(map(_can_affect_tasks, changes)) or call_counts.items() != self._call_counts.items()
+        if (key := (packages, len(library_watch.nodes))) not in self._merged_sections:
+            if self._calls_setter or any(map(library_watch.is_opaque, packages)):
+                return True
+            sections = self._sections + library_watch.list_sections(self._packages | packages)
+            if any(_can_affect_tasks(change) for section in sections for change in section.find_changes()):
+                return True
+            self._merged_sections[key] = merge_small_sections(sections)
+        for section in self._merged_sections[key]:
+            if (changes := section.find_changes()) and any(map(_can_affect_tasks, changes)):
+                return True
+        return call_counts.items() != self._call_counts.items()
 
 
 def _find_named_modules(module_names: set[str], attribute_names: set[str]) -> list[ModuleType]:

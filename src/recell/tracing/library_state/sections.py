@@ -53,10 +53,10 @@ class Section:
     """Nodes that are compared together. This base class reads each of them."""
 
     def __init__(self, nodes: list[Node]) -> None:
-        self._nodes = nodes
+        self.nodes = nodes
 
     def find_changes(self) -> list[Change]:
-        return _compare_nodes(self._nodes)
+        return _compare_nodes(self.nodes)
 
 
 class _VersionedSection(Section):
@@ -71,7 +71,7 @@ class _VersionedSection(Section):
         if (versions := self._read_versions()) == self._versions:
             return []
         is_modified = map(operator.ne, memoryview(versions).cast("Q"), memoryview(self._versions).cast("Q"))
-        changes = _compare_nodes(itertools.compress(self._nodes, is_modified))
+        changes = _compare_nodes(itertools.compress(self.nodes, is_modified))
         if not changes:  # A change may or may not be committed.
             self._versions = versions
         return changes
@@ -120,6 +120,12 @@ def create_sections(nodes: list[Node]) -> list[Section]:
     return sections + [
         create(group) for create, group in ((_VersionedSection, versioned), (Section, computed)) if group
     ]
+
+
+def merge_small_sections(sections: list[Section]) -> list[Section]:
+    """Return fewer sections for the same nodes, which must have no uncommitted change."""
+    nodes = [node for item in sections if len(item.nodes) < _MIN_VECTORIZED_COUNT for node in item.nodes]
+    return [item for item in sections if len(item.nodes) >= _MIN_VECTORIZED_COUNT] + create_sections(nodes)
 
 
 def _create_word_reader(indexes: list[int]) -> Callable[[], bytes]:

@@ -99,12 +99,11 @@ class LibraryWatch:
 
     def find_changes(self, packages: Iterable[str] | None = None) -> list[Change]:
         """Return the uncommitted changes to the state of `packages`, by default of all watched ones."""
-        return [
-            change
-            for package in (self._sections if packages is None else packages)
-            for section in self._sections.get(package, ())
-            for change in section.find_changes()
-        ]
+        sections = self.list_sections(self._sections if packages is None else packages)
+        return [change for section in sections for change in section.find_changes()]
+
+    def list_sections(self, packages: Iterable[str]) -> list[Section]:
+        return [section for package in packages for section in self._sections.get(package, ())]
 
     def commit_changes(self, changes: Iterable[Change], epoch: bytes) -> None:
         """Compare with the state after `changes` from now on, and watch the objects that they added."""

@@ -22,7 +22,7 @@ Storing each name once shrank a variable of 9,546 tasks from 875 to 273 kB. Desc
 after (CPU time, six alternating runs, loaded machine).
 
 Every collection also shared its source's layers, so all were in one group, which each cell saved again. Layers are now borrowed, unless
-they hold an array or notebook code. That first broke rebasing for a chunked scalar coordinate, which paired only objects that were aliases.
+they hold notebook code or an array with a dimension; `where` and `rolling` wrap their scalars in arrays. That first broke rebasing for a chunked scalar coordinate, which paired only objects that were aliases.
 
 ## Figures
 

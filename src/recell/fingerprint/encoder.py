@@ -202,9 +202,10 @@ class Encoder(PickleWriter):
     def _encode_shared(self, wrapper: Shared) -> None:
         findings = self.findings
         objects, findings.objects = findings.objects, {}
-        counts = len(findings.arrays), len(findings.code_objects)
+        array_count, code_count = len(findings.arrays), len(findings.code_objects)
         self.encode(wrapper.value)
-        is_plain = counts == (len(findings.arrays), len(findings.code_objects))
+        has_arrays = any(use.array.ndim for use in findings.arrays[array_count:])
+        is_plain = not has_arrays and code_count == len(findings.code_objects)
         (findings.borrowed if is_plain else objects).update(findings.objects)
         findings.objects = objects
 

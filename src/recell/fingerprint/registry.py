@@ -55,7 +55,7 @@ class Unaliased(NamedTuple):
 class Shared(NamedTuple):
     """Stands for `value`, a structure that derived values share and that its library never mutates.
 
-    It is borrowed, as in Unaliased, unless it holds an array or notebook code.
+    It is borrowed, as in Unaliased, unless it holds notebook code or an array with a dimension.
     """
 
     value: Any

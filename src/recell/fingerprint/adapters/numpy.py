@@ -70,6 +70,10 @@ def restore_scalar(dtype: str, data: bytes) -> Any:
 def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
     cls = type(array)
     if cls is numpy.ndarray:
+        if not array.size and id(array) not in encoder.context.variable_ids:
+            # Dask collections share such arrays as their `meta`.
+            encoder.findings.borrowed[id(array)] = array
+            return _reduce_array_use(ArrayUse(array, False), encoder, Sharing.PRESERVED)
         return _reduce_array_use(ArrayUse(array, False), encoder, Sharing.ALIASED)
     if any(
         getattr(cls, name) is not getattr(numpy.ndarray, name) for name in ("__reduce__", "__reduce_ex__")

@@ -89,6 +89,10 @@ MUTATING_CALLS = {
     "dask.bag.from_sequence([5]).map(lambda item: log.append(item) or item).sum()": "log",
     "dask.delayed(set_item)(output, 1)": "output",
     "dask.delayed(set_item)(container=totals, key='a')": "totals",
+    "dask.delayed(set_item)(dask.delayed(output)[:1], 0)": "output",
+    "dask.delayed(lambda: log)().append(9)": "log",
+    "(lambda new: dask.delayed(lambda x, _: x.is_fitted)(new, new.fit()))(dask.delayed(Model)())": "0",
+    "(lambda new: dask.delayed([new, dask.delayed(set_item)(new, 2)]))(dask.delayed(lambda: {})())": "0",
     "dask.delayed(increment)()": "increment()",
     "dask.delayed(count_call)()": "call_count",
     "dask.delayed(count_instance)()": "Model.instance_count",
@@ -160,6 +164,7 @@ def test_reading_objects_and_mutating_blocks_stay_on_workers(project):
     def add_column(rows):
         rows["snow"] = 1
         return rows
+    assert len(dask.delayed(add_column)(dask.delayed(add_column)(dask.delayed(table).copy())).compute()) == 2
     blocks = da.from_array(np.zeros(4), 2).map_blocks(clip_block, meta=np.zeros(0))
     print(xr.apply_ufunc(scale, xr.DataArray(blocks), dask="parallelized", vectorize=True).values)
     print(dd.from_pandas(table, 2).map_partitions(add_column).snow.sum().compute())

@@ -31,7 +31,7 @@ class Batch(ResultColumn):
     """`arguments` has one column per positional parameter. `trees` are uploaded before the first miss.
 
     `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
-    `withdrawn_indices` are failed calls that the submitter then made itself.
+    `withdrawn_indices` are calls that the submitter then made itself.
     """
 
     def __init__(

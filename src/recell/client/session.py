@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from recell.client.dask.task_warnings import replay_stderr
+from recell.client.dask.task_records import replay_stderr
 from recell.client.failures import describe_unread_failures
 from recell.client.lost_results import SupersededResults
 from recell.client.registration import Registration
@@ -67,7 +67,7 @@ class Session:
         self._log: TaskLog | None = None
         self.definitions: dict[str, CapturedDefinition] = {}
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
-        self._task_outputs: list[tuple[int, int, str, str]] = []
+        self._task_outputs: list[tuple[int, int, Batch]] = []
         self._install_file_resolver()
         self.resume()
 
@@ -172,7 +172,7 @@ class Session:
     def add_task_output(self, batch: "Batch", index: int) -> None:
         effects = batch.effects[index]
         if effects.stdout or effects.stderr:
-            self._task_outputs.append((batch.sequence_number, index, effects.stdout, effects.stderr))
+            self._task_outputs.append((batch.sequence_number, index, batch))
 
     def print_task_output(self, can_raise: bool = False) -> None:
         """Print, in submission order, what finished tasks wrote to their standard streams.
@@ -183,9 +183,10 @@ class Session:
         with contextlib.suppress(IndexError):
             while self._task_outputs:
                 outputs.append(self._task_outputs.pop())
-        for _, _, stdout, stderr in sorted(outputs):
-            sys.stdout.write(stdout)
-            replay_stderr(stderr, can_raise)
+        for _, index, batch in sorted(outputs):
+            if index not in batch.withdrawn_indices:
+                sys.stdout.write(batch.effects[index].stdout)
+                replay_stderr(batch.effects[index].stderr, can_raise)
 
     def close(self, should_wait: bool = False) -> None:
         """Disconnect. Unless `should_wait` is set, unfinished tasks are cancelled."""

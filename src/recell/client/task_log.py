@@ -72,7 +72,8 @@ class TaskLog:
             batches_by_name.setdefault(batch.name, []).append(batch)
             observations |= batch.observations
             versions.update(batch.definition.group.environment.items())
-            effects += [file for index in sorted(batch.effects) for file in batch.effects[index].files]
+            indices = sorted(batch.effects.keys() - batch.withdrawn_indices)
+            effects += [file for index in indices for file in batch.effects[index].files]
             task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
             task_reasons.update(["failed"] if batch.errors.keys() - batch.withdrawn_indices else [])
             reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
@@ -93,10 +94,11 @@ class TaskLog:
         counts = TaskCounts()
         for batch in batches:
             saved_count = len(batch.results) - batch.pending_count - len(batch.errors)
-            counts.submitted += len(batch.results) - len(batch.withdrawn_indices)
+            withdrawn_count = len(batch.withdrawn_indices.intersection(batch.errors))
+            counts.submitted += len(batch.results) - withdrawn_count
             counts.executed += batch.executed_count
             counts.reused += max(saved_count - batch.executed_count, 0)
-            counts.failed += len(batch.errors) - len(batch.withdrawn_indices)
+            counts.failed += len(batch.errors) - withdrawn_count
             if batch.pending_count:
                 counts.running += self._session.evaluator.resolver.count_running_tasks(batch)
         return counts

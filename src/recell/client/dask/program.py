@@ -12,10 +12,10 @@ from typing import Any, TypeAlias
 import msgspec
 
 from recell.client.dask.costs import get_defining_package
-from recell.client.dask.expressions import compile_code
-from recell.client.dask.mutation import forbid_mutation
+from recell.client.dask.expressions import Evaluator, compile_code
+from recell.client.dask.mutation import Watch, call_watched
 from recell.client.dask.read_windows import ReadWindow, read_window
-from recell.client.dask.task_warnings import forward_warnings
+from recell.client.dask.task_records import forward_warnings
 from recell.client.failures import InputMismatchError
 from recell.fingerprint.values import hash_value
 from recell.formats.digest import Digest
@@ -39,8 +39,8 @@ class Program(msgspec.Struct, array_like=True):
     The table holds the runner's functions, then the result of each step; input `i` is at index `~i`. An
     operation is its code and the indices of its constants. A step is the position of its operation followed
     by the indices of its operands. `occurrence` only keeps equal calls of an opaque function apart
-    within a graph, and `repetition` those of a random function in successive graphs. The last step must not
-    mutate the `watched_values`, nor the global generators if `watches_generators`.
+    within a graph, and `repetition` those of a random function in successive graphs.
+    `watch` applies to the last step.
     """
 
     operations: list[tuple[bytes, tuple[int, ...]]]
@@ -50,8 +50,7 @@ class Program(msgspec.Struct, array_like=True):
     read_windows: dict[int, ReadWindow]
     occurrence: int = 0
     repetition: int = 0
-    watched_values: list[int] = []
-    watches_generators: bool = False
+    watch: Watch | None = None
 
 
 @dataclass(frozen=True)
@@ -113,10 +112,9 @@ def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[An
         arguments = [values[operand] for operand in operands]
         if window := program.read_windows.get(index):
             values[index] = read_window(functools.partial(evaluate, constants), arguments, window)
-        elif (program.watched_values or program.watches_generators) and index == program.outputs[0]:
-            objects = [values[watched] for watched in program.watched_values]
-            with forbid_mutation(objects, program.watches_generators):
-                values[index] = _drain_iterator(evaluate(constants, arguments))
+        elif program.watch and index == program.outputs[0]:
+            call = functools.partial(_evaluate_fully, evaluate, constants, arguments)
+            values[index] = call_watched(call, program.watch, values, arguments)
         else:
             values[index] = evaluate(constants, arguments)
         for operand in operands:
@@ -136,6 +134,10 @@ def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
                 "its files changed during the computation, or differ between workers"
             )
     return block
+
+
+def _evaluate_fully(evaluate: Evaluator, constants: list[Any], arguments: list[Any]) -> Any:
+    return _drain_iterator(evaluate(constants, arguments))
 
 
 def _drain_iterator(value: Any) -> Any:

@@ -11,6 +11,7 @@ from recell.client.dask import costs
 from recell.client.dask.constants import CapturedConstant
 from recell.client.dask.costs import Kind
 from recell.client.dask.graph import Constant, Node, Operation, collect_unsaved_nodes
+from recell.client.dask.mutation import Watch
 from recell.client.dask.program import Program, ResultMode
 from recell.client.dask.read_windows import find_read_windows
 from recell.client.dask.sample_counts import sample_counts
@@ -115,8 +116,6 @@ class StageBuilder:
         # Dask runs every key, so equal calls must not share one random sample. Inputs from different stages
         # can turn out equal too, but numbering all calls would tie each identity to its block's position.
         may_be_random = any(function.may_be_random for function in functions)
-        if may_be_random and self._forbids_mutation:
-            program.watches_generators = sample_counts.has_seeded_generator()
         identity = (msgspec.msgpack.encode(program), functions, () if may_be_random else inputs)
         program.occurrence = self._occurrences[identity]
         self._occurrences[identity] += 1
@@ -157,12 +156,28 @@ class StageBuilder:
         windows = {indices[read]: window for read, window in find_read_windows(nodes, outputs).items()}
         program = Program(list(encodings), steps, list(map(get_index, outputs)), mode, windows)
         if self._forbids_mutation and outputs[0].kind is Kind.OPAQUE:
-            for node, step in zip(nodes, steps, strict=True):
-                if not (node.operation.is_data and node.is_block):  # A block belongs to its collection.
-                    pairs = zip(constants[node.operation], program.operations[step[0]][1], strict=True)
-                    program.watched_values += [index for item, index in pairs if item.is_mutable]
-                    program.watched_values += [indices[node]] * (node.container is not None)
+            program.watch = _create_watch(program, nodes, constants, functions)
         return program, functions, tuple(table.inputs)
+
+
+def _create_watch(
+    program: Program,
+    nodes: list[Node],
+    constants: dict[Operation, list[CapturedConstant]],
+    functions: tuple[CapturedConstant, ...],
+) -> Watch | None:
+    """Return what the opaque call that ends `nodes` could mutate. A block belongs to its collection."""
+    watch = Watch()
+    for index, (node, step) in enumerate(zip(nodes, program.steps, strict=True), len(functions)):
+        if not (node.operation.is_data and node.is_block):
+            pairs = zip(constants[node.operation], program.operations[step[0]][1], strict=True)
+            watch.captured_indices += [constant_index for item, constant_index in pairs if item.is_mutable]
+            watch.captured_indices += [index] * (node.container is not None)
+    for index, operand in enumerate(nodes[-1].operands):
+        watch.operand_indices += [index] * (operand.kind is Kind.OPAQUE and not operand.is_block)
+    if any(function.may_be_random for function in functions):
+        watch.includes_generators = sample_counts.has_seeded_generator()
+    return None if watch == Watch() else watch
 
 
 def _is_text_file(node: Node) -> bool:

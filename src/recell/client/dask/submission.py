@@ -1,9 +1,7 @@
 """Submits the stages of a graph as batches of ordinary tasks."""
 
-import contextlib
 import importlib
 from collections import defaultdict
-from collections.abc import Iterable
 from typing import Any, cast
 
 from dask.utils import key_split
@@ -12,25 +10,21 @@ from recell.client.batch import Batch
 from recell.client.capture import Unhashed
 from recell.client.dask.constants import CapturedConstant, ConstantTable
 from recell.client.dask.costs import Kind
-from recell.client.dask.futures import has_failed
+from recell.client.dask.fallback import report_local_fallback, wait_for_failure, withdraw_tasks
 from recell.client.dask.graph import Graph, Node
 from recell.client.dask.grouping import group_saved_nodes
 from recell.client.dask.local_blocks import replace_cheap_blocks
 from recell.client.dask.local_semantics import has_client
-from recell.client.dask.mutation import MutationError
 from recell.client.dask.planning import plan_graph, propagate_local_nodes
 from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
 from recell.client.dask.progress import report_progress
 from recell.client.dask.sample_counts import sample_counts
 from recell.client.dask.stages import Part, Source, Stage, StageBuilder, identify_functions
 from recell.client.dask.writes import distribute_writes, find_independent_writes
-from recell.client.failures import DeferredFailure, TaskError
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.client.task import Task
-from recell.fingerprint.values import deserialize
 from recell.formats.cyclic_gc import pause_cyclic_gc
-from recell.formats.errors import SerializationError
 
 
 class Submission:
@@ -51,7 +45,9 @@ class Submission:
             results = self._plan_tasks()
             if should_wait:
                 report_progress([self._refs[stage] for stage in self._builder.stages])
-                while _wait_for_failure(results.values()) and self._withdraw_failed_nodes():
+                while withdraw_tasks(
+                    self._graph, self._list_node_tasks(), wait_for_failure(results.values())
+                ):
                     results = self._submit_nodes(self._list_local_operands())
                 RefList(results.values()).get_contents()
         except BaseException:
@@ -69,7 +65,7 @@ class Submission:
         distribute_writes(graph, writes or [])
         propagate_local_nodes(graph)
         if errors := self._constants.capture_graph(graph):
-            _report_local_fallback(errors[0])
+            report_local_fallback(errors[0])
             propagate_local_nodes(graph)
         self._builder.add_tasks(group_saved_nodes(graph, plan_graph(graph)))
         needed = self._list_local_operands()
@@ -88,32 +84,11 @@ class Submission:
         self._submit_stages()
         return {node: self._get_argument(source) for node, source in sources.items()}
 
-    def _withdraw_failed_nodes(self) -> bool:
-        """Make LOCAL the nodes whose tasks mutated a copy or could not transfer a value, if there are any.
-
-        Waits for every task, and raises any other failure. Tasks that succeeded do not run again.
-        """
-        reasons: dict[BaseException, Exception | None] = {}
-        withdrawn: set[Source] = set()
-        for source, ref in self._refs.items():
-            if not _wait_for_failure([ref]):
-                continue
-            error = ref.column.errors[ref.index]
-            if error not in reasons:
-                reasons[error] = _find_fallback_reason(error)
-            if reasons[error] is None:
-                ref.result()
-            withdrawn.add(source)
-            if isinstance(ref.column, Batch):
-                ref.column.withdrawn_indices.add(ref.index)
+    def _list_node_tasks(self) -> dict[Node, Ref]:
         sources = self._builder.sources.items()
-        nodes = [node for node, source in sources if source in withdrawn and node.kind is not Kind.LOCAL]
-        for node in nodes:
-            node.kind = Kind.LOCAL
-        if nodes:
-            _report_local_fallback(reasons.popitem()[1])
-            propagate_local_nodes(self._graph)
-        return bool(nodes)
+        return {
+            node: self._refs[item] for node, item in sources if item in self._refs and _is_task_step(node)
+        }
 
     def _count_samples(self, has_finished: bool) -> None:
         """Make later graphs draw new samples. Where draws cannot be observed, the code's names decide."""
@@ -170,28 +145,3 @@ class Submission:
 
 def _is_task_step(node: Node) -> bool:
     return Kind.LITERAL < node.kind < Kind.LOCAL
-
-
-def _report_local_fallback(reason: object) -> None:
-    get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {reason}")
-
-
-def _wait_for_failure(refs: Iterable[Ref]) -> bool:
-    """Wait for `refs` in order. Return True at the first that fails."""
-    return any(RefList([ref]).wait() and has_failed(ref) for ref in refs)
-
-
-def _find_fallback_reason(error: BaseException) -> Exception | None:
-    """Return the exception of the task that failed with `error`, if this process would not raise it."""
-    if isinstance(error, DeferredFailure) and error.failure.exception:
-        with contextlib.suppress(SerializationError):
-            exception = deserialize(get_session().store.get([error.failure.exception])[0])
-            if isinstance(exception, MutationError | SerializationError):
-                error.is_read = True
-                if error.failure.has_modified_in_place:
-                    raise TaskError(
-                        f"{error.task_name} must run in this process, but has modified a file in place: "
-                        f'{exception}. Compute the graph with scheduler="threads"'
-                    )
-                return exception
-    return None

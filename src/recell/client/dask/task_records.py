@@ -1,38 +1,44 @@
-"""Carries the warnings of Dask tasks to the client, where the caller's filters apply to them.
+"""Records that a Dask task sends to its client, such as warnings, to which the caller's filters then apply.
 
-A task writes each warning as one marked line of its standard error, so it is saved and replayed with that.
+A record is one marked line of the task's standard error, so it is saved and replayed with that.
 """
 
 import json
 import re
 import sys
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
-_MARKER = "\x1ewarning: "
-_MARKED_LINE = re.compile(f"{_MARKER}(.*\\])\n")
+_RECORD = re.compile("\x1erecell (\\w+) (.*\\])\n")
+
+
+def write_record(kind: str, fields: Sequence[Any]) -> None:
+    sys.stderr.write(f"\x1erecell {kind} {json.dumps(fields)}\n")
+
+
+def list_records(kind: str, text: str) -> list[list[Any]]:
+    """Return the fields of each record of `kind` in a task's standard error."""
+    return [json.loads(fields) for record_kind, fields in _RECORD.findall(text) if record_kind == kind]
 
 
 @contextmanager
 def forward_warnings() -> Iterator[None]:
-    """Mark the warnings of the body. Earlier tasks of this process suppress none of them."""
+    """Record the warnings of the body. Earlier tasks of this process suppress none of them."""
     with warnings.catch_warnings():
         warnings.showwarning = _write_warning
         yield
 
 
 def replay_stderr(text: str, can_raise: bool = False) -> None:
-    """Write a task's standard error, issuing its marked lines as warnings.
+    """Write a task's standard error, without its records, and issue its warnings.
 
     A warning that a filter turns into an exception is only printed, unless `can_raise`.
     """
-    for index, part in enumerate(_MARKED_LINE.split(text)):
-        if index % 2 == 0:
-            sys.stderr.write(part)
-            continue
-        message, category_names, filename, line_number, module_name = json.loads(part)
+    if plain_text := _RECORD.sub("", text):
+        sys.stderr.write(plain_text)
+    for message, category_names, filename, line_number, module_name in list_records("warning", text):
         category = next(
             filter(None, (getattr(sys.modules.get(module), name, None) for module, name in category_names))
         )
@@ -56,4 +62,4 @@ def _write_warning(
         (base.__module__, base.__qualname__) for base in category.__mro__ if issubclass(base, Warning)
     ]
     fields = [str(message), category_names, filename, lineno, str(frame.f_globals.get("__name__"))]
-    sys.stderr.write(f"{_MARKER}{json.dumps(fields)}\n")
+    write_record("warning", fields)

@@ -1,0 +1,90 @@
+"""Moves to the client the calls that, once they have run as tasks, turn out to need its process."""
+
+import contextlib
+from collections.abc import Iterable
+
+from recell.client.batch import Batch
+from recell.client.dask.costs import Kind
+from recell.client.dask.futures import has_failed
+from recell.client.dask.graph import Graph, Node
+from recell.client.dask.mutation import MUTATION_REASON, MutationError, read_report
+from recell.client.dask.planning import propagate_local_nodes
+from recell.client.dask.shared_operands import find_visible_mutations
+from recell.client.failures import DeferredFailure, TaskError
+from recell.client.refs import Ref, RefList
+from recell.client.session import get_session
+from recell.fingerprint.values import deserialize
+from recell.formats.errors import SerializationError
+
+
+def report_local_fallback(reason: object) -> None:
+    get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {reason}")
+
+
+def wait_for_failure(refs: Iterable[Ref]) -> bool:
+    """Wait for `refs` in order. Return True at the first that fails."""
+    return any(RefList([ref]).wait() and has_failed(ref) for ref in refs)
+
+
+def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool) -> bool:
+    """Make LOCAL the nodes that mutated a copy or could not transfer a value. Return whether there are any.
+
+    `refs` has the task of each non-LOCAL node, in dependency order. Any other failure is raised.
+    """
+    reports = {
+        node: report
+        for node, ref in refs.items()
+        if isinstance(ref.column, Batch)
+        and (effects := ref.column.effects.get(ref.index))
+        and (report := read_report(effects.stderr))
+    }
+    reason = MUTATION_REASON if _make_local(graph, find_visible_mutations(graph, reports)) else ""
+    if not (reason or has_failure):
+        return False
+    fallback_errors: set[BaseException] = set()
+    withdrawn: dict[Node, Ref] = {}
+    for node, ref in refs.items():
+        error = ref.column.errors[ref.index] if wait_for_failure([ref]) else None
+        if error and error not in fallback_errors and node.kind is not Kind.LOCAL:
+            reason = _find_fallback_reason(error) or ref.result()
+            fallback_errors.add(error)
+        if error or node.kind is Kind.LOCAL:
+            withdrawn[node] = ref
+    for ref in withdrawn.values():
+        _withdraw_task(ref, reason)
+    if withdrawn:
+        report_local_fallback(reason)
+    return _make_local(graph, set(withdrawn))
+
+
+def _make_local(graph: Graph, nodes: set[Node]) -> bool:
+    for node in nodes:
+        node.kind = Kind.LOCAL
+    if nodes:
+        propagate_local_nodes(graph)
+    return bool(nodes)
+
+
+def _find_fallback_reason(error: BaseException) -> str:
+    """Return the message of a task's `error` if this process would not raise it, or else ""."""
+    if isinstance(error, DeferredFailure) and error.failure.exception:
+        with contextlib.suppress(SerializationError):
+            exception = deserialize(get_session().store.get([error.failure.exception])[0])
+            if isinstance(exception, MutationError | SerializationError):
+                return str(exception)
+    return ""
+
+
+def _withdraw_task(ref: Ref, reason: str) -> None:
+    """Discard the output and failure of a finished task. Raises TaskError if it cannot be repeated."""
+    if not isinstance(batch := ref.column, Batch):
+        return
+    has_lasting_effect = ref.index in batch.volatile_reasons
+    if isinstance(error := batch.errors.get(ref.index), DeferredFailure):
+        error.is_read, has_lasting_effect = True, error.failure.has_modified_in_place
+    if has_lasting_effect:
+        raise TaskError(
+            f"{batch.name} must run again in this process, because {reason}. It has already modified a file "
+            'in place or had another lasting effect. Compute the graph with scheduler="threads"'
+        )
+    batch.withdrawn_indices.add(ref.index)

@@ -18,8 +18,13 @@ from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.outputs import OutputRecorder
 from recell.notebook.report import CellReport
+from recell.notebook.shell_settings import read_shell_settings
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
+from recell.tracing.tracer import install_hooks
+
+# The front end's first requests are answered within this many seconds.
+PREPARATION_DELAY = 0.1
 
 _IDENTIFIER = re.compile(r"(?<![\w.])[^\W\d]\w*")
 
@@ -40,6 +45,10 @@ class RecellKernel(IPythonKernel):
         self._interactive: InteractiveEngine | None = None
         self.shell.register_magic_function(RecellMagic(self).run_command, "line", "recell")
         self.shell.Completer.custom_matchers.append(self._match_unloaded_names)
+
+    def start(self) -> None:
+        super().start()  # type: ignore[no-untyped-call]
+        self.io_loop.call_later(PREPARATION_DELAY, self._prepare_first_cell)
 
     def get_interactive_engine(self) -> InteractiveEngine:
         if self._interactive is None:
@@ -105,6 +114,12 @@ class RecellKernel(IPythonKernel):
             self._interactive.checkpoints.close()
         self.shell.namespace.set_listener(self.shell.passive_listener)
         return super().do_shutdown(restart)  # type: ignore[no-untyped-call]
+
+    def _prepare_first_cell(self) -> None:
+        """Initialize what depends neither on the cluster nor on the notebook, and so cannot be outdated."""
+        install_hooks()
+        read_shell_settings(self.shell)  # Creates the formatters.
+        CellSource("0")  # Compiles the tokenizer's patterns.
 
     def _input_request(self, *arguments: Any, **options: Any) -> Any:
         mark_volatile("read keyboard input")

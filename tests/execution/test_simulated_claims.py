@@ -8,7 +8,7 @@ import pytest
 
 from recell.cluster.store_client import StoreClient
 from recell.execution.messages import Call, TaskGroup
-from recell.execution.protocol import LEASE_DURATION, TaskResult, VolatileResult, WorkerInfo
+from recell.execution.protocol import CLAIM_TIMEOUT, LEASE_DURATION, TaskResult, VolatileResult, WorkerInfo
 from recell.execution.queue_client import QueueClient
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
@@ -174,6 +174,33 @@ async def test_store_failover_repeats_no_running_task(node_id, is_silent, worklo
         await workload.wait_for_outcomes()
         assert set(workload.execution_counts.values()) == {1}
         assert get_time() - start_time < 10 * TASK_DURATION + 5
+
+
+@simulated
+async def test_claim_that_moves_during_its_completion_is_released():
+    workload = Workload(seed=0)
+    async with workload.cluster as cluster:
+        admin = await cluster.connect_client()
+        await workload.start_worker("worker")
+        await workload.submit_tasks("alice", 1)
+        await wait_until(lambda: workload.execution_counts)
+
+        def list_claiming_nodes():
+            return [
+                node
+                for node in cluster.nodes.values()
+                if node.services[-1].get_metrics()["queue_claimed_tasks"]
+            ]
+
+        [primary] = list_claiming_nodes()
+        [worker] = primary.services[-1]._queue.workers
+        cluster.network.is_held = lambda sender, method, body: sender is worker.peer
+        await workload.wait_for_outcomes()
+        await admin.change_member(primary.id, "drain")
+        await wait_until(list_claiming_nodes)
+        cluster.network.is_held = lambda sender, method, body: False
+        await asyncio.sleep(CLAIM_TIMEOUT / 4)
+        assert not list_claiming_nodes()
 
 
 @simulated

@@ -134,13 +134,16 @@ class Claims:
             ]
             completion = protocol.create_completion(group_id, gc_epoch, batch, task_cost)
             await connection.call(protocol.COMPLETE, completion)
-            # The queue may have leased an unsaved task to this worker again, which `add_lease` skipped.
-            regranted = (
-                self._regranted.intersection(item.task_id for item in batch) if self._regranted else set()
-            )
-            self.release_claims(sorted(regranted))
+            # Meanwhile a claim may have moved to a new primary, or the queue may have leased an unsaved task
+            # to this worker again, which `add_lease` skipped. Calls would wait behind those claims.
+            renewed_ids = []
             for attempt in batch:
-                self._claims.pop(attempt.task_id, None)
+                if claim := self._claims.get(attempt.task_id):
+                    if claim.connection is not connection or attempt.task_id in self._regranted:
+                        renewed_ids.append(attempt.task_id)
+                    else:
+                        del self._claims[attempt.task_id]
+            self.release_claims(renewed_ids)
             return [None] * len(batch)
 
         keys = [protocol.get_task_key(attempt.task_id) for attempt in attempts]

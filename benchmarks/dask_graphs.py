@@ -31,6 +31,10 @@ WORKLOADS = {
     "function_chain": """tas.data.map_blocks(lambda block: block - block.mean())
         .map_blocks(lambda block: np.tanh(block)).map_blocks(lambda block: np.sort(block))
         .max(0).compute()""",
+    # A subscript keeps a function from being a formula, so each of these results is saved.
+    "saved_chain": """tas.data.map_blocks(lambda block: block[:] - block.mean())
+        .map_blocks(lambda block: np.tanh(block[:])).map_blocks(lambda block: np.sort(block[:]))
+        .max(0).compute()""",
     "to_zarr": """(tas.chunk(time=30) - 273).to_zarr("out.zarr", mode="w", consolidated=False)
         and xr.open_zarr("out.zarr", chunks=None, consolidated=False).tas[::900].values""",
     "to_netcdf": """(tas - 272).to_netcdf("out.netcdf")

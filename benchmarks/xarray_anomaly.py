@@ -149,9 +149,9 @@ def run_workload(name: str, scratch_directory: Path, arguments: argparse.Namespa
             samples[phase]["stored_fraction_per_copy"].append(
                 (measure_size(store_directory) - store_size) / 2 / input_size
             )
-        samples["notebook_edit"]["recell_total_s"].append(
-            time_notebook_edit(name, environment, data_directory)
-        )
+        if not arguments.skip_notebook:
+            duration = time_notebook_edit(name, environment, data_directory)
+            samples["notebook_edit"]["recell_total_s"].append(duration)
         shutil.rmtree(data_directory)
     for phase, fields in samples.items():
         print_record(
@@ -171,6 +171,7 @@ def main() -> None:
     parser.add_argument("--latitudes", type=int, default=180)
     parser.add_argument("--workers", type=int, default=12)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--skip-notebook", action="store_true")
     arguments = parser.parse_args()
     for name in arguments.workloads:
         with start_cluster(3, arguments.workers) as scratch_directory:

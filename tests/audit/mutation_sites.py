@@ -160,11 +160,8 @@ def mangle_name(class_name: str | None, name: str) -> str:
 
 def is_shared_attribute(owner: ast.ClassDef, name: str) -> bool:
     """Return whether the body of `owner` creates the attribute `name`, and no method rebinds it."""
-    return any(
-        getattr(node, "value", None) and get_path(target) == [name]
-        for node in owner.body
-        for target in getattr(node, "targets", [getattr(node, "target", None)])
-    ) and not any(
+    assignments = (item for item in owner.body if isinstance(item, ast.Assign | ast.AnnAssign) and item.value)
+    return any(get_path(node) == [name] for item in assignments for node in ast.walk(item)) and not any(
         isinstance(node, ast.Attribute) and node.attr == name and isinstance(node.ctx, ast.Store)
         for node in ast.walk(owner)
     )

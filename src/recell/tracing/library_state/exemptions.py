@@ -73,7 +73,13 @@ def _list_exempt_prefixes(package: str) -> tuple[str, ...]:
 @functools.cache
 def _list_class_entries(cls: type) -> frozenset[str]:
     """Return the attribute names that are listed for `cls` or one of its bases."""
-    prefix = f"{get_class_name(cls)}."
-    entries = _list_package_entries(get_class_package(cls))
-    own_names = frozenset(entry.removeprefix(prefix) for entry in entries if entry.startswith(prefix))
-    return own_names.union(*map(_list_class_entries, get_class_bases(cls)[1:]))
+    own_names = _index_class_entries(get_class_package(cls)).get(get_class_name(cls), ())
+    return frozenset(own_names).union(*map(_list_class_entries, get_class_bases(cls)[1:]))
+
+
+@functools.cache
+def _index_class_entries(package: str) -> dict[str, list[str]]:
+    names_by_class: dict[str, list[str]] = {}
+    for class_name, _, name in (entry.rpartition(".") for entry in _list_package_entries(package)):
+        names_by_class.setdefault(class_name, []).append(name)
+    return names_by_class

@@ -107,7 +107,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         rcParamsOrig registry+
         """,
     "metpy": "Exporter.*",
-    "mpmath": ".libmp MPContext.hyp_summators _zeta_zeros",
+    "mpmath": ".libmp MPContext+ MPContext.hyp_summators _zeta_zeros",
     "multiprocessing": """
         .context .forkserver .heap .managers .process .reduction .resource_sharer .resource_tracker
         .synchronize .util
@@ -190,12 +190,13 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "sqlite3": "adapters+ converters+",
     "subprocess": "_active",
     "sympy": """
-        .physics.control .utilities.lambdify AssumptionKeys.* Basic.* CodeWrapper._module_counter
-        Dispatcher.ordering Dummy._count FactRules.* Kind._inst NthAlgebraic._diffx_stored
-        ReferenceFrame._count _Factlist _SymbolFactory._counterVar _allowed _assumptions_rng _bessel_table
-        _collection _dummies _factor _hyp_inverses _lambdify_generated_counter _lookup_table _meijercollection
-        _special_function_patterns _totient _trig_inverses _trigpat _unresolved_dispatchers _wilds
-        bernoulli._highest domain_for_table evalf_table factorial._small_factorials rng sieve unicode_warnings
+        .physics.control .utilities.lambdify AssumptionKeys.* Basic.* ClassFactRegistry.*
+        CodeWrapper._module_counter Dispatcher.ordering Dummy._count FactRules.* Kind._inst
+        NthAlgebraic._diffx_stored ReferenceFrame._count _Factlist _SymbolFactory._counterVar _allowed
+        _assumptions_rng _bessel_table _collection _dummies _factor _hyp_inverses _lambdify_generated_counter
+        _lookup_table _meijercollection _special_function_patterns _totient _trig_inverses _trigpat
+        _unresolved_dispatchers _wilds bernoulli._highest domain_for_table evalf_table
+        factorial._small_factorials rng sieve tfn unicode_warnings
         """,
     "symtable": "SymbolTableFactory.*",
     "sys": """
@@ -204,8 +205,8 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         """,
     "tempfile": "_O_TMPFILE_WORKS _name_sequence tempdir",
     "threadpoolctl": """
-        CONTROLLING_THREAD_OWNERS ThreadpoolController._system_libraries _ALL_CONTROLLERS _ALL_INTERNAL_APIS
-        _ALL_PREFIXES _ALL_USER_APIS _SHARED_STATE.controlling_thread
+        ThreadpoolController._system_libraries _ALL_CONTROLLERS _ALL_INTERNAL_APIS _ALL_PREFIXES
+        _ALL_USER_APIS _ControllingThreadOwnership.* _SHARED_STATE.controlling_thread
         """,
     "tifffile": "OmeXml._schema",
     "tqdm": "TqdmDefaultWriteLock.mp_lock tqdm._lock tqdm.monitor",

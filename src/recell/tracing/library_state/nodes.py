@@ -62,7 +62,7 @@ def compute_difference(node: Node, old: Items, new: Items) -> Difference | None:
         assigned = {
             key: item for key, item in assigned.items() if _is_state(node, key, old.get(key, _MISSING), item)
         }
-    elif _is_lazy_registration(node, assigned):
+    if _is_lazy_registration(node, assigned):
         return None
     old_keys, new_keys = ([key for key in items if key is not ATTRIBUTES_KEY] for items in (old, new))
     is_reordered = node.accessor is containers.MAPPING and not all(

@@ -27,6 +27,10 @@ def measure(x):
     return x * _gain + sum(offsets['values']) + Probe.bias
 
 @functools.cache
+def measure_once(x):
+    return [measure(x)]
+
+@functools.cache
 def read_table(path):
     with open(path) as file:
         return int(file.read())
@@ -95,6 +99,11 @@ STATEMENTS = [
     "$n = dask.delayed($f)($n).compute() % 7",
     "$l = dask.bag.from_sequence($l).map(lambda x: (x + $n) % 5).compute()",
     "print($z.sum().values)",
+    "$n = dask.delayed(lambda x: $l.append(x) or x + 1)($n).compute() % 7",
+    "$n = dask.delayed(lambda x: int(np.add($a, x, out=$a)[0]))(#).compute() % 7",
+    "$n = dask.delayed(lambda x: helpers.CONFIG.update(offset=x) or x)(#).compute()",
+    "$n = dask.delayed(lambda x: setattr($o, 'scale', x) or x)(#).compute()",
+    "print($x.assign_coords(time=xr.date_range('200#', periods=6, calendar='noleap')).idxmax().item())",
     "with tempfile.TemporaryDirectory() as scratch:\n"
     "    $z.drop_attrs().drop_encoding().to_netcdf(f'{scratch}/t.nc')\n"
     "    print(xr.load_dataarray(f'{scratch}/t.nc').values)",
@@ -114,6 +123,9 @@ STATEMENTS = [
     "$n = sensors.measure($n) % 13",
     "$n = sensors.read_table('data/$i.txt')",
     "print(sensors.measure(1))",
+    "print(sensors.measure_once(# % 2))",
+    "sensors.measure_once(# % 2).append(#)",
+    "sensors.measure_once.cache_clear()",
     "pd.set_option('display.precision', #)",
     "print($p / 7)",
     "np.seterr(divide=['raise', 'ignore'][# % 2]);",

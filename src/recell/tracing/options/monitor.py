@@ -159,18 +159,24 @@ def _observe_matplotlib(matplotlib: Any) -> None:
             and not (is_library_import() and all(map(is_audited, map(get_package, list_calling_libraries()))))
         )
 
-    def read_option(original: Function, parameters: object, key: object) -> Any:
-        if _PLOT_OPTION not in read_options and is_counted(parameters, key if type(key) is str else ""):
-            read_options.add(_PLOT_OPTION)
-        return original(parameters, key)
+    def observe_reads(original: Function) -> Function:
+        """One figure makes 20,000 reads, which the general wrapper would slow by 7 ms."""
+
+        @functools.wraps(original)
+        def read_option(parameters: object, key: object) -> Any:
+            if _PLOT_OPTION not in read_options and is_counted(parameters, key if type(key) is str else ""):
+                read_options.add(_PLOT_OPTION)
+            return original(parameters, key)
+
+        return read_option
 
     def assign_option(original: Function, parameters: object, key: str, value: object) -> None:
         original(parameters, key, value)
         if _PLOT_OPTION not in read_options and is_counted(parameters, key):
             assigned_options.add(("matplotlib", key))
 
-    for name in ("__getitem__", "_get", "_update_raw"):
-        wrap_function("matplotlib", f"RcParams.{name}", read_option)
+    for name in vars(matplotlib.RcParams).keys() & {"__getitem__", "_get", "_update_raw"}:
+        setattr(matplotlib.RcParams, name, observe_reads(getattr(matplotlib.RcParams, name)))
     wrap_function("matplotlib", "RcParams.__setitem__", assign_option)
 
 

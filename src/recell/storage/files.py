@@ -1,6 +1,7 @@
 """The pack files of one data directory."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import os
@@ -10,8 +11,16 @@ from typing import Protocol
 
 from recell.formats.digest import Buffer
 from recell.formats.errors import InvalidInputError
+from recell.formats.memory import allocate_uninitialized
 from recell.storage.durability import create_directory, resize_file
 from recell.storage.pack_writer import PackWriter
+
+# Reads of this size bypass the page cache, which costs more to fill (journal/bulk-transfers.md).
+MIN_DIRECT_READ_SIZE = 256 * 1024
+# An extent that is read again within about this many direct reads does enter the page cache.
+MAX_RECENT_READ_COUNT = 1024
+
+_ALIGNMENT = 4096
 
 
 class PackFiles(Protocol):
@@ -44,6 +53,7 @@ class PackDirectory:
         create_directory(directory)
         self._directory = directory
         self._writer = PackWriter()
+        self._recent_reads: set[tuple[int, int]] = set()
         self._descriptor = os.open(directory, os.O_RDONLY)
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -66,6 +76,16 @@ class PackDirectory:
         self._writer.write(self._get_path(pack), offset, buffers)
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
+        if all(
+            size >= MIN_DIRECT_READ_SIZE and (pack, offset) not in self._recent_reads
+            for offset, size in extents
+        ):
+            if len(self._recent_reads) >= MAX_RECENT_READ_COUNT:
+                self._recent_reads.clear()
+            self._recent_reads.update([(pack, offset) for offset, _ in extents])
+            # Some systems have no direct reads. The buffered read also handles every other error.
+            with contextlib.suppress(AttributeError, OSError):
+                return self._read_directly(pack, extents)
         return self._read_extents(pack, extents, 0)
 
     def read_cached(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
@@ -87,6 +107,17 @@ class PackDirectory:
         status = os.fstatvfs(self._descriptor)
         return status.f_bavail * status.f_frsize
 
+    def _read_directly(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
+        """Read with O_DIRECT, which needs aligned offsets, sizes and buffers."""
+        results: list[Buffer] = []
+        with open(os.open(self._get_path(pack), os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:
+            for offset, size in extents:
+                start = offset % _ALIGNMENT
+                buffer = _allocate_aligned(start + size)
+                read_size = os.preadv(file.fileno(), [buffer], offset - start)
+                results.append(buffer[start:read_size][:size])
+        return results
+
     def _read_extents(self, pack: int, extents: Sequence[tuple[int, int]], flags: int) -> list[Buffer]:
         results: list[Buffer] = [b""] * len(extents)
         with contextlib.suppress(FileNotFoundError), open(self._get_path(pack), "rb", buffering=0) as file:
@@ -103,3 +134,10 @@ class PackDirectory:
 
     def _get_path(self, pack: int) -> str:
         return f"{self._directory}/{pack:08d}.pack"
+
+
+def _allocate_aligned(min_size: int) -> memoryview:
+    size = min_size + -min_size % _ALIGNMENT
+    buffer = allocate_uninitialized(size + _ALIGNMENT)
+    start = -ctypes.addressof(ctypes.c_char.from_buffer(buffer)) % _ALIGNMENT
+    return memoryview(buffer)[start : start + size]

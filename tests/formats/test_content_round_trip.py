@@ -51,6 +51,8 @@ def test_frames_round_trip_through_branch_blobs(seed, monkeypatch):
 
     assert list(map(bytes, asyncio.run(client.get(contents))[0])) == frames
     assert get_size(contents[0]) == sum(map(len, frames))
+    if get_size(contents[0]) > CHUNK_SIZE:
+        assert list(map(b"".join, asyncio.run(client.get_frame_parts(contents[0])))) == frames
 
 
 @pytest.mark.parametrize("size", BOUNDARY_SIZES)

@@ -14,6 +14,7 @@ from recell.formats.digest import Buffer, Digest, split_digests
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.merkle import (
     CHUNK_SIZE,
+    MIN_LARGE_FRAME_SIZE,
     ONE_FRAME_HEADER,
     ONE_FRAME_OFFSET,
     ChunkedLayout,
@@ -109,19 +110,37 @@ class ContentClient:
     async def load_records(self, contents: Sequence[Content], record_type: type[T]) -> list[T]:
         return [decode_record(frames, record_type) for frames in await self.get(contents)]
 
+    async def get_frame_parts(self, content: Content) -> list[list[Buffer]]:
+        """Return each frame of a `content` larger than CHUNK_SIZE in parts, which saves a copy."""
+        root, layout = await self._get_chunked_root(content)
+        bodies = iter([body async for batch in self._iterate_chunks(root, layout) for body in batch])
+        assembler = FrameAssembler(layout)
+        while not assembler.frames:  # The first chunks give the small frames and the sizes of the others.
+            assembler.add_chunk(next(bodies))
+        return [
+            [next(bodies) for _ in range(0, len(frame), CHUNK_SIZE)]
+            if len(frame) >= MIN_LARGE_FRAME_SIZE
+            else [frame]
+            for frame in assembler.frames
+        ]
+
     async def get_file(self, content: Content, path: str) -> None:
         with open(path, "wb") as file:
             if get_size(content) <= CHUNK_SIZE:
                 file.write((await self.get([content]))[0][0])
                 return
-            digest = get_digest(content)
-            root = _require_node((await self._get_nodes([digest]))[0], digest)
-            layout = read_root(root)
-            assert isinstance(layout, ChunkedLayout)
+            root, layout = await self._get_chunked_root(content)
             # The first chunk is the frame size table.
             async with contextlib.aclosing(self._iterate_chunks(root, layout, start=1)) as batches:
                 async for bodies in batches:
                     await asyncio.to_thread(file.writelines, bodies)
+
+    async def _get_chunked_root(self, content: Content) -> tuple[Node, ChunkedLayout]:
+        digest = get_digest(content)
+        root = _require_node((await self._get_nodes([digest]))[0], digest)
+        layout = read_root(root)
+        assert isinstance(layout, ChunkedLayout)
+        return root, layout
 
     async def _read_roots(self, digests: list[Digest], roots: list[Node | None]) -> Iterator[list[Buffer]]:
         missing = [digest for digest, root in zip(digests, roots, strict=True) if root is None]

@@ -9,14 +9,18 @@ from collections import OrderedDict
 from collections.abc import Iterable
 
 from recell.cluster.content_client import ContentClient
+from recell.cluster.pipeline import map_concurrently
 from recell.execution.child.channel import CONTENT_FILE_SUFFIX, LocalContent
 from recell.formats.arguments import Argument, Composite
 from recell.formats.content import STORED_TAG, Content, get_size
 from recell.formats.digest import Buffer
+from recell.formats.errors import ContentMissingError
+from recell.formats.memory import retain_freed_buffers
+from recell.formats.merkle import CHUNK_SIZE
 
 CACHE_SIZE = 256 * 1024 * 1024
 # A larger content reaches task processes as a file that each task maps, not through the socket.
-MAX_MESSAGE_CONTENT_SIZE = 1024 * 1024
+MAX_MESSAGE_CONTENT_SIZE = CHUNK_SIZE
 # A content of this size is worth a round trip to ask whether another worker can serve it.
 MIN_SHARED_SIZE = 128 * 1024
 _FRAME_ALIGNMENT = 64
@@ -46,6 +50,7 @@ class InputCache:
         self._fetches: dict[Content, asyncio.Task[dict[Content, LocalContent]]] = {}
         self._recent: OrderedDict[Content, LocalContent] = OrderedDict()
         self._recent_size = 0
+        retain_freed_buffers()
 
     async def get_contents(self, contents: Iterable[Content]) -> dict[Content, LocalContent]:
         """Raises ContentMissingError. Concurrent requests for a content share one download."""
@@ -61,19 +66,38 @@ class InputCache:
         return found
 
     async def _fetch_contents(self, contents: list[Content]) -> dict[Content, LocalContent]:
-        fetched = {}
+        fetched: dict[Content, LocalContent] = {}
+        errors: list[ContentMissingError] = []
         source = self._shared_contents if max(map(get_size, contents)) >= MIN_SHARED_SIZE else self._contents
+
+        async def fetch_batch(batch: list[Content]) -> None:
+            try:
+                fetched.update(zip(batch, await self._fetch_batch(source, batch), strict=True))
+            except ContentMissingError as error:
+                errors.append(error)
+
+        small = [content for content in contents if get_size(content) <= MAX_MESSAGE_CONTENT_SIZE]
+        large = [[content] for content in contents if get_size(content) > MAX_MESSAGE_CONTENT_SIZE]
         try:
-            for content, frames in zip(contents, await source.get(contents), strict=True):
-                if get_size(content) > MAX_MESSAGE_CONTENT_SIZE:
-                    fetched[content] = await asyncio.to_thread(self._write_file, frames)
-                else:  # Copied, because a frame would keep the whole response that it came in alive.
-                    fetched[content] = LocalContent([memoryview(bytes(frame)) for frame in frames])
+            async for _ in map_concurrently(fetch_batch, filter(None, [small, *large])):
+                pass
+            if errors:
+                digests = tuple(digest for error in errors for digest in error.digests)
+                raise ContentMissingError(str(errors[0]), digests)
             self._available.update(fetched)
             return fetched
         finally:
             for content in contents:
                 self._fetches.pop(content, None)
+
+    async def _fetch_batch(self, source: ContentClient, batch: list[Content]) -> list[LocalContent]:
+        """`batch` has one content larger than MAX_MESSAGE_CONTENT_SIZE, or only smaller ones."""
+        if get_size(batch[0]) > MAX_MESSAGE_CONTENT_SIZE:
+            return [await asyncio.to_thread(self._write_file, await source.get_frame_parts(batch[0]))]
+        # Copied, because a frame would keep the whole response that it came in alive.
+        return [
+            LocalContent([memoryview(bytes(frame)) for frame in frames]) for frames in await source.get(batch)
+        ]
 
     def _record_use(self, used: dict[Content, LocalContent]) -> None:
         for content, local in used.items():
@@ -84,14 +108,14 @@ class InputCache:
         while self._recent_size > CACHE_SIZE and len(self._recent) > len(used):
             self._recent_size -= get_size(self._recent.popitem(last=False)[0]) + _ENTRY_OVERHEAD
 
-    def _write_file(self, frames: list[Buffer]) -> LocalContent:
+    def _write_file(self, frames: list[list[Buffer]]) -> LocalContent:
         descriptor, path = tempfile.mkstemp(CONTENT_FILE_SUFFIX, dir=self._scratch_directory)
         local = LocalContent([], path, [])
         weakref.finalize(local, _remove_file, path)
         with open(descriptor, "wb") as file:
-            for frame in frames:
+            for parts in frames:
                 file.write(bytes(-file.tell() % _FRAME_ALIGNMENT))
-                local.extents.append((file.tell(), file.write(frame)))
+                local.extents.append((file.tell(), sum(map(file.write, parts))))
         return local
 
 

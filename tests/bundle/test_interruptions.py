@@ -33,12 +33,13 @@ from recell.cli.main import main
 
 signals = [signal.SIGSTOP]
 
-def distribute_requests(store, method, requests, run_locally, on_finish, *options):
+def distribute_requests(store, method, requests, run_locally, on_finish, *options, **keywords):
     def finish_pack(*arguments):
         on_finish(*arguments)
         if signals and len(requests) > 1:
             os.kill(os.getpid(), signals.pop())
-    return distribution.distribute_requests(store, method, requests, run_locally, finish_pack, *options)
+    arguments = (store, method, requests, run_locally, finish_pack, *options)
+    return distribution.distribute_requests(*arguments, **keywords)
 
 writer.distribute_requests = ingestion.distribute_requests = distribute_requests
 writer.PACK_SIZE = 2**21

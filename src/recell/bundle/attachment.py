@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
+from recell.bundle.distribution import broadcast_request
 from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
 from recell.bundle.manifest import PackKind
 from recell.bundle.reader import BundleReader
@@ -31,10 +32,7 @@ async def find_import(coordinator: Coordinator, namespace: str) -> ImportRecord 
 
 async def start_ingestion(store: StoreClient) -> None:
     """Spare the store nodes the wait for their next poll of the attached imports."""
-    calls = [
-        store.connections.call(address, START_INGEST, None) for address in store.routes.addresses.values()
-    ]
-    await asyncio.gather(*calls, return_exceptions=True)
+    await broadcast_request(store, START_INGEST, None)
 
 
 async def wait_until_durable(store: StoreClient, on_progress: ProgressCallback) -> None:

@@ -29,6 +29,12 @@ async def find_replicas(store: StoreClient, digests: Sequence[Digest]) -> list[A
     return [replicas[index] for index in placement.get_indexes(digests)]
 
 
+async def broadcast_request(store: StoreClient, method: Method[Request, None], request: Request) -> None:
+    """Call `method` on every store node that is up, ignoring errors."""
+    calls = [store.connections.call(address, method, request) for address in store.routes.addresses.values()]
+    await asyncio.gather(*calls, return_exceptions=True)
+
+
 async def distribute_requests(
     store: StoreClient,
     method: Method[Request, Response],
@@ -36,12 +42,13 @@ async def distribute_requests(
     run_locally: Callable[[Request], Awaitable[Response]],
     on_finish: Callable[[int, Response], None],
     concurrency: int = PACKS_PER_NODE,
+    max_stolen_count: int = 1,
 ) -> None:
     """Run each idempotent request, `concurrency` to a node, and call `on_finish(index, response)`.
 
     A request comes with the nodes that can run it without an additional network transfer. Any other node
-    takes such requests one at a time, when it has none of its own. An unreachable node is tried again, one
-    that fails in another way is not, and an error is raised only if the client itself meets it.
+    takes `max_stolen_count` such requests at a time, when it has none of its own. An unreachable node is
+    tried again, one that fails in another way is not, and an error is raised only if the client meets it.
     """
     queues: dict[Addresses, collections.deque[int]] = collections.defaultdict(collections.deque)
     for index, (addresses, _) in enumerate(requests):
@@ -84,7 +91,7 @@ async def distribute_requests(
 
     live_addresses = list(store.routes.addresses.values())
     await run_concurrently(
-        drive_node(address, may_steal=slot == concurrency - 1)
+        drive_node(address, may_steal=slot >= concurrency - max_stolen_count)
         for slot in range(concurrency)
         for address in live_addresses
     )

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from recell.bundle.distribution import broadcast_request
 from recell.bundle.errors import BundleAccessError
 from recell.bundle.location import BundleLocation
 from recell.bundle.manifest import MANIFEST_NAME, MARKER_NAME, Manifest, read_manifest
@@ -13,7 +14,7 @@ from recell.bundle.reader import BundleReader
 from recell.bundle.records import load_record
 from recell.bundle.selection import ExportOptions, Selection
 from recell.bundle.summary import BundleSummary, summarize_bundle
-from recell.bundle.transfer import MAX_MARKER_SIZE
+from recell.bundle.transfer import MAX_MARKER_SIZE, OPEN_LOCATION
 from recell.bundle.writer import BundleWriter, ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Pin, PinKind, Run
@@ -118,8 +119,12 @@ class Exporter:
             if self._is_first_attempt:
                 await self._catalog.unpin(self._export_id, "failed")
             raise
-        async for entries in selection.iterate_entries():
-            await asyncio.to_thread(writer.write_entries, entries)
+        opening = asyncio.create_task(broadcast_request(self._store, OPEN_LOCATION, self._location.url))
+        try:
+            async for entries in selection.iterate_entries():
+                await asyncio.to_thread(writer.write_entries, entries)
+        finally:
+            opening.cancel()
         inputs: list[FileEffect] = []
         await asyncio.to_thread(
             writer.write_inputs,

@@ -21,6 +21,8 @@ from recell.cluster.store_client import StoreClient
 
 # Publishing is limited by the processor, not by latency.
 ENTRY_FILES_PER_NODE = 2
+# A stolen pack crosses the cluster's network once more, but avoids its primary's slow route to the bundle.
+STOLEN_PACKS_PER_NODE = 3
 
 
 async def ingest_packs(
@@ -50,7 +52,12 @@ async def ingest_packs(
         for pack, addresses in zip(packs, replicas, strict=True)
     ]
     await distribute_requests(
-        store, INGEST_PACK, requests, functools.partial(ingest_pack, store), finish_pack
+        store,
+        INGEST_PACK,
+        requests,
+        functools.partial(ingest_pack, store),
+        finish_pack,
+        max_stolen_count=STOLEN_PACKS_PER_NODE,
     )
 
 

@@ -8,7 +8,8 @@ import logging
 from recell.bundle import transfer
 from recell.bundle.attachment import Attachment, find_import
 from recell.bundle.errors import InvalidBundleError
-from recell.bundle.location import run_request
+from recell.bundle.location import BundleLocation, run_request
+from recell.bundle.manifest import MARKER_NAME
 from recell.bundle.packs import WrittenPack
 from recell.bundle.reader import BundleReader
 from recell.bundle.store_clients import StoreClients
@@ -51,6 +52,7 @@ class BundleService:
         self._open_reader = functools.lru_cache(_MAX_CACHED_READERS)(BundleReader)
 
     def register(self, server: Server) -> None:
+        server.register(transfer.OPEN_LOCATION, _open_location)
         server.register(transfer.EXPORT_PACK, self._export_pack)
         server.register(transfer.INGEST_PACK, self._ingest_pack)
         server.register(transfer.INGEST_ENTRIES, self._ingest_entries)
@@ -160,6 +162,10 @@ class BundleService:
                 lambda done, total: self._progress.update({namespace: (done, total)})
             )
             self._progress.pop(namespace, None)
+
+
+async def _open_location(url: str, peer: Connection) -> None:
+    await run_request(lambda: BundleLocation(url).get_size(MARKER_NAME))
 
 
 async def _search_sources(sources: list[BlobSource], digests: list[Digest]) -> list[Blob | None]:

@@ -53,6 +53,8 @@ class EntriesRequest(msgspec.Struct):
 EXPORT_PACK = Method("bundle.export_pack", ExportRequest, WrittenPack)
 INGEST_PACK = Method("bundle.ingest_pack", IngestRequest, int)
 INGEST_ENTRIES = Method("bundle.ingest_entries", EntriesRequest, None)
+# Takes a URL, and loads its file system's library, which can take seconds.
+OPEN_LOCATION = Method("bundle.open_location", str, None)
 # Takes a bundle's URL and digest, and raises unless the node can read it.
 CHECK_ACCESS = Method("bundle.check_access", tuple[str, str], None)
 # Makes the node look for attached imports now, and forget why earlier attempts failed.

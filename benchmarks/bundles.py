@@ -15,6 +15,7 @@ import tempfile
 import time
 import zlib
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.harness import (
@@ -160,13 +161,18 @@ def measure_peers(scratch, options):
         return time.perf_counter() - start
 
     def compute_checksums():
-        return {path.name: zlib.crc32(path.read_bytes()) for path in (scratch / "source").iterdir()}
+        return map_files(lambda path: zlib.crc32(path.read_bytes()))
+
+    def map_files(function):
+        with ThreadPoolExecutor() as pool:
+            return list(
+                pool.map(function, [scratch / f"source/{index}" for index in range(options.field_count)])
+            )
 
     (scratch / "source").mkdir()
-    for index in range(options.field_count):
-        eval(DATA_EXPRESSIONS[options.data], {"rng": numpy.random.default_rng()}).tofile(
-            scratch / f"source/{index}"
-        )
+    map_files(
+        lambda path: eval(DATA_EXPRESSIONS[options.data], {"rng": numpy.random.default_rng()}).tofile(path)
+    )
     expected, restic = compute_checksums(), ["restic", "--no-cache", "--repo", "repository"]
     evict_files(scratch)
     figures = {"cp_s": time_durable_write(["cp", "-r", "source", "copy"], "copy")}

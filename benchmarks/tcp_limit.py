@@ -73,6 +73,7 @@ def main():
     options = parser.parse_args()
     if options.role == "receive":
         socketserver.ThreadingTCPServer.request_queue_size = 128
+        socketserver.ThreadingTCPServer.allow_reuse_address = True
         socketserver.ThreadingTCPServer(split_address(options.addresses[0]), Receiver).serve_forever()
     else:
         rate = measure_transfer(options.addresses, options.size_mib, options.seconds, options.streams)

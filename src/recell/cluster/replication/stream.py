@@ -52,6 +52,9 @@ class WriteStream:
         self._sequence = 0
         self._unsent: collections.deque[PendingBatch] = collections.deque()
         self._senders: list[asyncio.Task[None]] = []
+        self._unacknowledged: dict[int, PendingBatch] = {}
+        self._last_failed_sequence = 0
+        self._first_attempt_lock = asyncio.Lock()  # Its waiters resume in order.
 
     def open_batch(self, version: int) -> PendingBatch:
         """Return an unsent batch for placement `version`. The caller may add writes to it until it yields."""
@@ -75,16 +78,27 @@ class WriteStream:
     async def _send_batches(self) -> None:
         while self._unsent:
             pending = self._unsent.popleft()
+            self._unacknowledged[pending.batch.sequence] = pending
             try:
                 pending.outcome = await self._deliver_batch(pending.batch)
             finally:
+                del self._unacknowledged[pending.batch.sequence]
                 pending.finished.set()
 
     async def _deliver_batch(self, batch: WriteBatch) -> WriteReceipt | StorageFullError:
+        async with self._first_attempt_lock:
+            await self._wait_for_failed_predecessors(batch)
         while True:
             try:
                 return await self._send_batch(batch)
             except StorageFullError as error:
                 return error  # The backup has applied the batch, and fsyncs it when there is space.
             except RecellError:
+                self._last_failed_sequence = max(self._last_failed_sequence, batch.sequence)
                 await asyncio.sleep(_RETRY_DELAY)
+                await self._wait_for_failed_predecessors(batch)
+
+    async def _wait_for_failed_predecessors(self, batch: WriteBatch) -> None:
+        """The backup refuses a batch that overtakes another, and later ones would overtake it in turn."""
+        while pending := self._unacknowledged.get(min(batch.sequence - 1, self._last_failed_sequence)):
+            await pending.finished.wait()

@@ -13,7 +13,7 @@ from recell.rpc.method import Method, Request, Response
 
 Addresses: TypeAlias = tuple[str, ...]
 
-PACKS_PER_NODE = 8
+PACKS_PER_NODE = 12
 REQUEST_TIMEOUT = 600.0
 RETRY_DELAY = 0.5
 MAX_FAILURE_COUNT = 60

@@ -1,7 +1,10 @@
 """Calls, notifications, errors and backpressure, with and without encryption."""
 
 import asyncio
+import contextlib
+import gc
 import os
+import weakref
 
 import pytest
 
@@ -121,3 +124,23 @@ async def test_server_bounds_the_unanswered_requests_of_a_peer(monkeypatch):
         server.register(ECHO, respond_slowly)
         await asyncio.gather(*(pool.call(address, ECHO, bytes(1 << 20)) for _ in range(32)))
     assert peak_count <= 5
+
+
+@run_async
+async def test_failed_call_releases_its_request_without_the_cycle_collector():
+    def raise_error(request, peer):
+        raise ContentMissingError("absent")
+
+    async with start_server() as (server, address, pool):
+        server.register(ECHO, raise_error)
+        request = memoryview(b"request")
+        reference = weakref.ref(request)
+        gc.disable()
+        try:
+            with contextlib.suppress(ContentMissingError):
+                await pool.call(address, ECHO, request)
+            del request
+            await asyncio.sleep(0)
+            assert reference() is None
+        finally:
+            gc.enable()

@@ -126,7 +126,8 @@ class Connection(asyncio.BufferedProtocol):
         try:
             return method.decode_response(await future)
         finally:
-            del self._pending_calls[request_id]
+            # A failed `future` would form a cycle with this frame, and retain the request.
+            del self._pending_calls[request_id], future
             if timer is not None:
                 timer.cancel()
 

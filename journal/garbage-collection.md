@@ -103,3 +103,27 @@ freshly started node's heap, so it is not comparable with the table under "Cost"
 Every structure now has a limit, but memory still grew between these sizes, and I did not run a size that shows the
 plateau. A cycle is no faster: its profile is flat, with compaction at 32% and no line of ours above 7%. Compaction
 scans the index once for every 250,000 blobs that it moves, which will dominate at several million blobs per node.
+
+## A faster cycle
+
+The flat profile hid that the nodes were idle for half of a cycle. 300,000 tasks, loaded machine, one run each:
+
+| Cumulative change | First cycle | Second cycle | A node's CPU time in the second |
+| --- | --- | --- | --- |
+| None | 35.0 s | 20.5 s | 9.5 s |
+| No 1 ms pause per step on a node without requests | 23.1 s | 14.8 s | 8.5 s |
+| Trace a blob once, not as required and as optional; four batches of marks in flight | 18.5 s | 10.9 s | 6.8 s |
+
+## At 5 GB
+
+`gc_under_load run --tasks 2400 --size 1040000`, on 4 two-core store nodes with 4 worker slots, and 12 editors on two
+more machines. Each arm had 1,000 edits after two rounds, so I stopped the third while it prepared its data, and ran
+fsck, which found no problem.
+
+| | Edits | Median | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Without GC | 1,009 | 0.97 s | 1.44 s | 1.69 s |
+| During GC | 1,540 | 1.03 s | 1.58 s | 2.49 s |
+
+The cycles took 44 and 93 s, and left 1.00 and 0.99 times two copies in packs. The second reclaimed 5.0 GB instead of
+2.5 GB, because the first round's live half had not been collected before it.

@@ -106,3 +106,12 @@ Steps alone gained little, because a request needs about a dozen iterations and 
 iterations cost microseconds. What remains is the GIL: a step with 13 ms of CPU lasted 50 ms while the export's threads
 ran, since every hash releases it. Verifying small exported blobs on the event loop instead gave 0.17 s and 1.6 s,
 which is within the noise, and was not kept. Exporting in a separate process would remove the contention.
+
+A later profile put 57% of the node's samples in `writelines`. A pack has two parts per blob, and with Python's 8 KiB
+buffer each was a system call, after which the thread took the GIL back from the event loop. With a 1 MiB buffer (one
+12 s run each, loaded machine, edits of 0.6 s without the export):
+
+| Buffer | Store nodes' CPU time per export | Export | Slowest edit |
+| --- | --- | --- | --- |
+| 8 KiB | 7.7 s | 3.0 to 3.9 s | 1.49 s |
+| 1 MiB | 3.5 s | 2.0 to 2.7 s | 1.07 s |

@@ -5,6 +5,7 @@ tasks' CPU time divided by the worker count, and the longest of them. It include
 imports and plotting. `local_cells` is a plain Python script with cells 11 to 15, which alternates with the
 edits. `without_imports_s` subtracts the median time of that script's imports, and `without_own_imports_s`
 the time that each edit itself spent importing libraries. `timeline` has the stages of instrumented edits.
+`lower_bound` is that script with the libraries that recell needs, but no garbage collection or finalization.
 """
 
 import argparse
@@ -77,10 +78,11 @@ def run_scenarios(
         check_equal("statuses above the edit", set(run.statuses[: EDITED_CELL - 1]), {"restored"})
         return run, check_runs("edit", [run], threshold, edit_counts)
 
-    edits, local_times = [], []
+    edits, local_times, bound_seconds = [], [], []
     for _ in range(edit_count):
         edits.append(run_edit(RECELL_COMMAND))
         local_times.append(project.time_local_cells())
+        bound_seconds.append(project.time_local_cells(is_lower_bound=True)[0])
     instrumented_runs = [run_edit(TIMELINE_COMMAND)[0] for _ in range(timeline_count)]
 
     report_runs("revert", [project.run_notebook("bob", BASE_THRESHOLD)], BASE_THRESHOLD, {})
@@ -102,6 +104,7 @@ def run_scenarios(
     print_record(
         "local_cells", wall_s=summarize_samples(wall_seconds), imports_s=summarize_samples(import_seconds)
     )
+    print_record("lower_bound", wall_s=summarize_samples(bound_seconds))
     print_record("edit_samples", overhead_s=[round(overhead, 3) for _, overhead in edits])
     print_record(
         "edit",
@@ -126,9 +129,11 @@ def summarize_edits(
 
 def print_timeline(runs: list[Run]) -> None:
     """Print the median seconds of each stage of `runs`, which used TIMELINE_COMMAND."""
-    timelines = [json.loads(run.output.splitlines()[-1]) for run in runs]
-    for run, timeline in zip(runs, timelines, strict=True):
-        timeline["interpreter_start_and_exit"] = run.seconds - sum(timeline.values())
+    timelines = []
+    for run in runs:
+        output = json.loads(run.output.splitlines()[-1])
+        remainder = {"interpreter_start_and_exit": run.seconds - sum(output["stages"].values())}
+        timelines.append(output["stages"] | remainder | {"total": run.seconds} | output["overlapping"])
     medians = {stage: statistics.median(timeline[stage] for timeline in timelines) for stage in timelines[0]}
     print_record("timeline", **{stage: round(seconds, 3) for stage, seconds in medians.items()})
 

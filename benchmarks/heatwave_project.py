@@ -47,6 +47,7 @@ def execute_module(loader, module, original=importlib.machinery.SourceFileLoader
 
 import_seconds, importlib.machinery.SourceFileLoader.exec_module = 0.0, execute_module
 """
+_LOWER_BOUND_IMPORTS = "import gc, os; gc.disable(); import IPython, click, msgspec, uvloop"
 _ANSWER_STATEMENT = "\nnp.save('heatwave_days.npy', heatwave_days)"
 _ANSWER_FILES = ("heatwave_days.npy", "heatwave_decades.csv")
 _MINIMUM_POOL_CALL_COUNT = 2000
@@ -130,7 +131,7 @@ class HeatwaveProject:
     def compute_answers(self, thresholds: list[float]) -> list[list[bytes]]:
         return _call_in_processes([functools.partial(self.compute_answer, item) for item in thresholds])
 
-    def time_local_cells(self) -> tuple[float, float]:
+    def time_local_cells(self, is_lower_bound: bool = False) -> tuple[float, float]:
         """Run the cells after the last fan-out in plain Python. Return the wall time, and that of imports."""
         names = ("years", "coordinates", "threshold")
         variables = {name: self._reference_namespace[name] for name in names}
@@ -144,8 +145,10 @@ class HeatwaveProject:
             "globals().update(pickle.load(open('variables.pickle', 'rb')))",
             *self._sources[EDITED_CELL + 1 :],
             "figure.savefig(io.BytesIO(), bbox_inches='tight')",
-            "print(import_seconds)",
+            "print(import_seconds, flush=True)",
         ]
+        if is_lower_bound:
+            sources = [_LOWER_BOUND_IMPORTS, *sources, "os._exit(0)"]
         seconds, output = run_timed(
             [sys.executable, "-c", "\n".join(sources)], {"MPLBACKEND": "agg"}, self.root
         )

@@ -3,9 +3,9 @@
 python -P benchmarks/run_timeline.py run NOTEBOOK
 
 A stage's time excludes the stages nested in it. The interpreter's start and exit are not included.
+`overlapping` has times that lie within the stages: the I/O thread's CPU time, and idle time.
 """
 
-import atexit
 import collections
 import functools
 import json
@@ -18,7 +18,9 @@ from recell.tracing.import_hooks import call_after_import
 STAGES = {
     "cli.notebook_options:open_notebook": "connect",
     "notebook.runner:NotebookRunner.__init__": "connect",
-    "notebook.runner:NotebookRunner.run_cells": "shell_start",
+    "notebook.runner:NotebookRunner.run_cells": "cell_lookup",
+    "notebook.runner:NotebookRunner._shell.func": "shell_start",
+    "notebook.runner:NotebookRunner._executor.func": "shell_start",
     "notebook.engine:Engine.restore_cell": "cell_lookup",
     "notebook.engine:Engine.explain_miss": "cell_lookup",
     "notebook.cell_index:CellIndex.prefetch_read_sets": "cell_lookup",
@@ -42,7 +44,8 @@ STAGES = {
 
 seconds_by_stage: collections.Counter[str] = collections.Counter()
 _stack = ["start_up"]
-_switch_time = time.perf_counter()
+_start_time = _switch_time = time.perf_counter()
+_initial_cpu_seconds = time.thread_time()
 
 
 def _charge_current_stage() -> None:
@@ -86,7 +89,23 @@ def instrument_stages(stages: dict[str, str]) -> None:
         )
 
 
+def _print_timeline() -> None:
+    """Called before the session closes, while the threads still exist."""
+    cpu_seconds = {
+        thread.name: time.clock_gettime(time.pthread_getcpuclockid(thread.ident))
+        for thread in threading.enumerate()
+    }
+    idle_seconds = time.perf_counter() - _start_time - sum(cpu_seconds.values()) + _initial_cpu_seconds
+    overlapping = {"io_thread": cpu_seconds["recell-loop"], "idle": idle_seconds}
+    print(json.dumps({"stages": seconds_by_stage, "overlapping": overlapping}))
+
+
+def _report_on_close(module: object) -> None:
+    close = module.NotebookRunner.close
+    module.NotebookRunner.close = lambda runner: (_print_timeline(), close(runner))
+
+
 if __name__ == "__main__":
     instrument_stages(STAGES)
-    atexit.register(lambda: print(json.dumps(seconds_by_stage)))
+    call_after_import("recell.notebook.runner", _report_on_close)
     main()

@@ -1,11 +1,17 @@
 """T4 and T5: a 15-cell notebook whose state is eight arrays and four data frames of random float64."""
 
+import mmap
+import os
 import random
 import sys
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.harness import RECELL_COMMAND, check_equal, run_timed, write_notebook
+
+WRITER_COUNT = 3
 
 _NBCLIENT_SCRIPT = """
 import time, nbclient, nbformat
@@ -49,7 +55,8 @@ def measure_notebook_state(root: Path, tools: list[str], state_size: int) -> Ite
         # The same cells with no data give the fixed cost of a run, which is not checkpointing.
         empty_cells = build_cells(0)
         write_notebook(root / "state.ipynb", empty_cells)
-        fixed_seconds = run_timed(command, {}, root)[0] - _run_python(root, *empty_cells)[0]
+        empty_seconds = _run_python(root, *empty_cells)[0]
+        fixed_seconds = run_timed(command, {}, root)[0] - empty_seconds
         write_notebook(root / "state.ipynb", cells)
         added_seconds = run_timed(command, {}, root)[0] - plain_seconds
         yield "T5/added_by_whole_command/recell", added_seconds
@@ -59,6 +66,9 @@ def measure_notebook_state(root: Path, tools: list[str], state_size: int) -> Ite
             root, "import recell; print(recell.load_checkpoint('benchmark/state')['answer'])"
         )
         check_equal("recell answer", answer, expected)
+        # The lower bound is their difference, since writing can overlap with computing.
+        yield "T5/writing_two_copies/plain", _time_direct_writes(root, 2 * state_size)
+        yield "T5/computing_the_state/plain", plain_seconds - empty_seconds
     if "dill" in tools:
         yield "T5/added_by_state/dill", float(_run_python(root, *cells, _DILL_SCRIPT)[1])
     if "nbclient" in tools:
@@ -72,6 +82,22 @@ def measure_notebook_state(root: Path, tools: list[str], state_size: int) -> Ite
             )
             check_equal("marimo answer", answer, expected)
             yield f"T4/{phase}/marimo", seconds
+
+
+def _time_direct_writes(directory: Path, size: int) -> float:
+    """Return the time in which several threads write and sync `size` bytes, bypassing the page cache."""
+    block = mmap.mmap(-1, 8 * 2**20)
+    block.write(os.urandom(len(block)))
+
+    def write_file(path: Path) -> None:
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT), "wb", buffering=0) as file:
+            file.writelines([block] * round(size / WRITER_COUNT / len(block)))
+            os.fdatasync(file)
+
+    start = time.perf_counter()
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        list(pool.map(write_file, [directory / f"direct-{index}" for index in range(WRITER_COUNT)]))
+    return time.perf_counter() - start
 
 
 def _run_python(directory: Path, *sources: str) -> tuple[float, str]:

@@ -117,14 +117,7 @@ class StoreService:
                     part.run()
                     for part in (self._tracker, self._peers, self._election, self._backfill, generation)
                 ),
-                send_heartbeats(
-                    self._tracker,
-                    self._election,
-                    self._peers,
-                    generation,
-                    self._backfill,
-                    lambda: self._lookup_count + self._publish_count,
-                ),
+                send_heartbeats(self._tracker, self._election, self._peers, generation, self._backfill),
                 self._repair_corrupt_blobs(),
             ]
         )

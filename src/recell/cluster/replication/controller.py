@@ -12,7 +12,6 @@ import msgspec
 from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.placement import NodeId, Placement
-from recell.cluster.replication.balancer import Balancer
 from recell.cluster.replication.failure_detector import FailureDetector
 from recell.cluster.replication.messages import Heartbeat
 from recell.cluster.replication.planner import plan_placement
@@ -63,7 +62,6 @@ class Controller:
         self._connections: dict[NodeId, Connection] = {}
         self._node_joined = Notifier()
         self._publication_time = 0.0
-        self._balancer = Balancer()
 
     async def write_lease(self, expected_revision: int) -> None:
         """Raises ClusterUnavailableError unless this node holds the lease afterwards."""
@@ -133,11 +131,7 @@ class Controller:
             for heartbeat in self._detector.heartbeats.values():
                 for index, epoch in heartbeat.recovered_epochs.items():
                     recovered_epochs[index] = max(epoch, recovered_epochs.get(index, 0))
-        successor = plan_placement(placement, members, lost_disks, recovered_epochs)
-        if successor is not placement:
-            return successor
-        samples = {node_id: item.load for node_id, item in self._detector.heartbeats.items()}
-        return self._balancer.plan_placement(placement, samples, asyncio.get_running_loop().time())
+        return plan_placement(placement, members, lost_disks, recovered_epochs)
 
 
 def _log_member_changes(previous: Placement, placement: Placement) -> None:

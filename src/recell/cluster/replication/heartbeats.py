@@ -2,12 +2,10 @@
 
 import contextlib
 import logging
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from recell.cluster.replication.backfill import Backfill
-from recell.cluster.replication.balancer import sample_load
 from recell.cluster.replication.controller import HEARTBEAT_INTERVAL
 from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.election import Election
@@ -31,7 +29,6 @@ async def send_heartbeats(
     peers: Peers,
     generation: DiskGeneration,
     backfill: Backfill,
-    get_key_count: Callable[[], int],
 ) -> None:
     """Join the cluster and follow the controller's placement version, until NodeReplacedError."""
     with contextlib.suppress(ClusterUnavailableError):
@@ -50,7 +47,6 @@ async def send_heartbeats(
             tracker.placement.version,
             dict(backfill.recovered_epochs),
             peers.list_unreachable_boot_ids(),
-            sample_load(get_key_count()),
         )
         try:
             if await election.send_heartbeat(heartbeat) > tracker.placement.version:

@@ -57,14 +57,6 @@ class ScanRequest(msgspec.Struct, array_like=True):
     limit: int
 
 
-class LoadSample(msgspec.Struct, array_like=True, frozen=True):
-    """A node's clock, and the totals of its event loop's busy seconds and of the index keys it has served."""
-
-    time: float = 0.0
-    busy_time: float = 0.0
-    key_count: int = 0
-
-
 class Heartbeat(msgspec.Struct):
     node_id: NodeId
     member: Member
@@ -76,7 +68,6 @@ class Heartbeat(msgspec.Struct):
     recovered_epochs: dict[int, int]
     """By partition index, the epoch in which the sender finished the backfill."""
     unreachable_boot_ids: list[str]
-    load: LoadSample = LoadSample()
 
 
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)

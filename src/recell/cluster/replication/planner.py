@@ -36,7 +36,7 @@ def plan_placement(
             [partition.target for partition in partitions], assignable, placement.replica_count
         )
         partitions = [
-            planner.plan_partition(partition, targets[index], index)
+            planner.plan_partition(replace(partition, target=targets[index]), index)
             for index, partition in enumerate(partitions)
         ]
     elif partitions == placement.partitions:
@@ -92,14 +92,11 @@ class _EpochPlanner:
             and not previous.is_restored
         }
 
-    def plan_partition(self, partition: Partition, target: tuple[NodeId, ...], index: int) -> Partition:
-        has_same_target, partition = target == partition.target, replace(partition, target=target)
+    def plan_partition(self, partition: Partition, index: int) -> Partition:
         history = tuple(filter(None, map(self._remove_lost_disks, partition.history)))
         # A new epoch must read one node of every earlier replica set. That also fences those sets.
         is_covered = all(any(node in self._live for node in nodes) for nodes in history)
         replicas = self._choose_replicas(partition, index) if is_covered else ()
-        if has_same_target and set(replicas) == set(partition.replicas) == set(target):
-            replicas = partition.replicas  # The balancer may have swapped them.
         if (replicas, history) == (partition.replicas, partition.history) and self._uninterrupted.issuperset(
             replicas + partition.sources
         ):

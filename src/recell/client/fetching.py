@@ -1,7 +1,6 @@
 """Fetches and deserializes results, recomputing those that the store has lost."""
 
 import asyncio
-import bisect
 import collections
 import ctypes
 import itertools
@@ -11,7 +10,7 @@ from typing import Any
 from recell.client.session import Session, find_session
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
-from recell.fingerprint.context import decode_many
+from recell.formats.batches import split_by_size
 from recell.formats.content import Content, get_roots, get_size
 from recell.formats.digest import Buffer
 from recell.formats.errors import ClusterError, ContentMissingError
@@ -19,7 +18,7 @@ from recell.formats.merkle import CHUNK_SIZE
 from recell.tracing.scope import mark_volatile
 
 # Each batch hands the GIL between threads several times (journal/client-speed.md).
-PREFETCH_BATCH_SIZE = 16 * 1024 * 1024
+PREFETCH_BATCH_SIZE = 8 * 1024 * 1024
 PREFETCH_DEPTH = 3
 MIN_RESERVATION_SIZE = 256 * 1024
 RECOVERY_BATCH_LENGTH = 1024
@@ -30,7 +29,7 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
 
     An empty block means that the next one is not ready yet.
     """
-    from recell.fingerprint.values import deserialize_inline
+    from recell.fingerprint.values import deserialize, deserialize_inline
 
     values: list[Any] = []
     blocks = iter(blocks)
@@ -39,10 +38,9 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
             if not get_roots(contents):
                 values += deserialize_inline(contents)
             elif session := find_session():
-                for payloads in _stream_batches(session, itertools.chain([contents], blocks)):
-                    values += decode_many(payloads)
+                values += map(deserialize, _stream_frames(session, itertools.chain([contents], blocks)))
             else:
-                values += decode_many(get_process_store().get(contents))
+                values += map(deserialize, get_process_store().get(contents))
     except ClusterError:
         mark_volatile("could not fetch a result")
         raise
@@ -69,9 +67,9 @@ class _Download:
     just before it allocates the values.
     """
 
-    def __init__(self, store: EventLoopStore, contents: list[Content], sizes: list[int]) -> None:
+    def __init__(self, store: EventLoopStore, contents: list[Content]) -> None:
         self.contents = contents
-        size = sum(filter(CHUNK_SIZE.__ge__, sizes))
+        size = sum(filter(CHUNK_SIZE.__ge__, map(get_size, contents)))
         self._reservation = bytes(size) if size >= MIN_RESERVATION_SIZE else b""
         self._future = asyncio.run_coroutine_threadsafe(self._fetch_frames(store), store.loop)
 
@@ -95,46 +93,36 @@ class _Download:
         ctypes.memset(reservation, 0, len(reservation))  # type: ignore[arg-type]
 
 
-def _split_blocks(blocks: Iterator[list[Content]]) -> Iterator[tuple[list[Content], list[int]]]:
-    """Yield batches of about PREFETCH_BATCH_SIZE bytes, with their contents' sizes, and empty blocks."""
-    for contents in blocks:
-        if not contents:
-            yield [], []
-        sizes = list(map(get_size, contents))
-        offsets = list(itertools.accumulate(sizes, initial=0))
-        batch_count = max(round(offsets[-1] / PREFETCH_BATCH_SIZE), 1)
-        starts = {
-            bisect.bisect_left(offsets, offsets[-1] * index / batch_count) for index in range(batch_count)
-        }
-        for start, stop in itertools.pairwise(sorted({*starts, len(contents)})):
-            yield contents[start:stop], sizes[start:stop]
-
-
-def _stream_batches(session: Session, blocks: Iterator[list[Content]]) -> Iterator[Iterable[list[Buffer]]]:
-    batches = _split_blocks(itertools.chain(blocks, [[]]))
+def _stream_frames(session: Session, blocks: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
+    batches = _split_blocks(blocks)
     downloads: collections.deque[_Download] = collections.deque()
     try:
-        for contents, sizes in batches:
-            if contents:
-                downloads.append(_Download(session.store, contents, sizes))
-            while len(downloads) >= (PREFETCH_DEPTH if contents else 1):
+        for batch in batches:
+            if batch:
+                downloads.append(_Download(session.store, batch))
+            while len(downloads) >= (PREFETCH_DEPTH if batch else 1):
                 try:
-                    payloads = downloads[0].wait_for_frames()
+                    frames = downloads[0].wait_for_frames()
                 except ContentMissingError:
                     started = [download.contents for download in downloads]
-                    yield from _recover_batches(
-                        session, itertools.chain(started, (batch for batch, _ in batches))
-                    )
+                    yield from _recover_frames(session, itertools.chain(started, batches))
                     return
                 downloads.popleft()
-                yield payloads
+                yield from frames
     finally:
         for download in downloads:
             download.cancel()
 
 
-def _recover_batches(session: Session, batches: Iterable[list[Content]]) -> Iterator[list[list[Buffer]]]:
+def _split_blocks(blocks: Iterable[list[Content]]) -> Iterator[list[Content]]:
+    """Yield batches of PREFETCH_BATCH_SIZE bytes, and an empty one whenever the next is not ready."""
+    for block in blocks:
+        yield from split_by_size(block, get_size, PREFETCH_BATCH_SIZE) if block else [block]
+    yield []
+
+
+def _recover_frames(session: Session, batches: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
     """A long request finds many lost results, so that their producers rerun in parallel."""
     remaining = itertools.chain.from_iterable(batches)
     while contents := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):
-        yield session.store.run(session.evaluator.lineage.fetch_contents(contents))
+        yield from session.store.run(session.evaluator.lineage.fetch_contents(contents))

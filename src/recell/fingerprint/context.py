@@ -4,7 +4,7 @@ import contextlib
 import contextvars
 import pickle
 import types
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -114,30 +114,9 @@ def copy_loaded_arrays() -> Iterator[None]:
 
 
 def decode_frames(frames: Sequence[Buffer], context: DecodingContext) -> Any:
-    return _run_decoder(lambda: pickle.loads(frames[0], buffers=frames[1:]), context)
-
-
-def decode_many(payloads: Iterable[Sequence[Buffer]]) -> list[Any]:
-    """Decode each of `payloads` in a default context. Most do not change it, so the next one reuses it."""
-    values, remaining, unused_context = [], iter(payloads), DecodingContext()
-
-    def decode_until_context_changes() -> bool:
-        context = get_decoding_context()
-        for frames in remaining:
-            values.append(pickle.loads(frames[0], buffers=frames[1:]))
-            if context != unused_context:
-                return True
-        return False
-
-    while _run_decoder(decode_until_context_changes, DecodingContext()):
-        pass
-    return values
-
-
-def _run_decoder(decode: Callable[[], Any], context: DecodingContext) -> Any:
     token = _decoding_context.set(context)
     try:
-        value = decode()
+        value = pickle.loads(frames[0], buffers=frames[1:])
         for finalize in reversed(context.finalizers):
             finalize()
         return value

@@ -141,6 +141,6 @@ def _locate_caller() -> object:
 def _is_loading() -> bool:
     """Return whether a module or a saved value is being loaded."""
     frame: Any = sys._getframe()
-    while frame and frame.f_code.co_name not in ("_find_and_load", "_run_decoder"):
+    while frame and frame.f_code.co_name not in ("_find_and_load", "decode_frames"):
         frame = frame.f_back
     return frame is not None

@@ -15,17 +15,15 @@ from recell.client.lineage import Lineage
 from recell.client.refs import Ref, RefList
 from recell.client.resolver import Resolver
 from recell.client.results import ResultColumn, Segment
+from recell.execution.submission import compute_round_size
 from recell.fingerprint.values import deserialize
 
 if TYPE_CHECKING:
     from recell.client.session import Session
 
 # A map's first lookup is short and runs alone, so that workers start while the rest is fingerprinted.
-FIRST_LOOKUP_LENGTH = 1024
-MIN_LOOKUP_LENGTH = 4096
-MAX_LOOKUP_LENGTH = 32_768
-# A store node's cost per request dominates below this many keys.
-LOOKUP_LENGTH_PER_NODE = 512
+FIRST_LOOKUP_DIVISOR = 4
+READY_PART_LENGTH = 1024
 MAX_CONCURRENT_LOOKUPS = 4
 DELAY_PER_PENDING_BATCH = 0.0006
 MAX_CALL_DELAY = 0.005
@@ -109,10 +107,10 @@ class Evaluator:
 
     def _queue_lookup(self, batch: Batch, indices: Sequence[int]) -> None:
         ready = self._ready
-        for start in range(0, len(indices), FIRST_LOOKUP_LENGTH):
-            if not ready or ready[-1][0] is not batch or len(ready[-1][1]) >= FIRST_LOOKUP_LENGTH:
+        for start in range(0, len(indices), READY_PART_LENGTH):
+            if not ready or ready[-1][0] is not batch or len(ready[-1][1]) >= READY_PART_LENGTH:
                 ready.append((batch, []))
-            ready[-1][1].extend(indices[start : start + FIRST_LOOKUP_LENGTH])
+            ready[-1][1].extend(indices[start : start + READY_PART_LENGTH])
         self._start_lookups()
 
     def _start_lookups(self) -> None:
@@ -121,9 +119,8 @@ class Evaluator:
             self._background.start_producer(self._run_lookups(), ())
 
     async def _run_lookups(self) -> None:
-        node_count = len(self._store.client.routes.addresses)
-        full_length = min(max(MIN_LOOKUP_LENGTH, node_count * LOOKUP_LENGTH_PER_NODE), MAX_LOOKUP_LENGTH)
-        length = FIRST_LOOKUP_LENGTH if self._lookup_count == 1 else full_length
+        full_length = compute_round_size(len(self._store.client.routes.addresses))
+        length = full_length // FIRST_LOOKUP_DIVISOR if self._lookup_count == 1 else full_length
         while self._ready:
             parts = self._take_ready(length)
             await asyncio.wait([self._background.start_producer(self.resolver.resolve_tasks(parts), parts)])

@@ -9,7 +9,7 @@ from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.messages import Call, Outcomes, TaskGroup
 from recell.execution.producers import RecentProducers
-from recell.execution.submission import RoutedBatch, Submission, Window, encode_group
+from recell.execution.submission import CALLS_PER_MESSAGE, RoutedBatch, Submission, Window, encode_group
 from recell.execution.task_context import get_task_context
 from recell.formats.batches import split_by_size
 from recell.formats.errors import (
@@ -28,7 +28,6 @@ RESUBMIT_DELAY = 0.25
 # Seconds without a suitable worker until the user is told, and until an environment mismatch is an error.
 BLOCKAGE_NOTICE_DELAY = 1.5
 ENVIRONMENT_TIMEOUT = 30.0
-CALLS_PER_MESSAGE = 1024
 
 
 class EnvironmentMismatchError(ClusterError):

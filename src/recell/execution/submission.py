@@ -12,12 +12,17 @@ from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 
 GROUP_ID_SIZE = 16
-# A window admits this many calls at once. A queue's cost per message dominates below the size per node.
-MIN_REFILL_SIZE = 4096
-MAX_REFILL_SIZE = 32_768
-REFILL_SIZE_PER_NODE = 512
+# A store node's cost per message is negligible from this many calls or keys.
+CALLS_PER_MESSAGE = 1024
+MIN_ROUND_SIZE = 4096
+MAX_ROUND_SIZE = 32_768
 WINDOW_GROWTH = 8
-MAX_WINDOW_SIZE = 7 * MIN_REFILL_SIZE
+MAX_WINDOW_SIZE = 28_672
+
+
+def compute_round_size(node_count: int) -> int:
+    """Return how many calls a client looks up, or submits, in one message to each store node."""
+    return min(max(MIN_ROUND_SIZE, node_count * CALLS_PER_MESSAGE), MAX_ROUND_SIZE)
 
 
 class RoutedBatch(msgspec.Struct, eq=False):
@@ -75,7 +80,7 @@ class Window:
     def __init__(self, node_count: int) -> None:
         self.backlog: deque[Submission] = deque()
         self.call_count = 0
-        self._refill_size = min(max(MIN_REFILL_SIZE, node_count * REFILL_SIZE_PER_NODE), MAX_REFILL_SIZE)
+        self._refill_size = compute_round_size(node_count)
         self._size = self._refill_size // 2
 
     def admit_calls(self) -> Iterator[tuple[Submission, range]]:

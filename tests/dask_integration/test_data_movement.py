@@ -151,7 +151,8 @@ def test_days_of_a_climatology_are_saved_by_a_few_tasks(session, monkeypatch):
     monkeypatch.setattr(costs, "PART_COST", 0)
     values = da.random.default_rng().random((800, 8), chunks=(50, 8))
     days = xr.DataArray(values, {"day": ("time", np.arange(800) % 50)}, ["time", "lat"]).groupby("day")
-    result = (days - days.mean()).coarsen(time=50).max()
+    with xr.set_options(use_flox=False):
+        result = (days - days.mean()).coarsen(time=50).max()
     with session.record_tasks() as log:
         xr.testing.assert_identical(result.compute(), result.compute(scheduler="sync"))
     part_lists = RefList.from_column(log.batches[0]).result()

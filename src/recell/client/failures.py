@@ -4,6 +4,7 @@ import contextlib
 import sys
 from collections.abc import Iterable
 
+from recell.client.dask.task_records import replay_stderr
 from recell.execution.messages import Failure
 from recell.formats.content import ContentStore
 from recell.formats.errors import ClusterError, ContentMissingError, RecellError
@@ -40,7 +41,7 @@ class DeferredFailure(Exception):
         self.is_read = True
         failure = self.failure
         sys.stdout.write(failure.stdout)
-        sys.stderr.write(failure.stderr)
+        replay_stderr(failure.stderr)
         exception: BaseException = TaskError(failure.message)
         if failure.exception:
             with contextlib.suppress(Exception):

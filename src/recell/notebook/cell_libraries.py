@@ -53,7 +53,6 @@ class CellLibraries:
         self._observed_imports: set[str] = set()
         self._read_names = set(filter(is_tracked_name, tracker.reads))
         self.modules, self._imported_modules = self._find_used_modules()
-        setup.record_local_modules(self._imported_modules)
         self.local_modules = set(filter(is_local_module, self.modules | self._imported_modules))
 
     def detect_plots(self, messages: list[Message]) -> bool:

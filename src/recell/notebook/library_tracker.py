@@ -27,6 +27,7 @@ from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import (
     install_setter_hooks,
     read_standard_library_settings,
+    read_warning_filters,
     record_generator_use,
 )
 from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch
@@ -88,6 +89,7 @@ class LibraryTracker:
         observe_imports(self._observe_import)
         install_setter_hooks()
         self.watch.add_probe("IPython", read_standard_library_settings)
+        self.watch.add_probe("_warnings", read_warning_filters)
 
     def watch_modules(self, module_names: Iterable[str]) -> None:
         """Watch the packages of `module_names`, which notebook code is about to use, and those they use."""

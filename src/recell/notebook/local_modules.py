@@ -86,11 +86,6 @@ def hash_local_module(name: str) -> bytes:
     return hash_parts(digest, os.fsencode(get_logical_path(path))) if b"__file__" in source else digest
 
 
-def parse_local_module(name: str) -> ast.Module | None:
-    path = find_source_path(name)
-    return _parse_source(read_source(path)) if path else None
-
-
 def list_imported_modules(name: str) -> list[str]:
     """Return the modules that the source of the local module `name` may import."""
     if not (path := find_source_path(name)):

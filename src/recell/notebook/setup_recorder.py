@@ -18,7 +18,7 @@ from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.library_patches import create_patch
 from recell.notebook.library_tracker import LibraryTracker
 from recell.notebook.live_variables import LiveVariables
-from recell.notebook.local_modules import hash_local_module, parse_local_module
+from recell.notebook.local_modules import hash_local_module
 from recell.notebook.packed_values import pack_values
 from recell.notebook.process_settings import encode_variables, may_contain_secret
 from recell.notebook.records import SetupAction
@@ -30,6 +30,7 @@ from recell.tracing.library_state.packages import (
     is_audited,
 )
 from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.setter_calls import read_standard_library_settings, read_warning_filters
 from recell.tracing.library_state.watch import IMPORT_EPOCH
 from recell.tracing.options.stores import OPTION_STORES
 
@@ -47,6 +48,8 @@ _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, Ob
 
 def get_library_setting(name: str) -> str:
     """Return the setting that identifies the state of the package or distribution `name`."""
+    if name == "_warnings":
+        return SetupScope.WARNINGS.value
     if name in sys.stdlib_module_names or name == "IPython":
         return SetupScope.PROCESS.value
     return (
@@ -141,15 +144,6 @@ class SetupRecorder:
         if can_read_inputs and not changes:
             self._input_dependent_settings |= settings
 
-    def record_local_modules(self, module_names: Iterable[str]) -> None:
-        """Make later cells depend on those of `module_names` that configure a library when imported."""
-        for name in sorted(module_names):
-            if name in sys.modules and (tree := parse_local_module(name)):
-                classifier = SetupClassifier(vars(sys.modules[name]).get)
-                for scope in {classifier.classify_statement(statement)[0] for statement in tree.body}:
-                    if scope is not None:
-                        self._extend_digest(scope.value, hash_local_module(name))
-
     def record_unrestorable_change(self, reason: str) -> None:
         """Make the cell volatile, and every later cell depend on all that it has read."""
         read_variables = filter(None, map(self._variables.state.get_variable, sorted(self._tracker.reads)))
@@ -169,7 +163,7 @@ class SetupRecorder:
             self._replayed_packages.update(packages)
         else:
             self.actions.append(SetupAction("", "", *patch, self._epoch, packages))
-        self.extend_library_digests(packages, patch.packed if patch else os.urandom(DIGEST_SIZE))
+        self.extend_library_digests(packages, patch.packed if patch else _identify_unsaved_changes(changes))
 
     def commit_import(self, module_name: str, changes: list[Change]) -> None:
         if is_local_module(module_name):
@@ -268,6 +262,15 @@ class SetupRecorder:
         packages = tuple(sorted(set(map(get_package, serialized.modules)) | {"IPython"}))
         packed = pack_values(arguments, namespace)
         return SetupAction("", source, packed, tuple(sorted(global_names)), self._epoch, packages)
+
+
+def _identify_unsaved_changes(changes: list[Change]) -> bytes:
+    """Return random bytes, unless the items of `changes` describe them completely."""
+    probes = (read_standard_library_settings, read_warning_filters)
+    is_described = all(any(change.node.value is probe for probe in probes) for change in changes)
+    return (
+        repr([change.new_items for change in changes]).encode() if is_described else os.urandom(DIGEST_SIZE)
+    )
 
 
 def _find_loaded_names(tree: ast.AST) -> set[str]:

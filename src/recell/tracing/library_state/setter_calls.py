@@ -1,16 +1,21 @@
-"""Counting the calls that configure an audited package in a way that cannot be read back."""
+"""Recording the calls that configure an audited package in a way that cannot be read back."""
 
 import collections
 import functools
+import logging
+import os
 import sys
 import warnings
 from typing import Any
 
+from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.classes import is_user_class
+from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.library_state.containers import Items
+from recell.tracing.library_state.owners import is_unaudited_code
 from recell.tracing.library_state.packages import is_audited
 
 SETTERS = {
@@ -20,6 +25,8 @@ SETTERS = {
     "h5py.h5z": "register_filter unregister_filter",
     "logging": "basicConfig disable Logger.setLevel Logger.addHandler Logger.removeHandler Logger.addFilter",
     "lxml.etree": "register_namespace set_default_parser set_element_class_lookup",
+    "matplotlib": "interactive use",
+    "matplotlib.pyplot": "ioff ion switch_backend",
     "mimetypes": "add_type",
     "multiprocessing": "set_start_method",
     "netCDF4": "rc_set set_alignment set_plugin_path",
@@ -37,10 +44,18 @@ SETTERS = {
     "scipy.fft": "register_backend set_global_backend",
     "time": "tzset",
     "urllib.request": "install_opener",
+    "warnings": "filterwarnings simplefilter",
 }
+
+# Stands for a setting that cannot be described, and so equals that of no other process.
+_PROCESS_TOKEN = os.urandom(16).hex()
 
 # By module, the calls that the notebook or an unaudited package has made.
 call_counts = collections.Counter[str]()
+# What those calls did to the standard library.
+_call_descriptions: list[str] = []
+_configured_loggers: set[logging.Logger] = set()
+_added_filters: set[object] = set()
 
 
 @functools.cache
@@ -51,10 +66,21 @@ def install_setter_hooks() -> None:
 
 
 def read_standard_library_settings() -> Items:
-    """Return its call count, and the filters that turn built-in warnings into errors."""
-    counts = (count for name, count in call_counts.items() if get_package(name) in sys.stdlib_module_names)
+    """Describe the calls, the loggers, and the filters that turn built-in warnings into errors.
+
+    Equal descriptions in two processes stand for equal settings.
+    """
     filters = (item for item in warnings.filters if item[0] == "error" and item[2].__module__ == "builtins")
-    return {"call count": sum(counts), "warning filters": tuple(map(repr, filters))}
+    return {
+        "calls": tuple(_call_descriptions),
+        "loggers": tuple(sorted(map(_describe_logger, _configured_loggers))),
+        "warning filters": tuple(map(repr, filters)),
+    }
+
+
+def read_warning_filters() -> Items:
+    """Describe the filters that user code has added, apart from those of a finished `catch_warnings`."""
+    return {"filters": repr([item for item in warnings.filters if item in _added_filters])}
 
 
 def record_generator_use(packages: set[str]) -> None:
@@ -65,10 +91,38 @@ def record_generator_use(packages: set[str]) -> None:
 
 def _call_setter(module_name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
     caller = get_package(str(dict.get(sys._getframe(2).f_globals, "__name__")))
-    if caller == "__main__" or not is_audited(caller):
-        # A module sets up its own classes and loggers, and a notebook's abstract class is saved with its own.
-        is_exempt = (
-            module_name in ("abc", "logging") and original.__name__ != "basicConfig" and is_library_import()
+    result = original(*arguments, **keywords)
+    if caller != "__main__" and is_audited(caller):
+        return result
+    if module_name == "warnings":
+        if is_user_module(caller):
+            _added_filters.add(warnings.filters[-1 if keywords.get("append") else 0])
+        return result
+    # A module sets up its own classes and loggers, and a notebook's abstract class is saved with its own.
+    is_method = "." in original.__qualname__ and module_name in ("abc", "logging")
+    if is_method and (is_library_import() or (module_name == "abc" and is_user_class(arguments[0]))):
+        return result
+    call_counts[module_name] += 1
+    if module_name == "logging":
+        _configured_loggers.add(arguments[0] if is_method else logging.root)
+    elif get_package(module_name) in sys.stdlib_module_names:
+        is_literal = is_flat((*arguments, *keywords.values()))
+        _call_descriptions.append(
+            f"{original.__name__}{arguments}{keywords}" if is_literal else _PROCESS_TOKEN
         )
-        call_counts[module_name] += not (is_exempt or (module_name == "abc" and is_user_class(arguments[0])))
-    return original(*arguments, **keywords)
+    return result
+
+
+def _describe_logger(logger: logging.Logger) -> str:
+    parts: list[object] = [
+        logger.name,
+        logger.level,
+        logger.propagate,
+        logger.disabled,
+        logger.manager.disable,
+    ]
+    for handler in logger.handlers:
+        formatter = handler.formatter or logging.Formatter()
+        parts += [handler, formatter._fmt, formatter.datefmt]
+        parts += [_PROCESS_TOKEN] * any(map(is_unaudited_code, (handler, formatter, *handler.filters)))
+    return repr(parts + [_PROCESS_TOKEN] * len(logger.filters))

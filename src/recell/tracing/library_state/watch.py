@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import operator
 import sys
 import types
 from collections.abc import Callable, Iterable, Iterator
@@ -92,9 +93,7 @@ class LibraryWatch:
 
     def add_probe(self, package: str, read_items: Callable[[], Items]) -> None:
         """Count a change of what `read_items` returns as a change of `package` that cannot be written."""
-        node = Node(
-            None, Accessor(lambda _: read_items(), is_computed=True), package, None, "", INITIAL_EPOCH
-        )
+        node = Node(read_items, Accessor(operator.call, is_computed=True), package, None, "", INITIAL_EPOCH)
         self._sections.setdefault(package, []).append(Section([node]))
 
     def find_changes(self, packages: Iterable[str] | None = None) -> list[Change]:

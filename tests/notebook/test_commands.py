@@ -167,6 +167,12 @@ def test_expected_syntax_error_does_not_end_the_run(project, source):
     assert result.texts[2] == "1\n"
 
 
+def test_exit_handler_of_a_cell_sees_the_variables(project):
+    register = "atexit.register(lambda: pathlib.Path('rows.txt').write_text(str(rows)));"
+    project.run([f"import atexit, pathlib\nrows = []\n{register}", "rows.append(1)"])
+    assert (project.directory / "rows.txt").read_text() == "[1]"
+
+
 def test_exit_flushes_the_files_and_runs_the_exit_handlers_of_modules(project):
     log_path, marker_path = project.log_directory / "log", project.log_directory / "marker"
     project.write_file("marker.py", f"import atexit, os\natexit.register(os.mkdir, {str(marker_path)!r})")

@@ -1,5 +1,6 @@
 """Bringing every cell of a notebook up to date, top to bottom, in this process."""
 
+import atexit
 import collections
 import functools
 import os
@@ -100,10 +101,8 @@ class NotebookRunner:
             self._commit_steps(is_final=True)
 
     def close(self) -> None:
-        """Finish the uploads. Release the notebook's values, so that the files that they hold are flushed."""
+        """Finish the uploads."""
         self._saves.close()
-        if "_executor" in vars(self):
-            self._executor.runtime.variables.activate_state(State())
 
     def has_volatile_cells(self) -> bool:
         return any(step.cell.record.volatile_reasons for step in self._engine.steps)
@@ -260,4 +259,7 @@ class NotebookRunner:
         shell = self._shell
         from recell.notebook.executor import Executor
 
-        return Executor(self._engine, shell, self._supervisor)
+        executor = Executor(self._engine, shell, self._supervisor)
+        # Releasing the notebook's values flushes their files. The exit handlers of cells run before this one.
+        atexit.register(lambda: executor.runtime.variables.activate_state(State()))
+        return executor

@@ -107,3 +107,9 @@ def test_change_to_a_shared_index_reaches_every_holder(project, kind):
     assert "km" in project.check([*start, change.format("km"), show], executed=[3, 4]).texts[3]
     project.check([*start, change.format("km"), show + ";"], executed=[4])
     project.check([*start, f"{change.format('m')}\n{show}"], executed=[3])
+
+
+def test_group_that_cannot_be_serialized_together_is_rebuilt(project):
+    base = "import numpy as np\nnames = np.array(['a', 'b'], 'T')\nlast = names[1:]"
+    project.run([base])
+    project.check([base, "names[1] = 'c'\nprint(last)"])

@@ -87,13 +87,13 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
     try:
         serialized = serialize_group(values, namespace)
     except (RuntimeError, SerializationError) as error:  # A thread may resize a container meanwhile.
-        return _describe_unserializable(values[0], str(error))
+        return describe_unserializable(values[0], str(error))
     if (
         "ipywidgets" in sys.modules
         and serialized.modules
         and any(map(is_widget, serialized.objects.values()))
     ):
-        return _describe_unserializable(values[0], "it holds a live widget")
+        return describe_unserializable(values[0], "it holds a live widget")
     tree = build_tree(serialized.payload)
     size = get_size(tree.content)
     digest = get_digest(tree.content)
@@ -147,7 +147,7 @@ def _holds_data(definition: object) -> bool:
     return any(getattr(definition, name, None) for name in ("__closure__", "__defaults__", "__kwdefaults__"))
 
 
-def _describe_unserializable(value: object, error: str) -> ValueDescription:
+def describe_unserializable(value: object, error: str) -> ValueDescription:
     objects, global_names, modules = search_references(value)
     variable = Variable(
         os.urandom(DIGEST_SIZE),

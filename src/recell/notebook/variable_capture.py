@@ -7,12 +7,18 @@ from typing import Any
 
 from recell.formats.content import NO_CONTENT
 from recell.formats.digest import Buffer
+from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.notebook.group_values import serialize_group
 from recell.notebook.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
-from recell.notebook.value_description import ValueDescription, describe_value, describe_values
+from recell.notebook.value_description import (
+    ValueDescription,
+    describe_unserializable,
+    describe_value,
+    describe_values,
+)
 
 _MISSING = object()
 
@@ -47,8 +53,13 @@ class VariableChanges:
         stored = [name for name, description in members.items() if description.tree is not None]
         tree, sidecar = (members[stored[0]].tree, members[stored[0]].sidecar) if stored else (None, b"")
         if any(members[name].tree is not tree for name in stored):
-            serialized = serialize_group([self.values[name] for name in stored], namespace)
-            tree, sidecar = build_tree(serialized.payload), serialized.sidecar
+            try:
+                serialized = serialize_group([self.values[name] for name in stored], namespace)
+            except (RuntimeError, SerializationError) as error:  # What the members share cannot be saved.
+                members = {name: describe_unserializable(self.values[name], str(error)) for name in members}
+                tree, sidecar = None, b""
+            else:
+                tree, sidecar = build_tree(serialized.payload), serialized.sidecar
         variables = {name: description.variable for name, description in members.items()}
         self.groups.append(Group(variables, tree.content if tree else NO_CONTENT, sidecar))
         self.indexes |= {name: description.indexes for name, description in members.items()}

@@ -25,3 +25,18 @@ These were driven by failing cases, not by timings.
   secret is now a digest, and its cell runs every time.
 - **Local modules** are compiled from source, because the bytecode cache misses an edit of equal size within one second.
 - **Unserializable values** get a random digest. A digest derived from the cell's key would claim that two executions gave equal values.
+
+## One table of options
+
+Cells, task adoption, the check after a task and the native settings each had a table of options, and they disagreed: tasks got
+neither the `decimal` context nor `dask.config`. In one fuzzer campaign, 300 of 736 needless executions came from options, 130 of them
+from xarray's, on all of which every xarray cell depended.
+
+- Each option is now its own setting, and work depends on the groups that it read. For xarray a group is one key, and for Dask one section.
+- `rcParams` stay one group. matplotlib caches text layouts that it derived from single keys, so a later cell can depend on a key without
+  reading it. xarray's `netcdf_engine_order` is cached in the same way. pandas reads its other options too often to observe.
+- Assigning the present value leaves no trace, so a cell that set an option used to depend on the whole group. Assignments are now
+  observed where reads are. `np.seterr` returns the old modes, so it remains a read.
+- Saving `dask.config` by value would have stored credentials. A value that looks secret makes its cell run every time.
+- Tasks adopted only the filters for `RuntimeWarning`, and no option that held notebook code; a review got wrong results from both.
+  Categories are now matched by name, so a task imports nothing for a filter.

@@ -62,6 +62,8 @@ results of later tasks in its process. Only the dictionaries of named modules we
 | Compare once per batch | Negligible | The tasks after the change would have to run twice. Not built. |
 | Compare the modules and classes that the code's names can reach | See below | Chosen for audited libraries |
 
+The last choice missed private state, and was replaced by a complete comparison (library-state.md).
+
 The whole check, best of five loops of 5,000 at a load average of 35: 0.5 µs with no library, 6 µs with `math`, 11 µs
 with numpy and 15 µs with xarray. It used to include `getcwd`, which the tracer intercepts: 15 µs by itself with an idle
 supervisor. A `statx` that the filter passes replaced it.

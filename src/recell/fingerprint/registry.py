@@ -71,6 +71,7 @@ _IGNORED = Sharing.IGNORED
 _ADAPTED_PACKAGES = {
     "cartopy",
     "cftime",
+    "holoviews",
     "matplotlib",
     "numba",
     "numpy",

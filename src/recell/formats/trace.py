@@ -11,17 +11,17 @@ from recell.formats.records import encode_record
 
 
 class PackedOptions(msgspec.Struct, array_like=True, frozen=True):
-    """`data` is a pickled dictionary of a library's options, and `digest` identifies its value."""
+    """`data` has the serialized frames of a dictionary of options, and `digest` identifies its value."""
 
     digest: bytes
     data: bytes
 
 
 class ErrorModes(msgspec.Struct, array_like=True, frozen=True):
-    """The errors that numpy raises, and the (action, message, module) of RuntimeWarning filters."""
+    """The errors that numpy raises, and the (action, message, category, module) of filters, oldest first."""
 
     raised_errors: list[str]
-    warning_filters: list[tuple[str, str, str]]
+    warning_filters: list[tuple[str, str, str, str]]
 
 
 class View(msgspec.Struct, frozen=True):

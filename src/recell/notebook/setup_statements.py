@@ -34,7 +34,7 @@ _SETUP_FUNCTION = re.compile(
     r"|set(locale|recursionlimit|defaulttimeout|firstweekday|switchinterval)|use|extension|pandas|tzset|umask"
     r"|(basic|dict|file)Config|captureWarnings|(add|remove)(Handler|Filter)|add_type|addfont|field_size_limit"
     r"|filterwarnings|simplefilter|resetwarnings|manual_seed|seed_everything|switch_backend|ion|ioff"
-    r"|output_notebook|init_notebook_mode|init_printing"
+    r"|output_notebook|init_notebook_mode|init_printing|overload(_method|_attribute)?"
 )
 _CONTAINER_MUTATORS = {"add", "append", "clear", "extend", "insert", "pop", "remove", "setdefault", "update"}
 _SETUP_MAGICS = {
@@ -60,6 +60,7 @@ _CAPTURED_FUNCTIONS = {
     "numpy": {"set_printoptions", "set_state"},
     "pandas": {"set_option"},
     "sklearn": {"set_config"},
+    "typing": {"overload"},
 }
 _DEFINITIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef)
 
@@ -82,6 +83,8 @@ class SetupClassifier:
         for simple in _iterate_simple_statements(statement):
             if package := self._find_configured_package(simple):
                 scopes.add(SetupScope.PLOTS if package in PLOT_PACKAGES else SetupScope.PROCESS)
+                # numba knows a function by its identity, which repeating the definition would not keep.
+                is_repeatable &= not (package == "numba" and isinstance(simple, _DEFINITIONS))
             elif not isinstance(simple, ast.Import | ast.ImportFrom | ast.Pass) and not _is_print(simple):
                 is_repeatable = False
         scope = SetupScope.PROCESS if SetupScope.PROCESS in scopes else next(iter(scopes), None)

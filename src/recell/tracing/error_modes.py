@@ -1,6 +1,7 @@
-"""The settings of a client that turn numerical warnings into exceptions, which its tasks adopt."""
+"""The settings of a client that turn warnings into exceptions, which its tasks adopt."""
 
 import contextlib
+import functools
 import importlib
 import inspect
 import re
@@ -10,20 +11,29 @@ from collections.abc import Callable
 from typing import Any
 
 from recell.formats.trace import ErrorModes
+from recell.tracing.library_state.setter_calls import is_library_filter
 
 
 def capture_error_modes() -> ErrorModes | None:
-    """Return None unless `np.seterr` or a warning filter makes a RuntimeWarning an exception."""
+    """Return None unless `np.seterr` or a warning filter makes a warning an exception.
+
+    Besides the "error" filters, the result has those that take precedence over one.
+    """
     get_modes = getattr(sys.modules.get("numpy"), "geterr", dict)
     # The kernel's wrapper would count this call as the cell's.
     raised = [name for name, mode in inspect.unwrap(get_modes)().items() if mode == "raise"]
-    filters = [
-        (action, _get_pattern(message), _get_pattern(module))
-        for action, message, category, module, _ in warnings.filters
-        if issubclass(RuntimeWarning, category)
-    ]
-    has_error_filter = any(action == "error" for action, _, _ in filters)
-    return ErrorModes(raised, filters * has_error_filter) if raised or has_error_filter else None
+    filters: list[tuple[str, str, str, str]] = []
+    error_categories: list[type] = []
+    item: Any
+    for item in reversed(warnings.filters):
+        action, message, category, module, _ = item
+        overlaps = any(
+            issubclass(category, other) or issubclass(other, category) for other in error_categories
+        )
+        if (action == "error" or overlaps) and not is_library_filter(item):
+            error_categories += [category] * (action == "error")
+            filters.append((action, _get_pattern(message), _format_name(category), _get_pattern(module)))
+    return ErrorModes(raised, filters) if raised or filters else None
 
 
 def call_with_error_modes(
@@ -31,12 +41,29 @@ def call_with_error_modes(
 ) -> Any:
     filters: list[Any] = modes.warning_filters
     with warnings.catch_warnings(), contextlib.ExitStack() as stack:
-        for action, message, module in reversed(filters):
-            warnings.filterwarnings(action, message, RuntimeWarning, module)
+        for action, message, category_name, module in filters:
+            warnings.filterwarnings(action, message, _create_category(category_name), module)
         if modes.raised_errors:
             numpy = importlib.import_module("numpy")
             stack.enter_context(numpy.errstate(**dict.fromkeys(modes.raised_errors, "raise")))
         return function(*args, **kwargs)
+
+
+class _NamedCategory(type):
+    """Matches warnings by the name of a base class, which need not be imported and may be a notebook's."""
+
+    def __subclasscheck__(cls, subclass: type) -> bool:
+        return cls.__name__ in map(_format_name, subclass.__mro__)
+
+
+@functools.cache
+def _create_category(name: str) -> Any:
+    return _NamedCategory(name, (Warning,), {})
+
+
+def _format_name(category: type) -> str:
+    is_named = isinstance(category, _NamedCategory)
+    return category.__name__ if is_named else f"{category.__module__}.{category.__qualname__}"
 
 
 def _get_pattern(pattern: re.Pattern[str] | str | None) -> str:

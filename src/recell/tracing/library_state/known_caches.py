@@ -191,12 +191,12 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "subprocess": "_active",
     "sympy": """
         .physics.control .utilities.lambdify AssumptionKeys.* Basic.* ClassFactRegistry.*
-        CodeWrapper._module_counter Dispatcher.ordering Dummy._count FactRules.* Kind._inst
-        NthAlgebraic._diffx_stored ReferenceFrame._count _Factlist _SymbolFactory._counterVar _allowed
-        _assumptions_rng _bessel_table _collection _dummies _factor _hyp_inverses _lambdify_generated_counter
-        _lookup_table _meijercollection _special_function_patterns _totient _trig_inverses _trigpat
-        _unresolved_dispatchers _wilds bernoulli._highest domain_for_table evalf_table
-        factorial._small_factorials rng sieve tfn unicode_warnings
+        CodeWrapper._module_counter Dummy._count FactRules.* Kind._inst NthAlgebraic._diffx_stored
+        ReferenceFrame._count _Factlist _SymbolFactory._counterVar _allowed _assumptions_rng _bessel_table
+        _collection _dummies _factor _hyp_inverses _lambdify_generated_counter _lookup_table _meijercollection
+        _special_function_patterns _totient _trig_inverses _trigpat _unresolved_dispatchers _wilds
+        bernoulli._highest domain_for_table evalf_table factorial._small_factorials rng sieve tfn
+        unicode_warnings
         """,
     "symtable": "SymbolTableFactory.*",
     "sys": """

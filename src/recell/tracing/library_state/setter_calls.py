@@ -30,6 +30,7 @@ SETTERS = {
     "mimetypes": "add_type",
     "multiprocessing": "set_start_method",
     "netCDF4": "rc_set set_alignment set_plugin_path",
+    "numba.extending": "overload overload_attribute overload_method register_jitable",
     "numpy.random": "set_bit_generator",
     "os": "umask",
     "polars": "set_random_seed",
@@ -55,7 +56,9 @@ call_counts = collections.Counter[str]()
 # What those calls did to the standard library.
 _call_descriptions: list[str] = []
 _configured_loggers: set[logging.Logger] = set()
+# The warning filters that user code has added, and those that libraries add when they are imported.
 _added_filters: set[object] = set()
+_library_filters: set[object] = set()
 
 
 @functools.cache
@@ -83,6 +86,11 @@ def read_warning_filters() -> Items:
     return {"filters": repr([item for item in warnings.filters if item in _added_filters])}
 
 
+def is_library_filter(item: object) -> bool:
+    """Return whether only an import added the warning filter `item`, as it will in a task process."""
+    return item in _library_filters and item not in _added_filters
+
+
 def record_generator_use(packages: set[str]) -> None:
     """Count the use of `packages` as a change if one has a native random generator that was seeded."""
     if "polars" in packages and call_counts["polars"]:
@@ -92,11 +100,13 @@ def record_generator_use(packages: set[str]) -> None:
 def _call_setter(module_name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
     caller = get_package(str(dict.get(sys._getframe(2).f_globals, "__name__")))
     result = original(*arguments, **keywords)
-    if caller != "__main__" and is_audited(caller):
-        return result
     if module_name == "warnings":
-        if is_user_module(caller):
+        if caller == "__main__" or (not is_audited(caller) and is_user_module(caller)):
             _added_filters.add(warnings.filters[-1 if keywords.get("append") else 0])
+        elif sys._getframe(2).f_code.co_name == "<module>":
+            _library_filters.add(warnings.filters[-1 if keywords.get("append") else 0])
+        return result
+    if caller != "__main__" and is_audited(caller):
         return result
     # A module sets up its own classes and loggers, and a notebook's abstract class is saved with its own.
     is_method = "." in original.__qualname__ and module_name in ("abc", "logging")

@@ -15,6 +15,7 @@ from recell.formats.module_names import get_package
 
 Options = dict[str, Any]
 
+_COLOR_CODES = tuple("bgrcmyk")
 _DECIMAL_ATTRIBUTES = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 
@@ -136,6 +137,18 @@ def _write_numpy_option(numpy: Any, key: str, value: Any) -> None:
         numpy.set_printoptions(**kept | {key: value})
 
 
+def _add_color_codes(parameters: Options, colors: Options) -> Options:
+    """seaborn's themes also redefine the one-letter colors."""
+    return dict(dict.items(parameters), **{code: colors[code] for code in _COLOR_CODES})
+
+
+def _write_matplotlib_option(matplotlib: Any, key: str, value: Any) -> None:
+    if key in _COLOR_CODES:
+        matplotlib.colors.get_named_colors_mapping()[key] = value
+    else:
+        dict.__setitem__(matplotlib.rcParams, key, value)
+
+
 def _read_pandas_defaults(config: Any) -> Options:
     """Return those of a task process. pandas has another column limit in a kernel."""
     return {key: option.defval for key, option in config._registered_options.items()} | {
@@ -170,9 +183,9 @@ OPTION_STORES = {
         ),
         OptionStore(
             "matplotlib",
-            lambda matplotlib: matplotlib.rcParams,
-            lambda matplotlib, key, value: dict.__setitem__(matplotlib.rcParams, key, value),
-            lambda matplotlib: matplotlib.rcParamsDefault,
+            lambda matplotlib: _add_color_codes(matplotlib.rcParams, matplotlib.colors._colors_full_map),
+            _write_matplotlib_option,
+            lambda matplotlib: _add_color_codes(matplotlib.rcParamsDefault, matplotlib.colors.BASE_COLORS),
             # Its caches keep what it derived from single options, so all of them are one topic.
             find_topic=lambda key: "rc",
             ignored_pattern="backend|interactive",  # Set whenever the first figure is created.

@@ -5,13 +5,16 @@ They travel in the view, by group, as differences from the defaults. A task obse
 
 import contextlib
 import functools
-import pickle
+import itertools
 import re
 from collections.abc import Mapping
+
+import msgspec
 
 from recell.formats.errors import SerializationError
 from recell.formats.trace import ObservationKind, PackedOptions
 from recell.tracing.import_hooks import call_after_import
+from recell.tracing.library_state.owners import is_unaudited_code
 from recell.tracing.options import monitor
 from recell.tracing.options.stores import (
     OPTION_STORES,
@@ -34,9 +37,8 @@ def capture_options() -> dict[str, PackedOptions]:
     options: dict[str, PackedOptions] = {}
     for store in OPTION_STORES.values():
         if (storage := store.find_storage()) is not None:
-            if store not in _captured or not is_equal(storage, _captured[store][0]):
-                _captured[store] = (copy_containers(storage), _pack_changes(store, storage))
-            options |= _captured[store][1]
+            is_packed = store in _captured and is_equal(storage, _captured[store][0])
+            options |= _captured[store][1] if is_packed else _pack_changes(store, storage)
     return options
 
 
@@ -61,7 +63,7 @@ class TaskOptions:
         if (storage := store.find_storage()) is None:
             return
         for group, packed in self._options.items():
-            values |= pickle.loads(packed.data) if group.startswith(f"{package} ") else {}
+            values |= _unpack_options(packed) if group.startswith(f"{package} ") else {}
         if (replaced := self._replaced.pop(package, {})) or values:
             initial = store.list_options(storage) | replaced
             self._replaced[package] = {key: initial.get(key) for key in values}
@@ -80,18 +82,31 @@ def list_option_subjects(packages: frozenset[str]) -> frozenset[tuple[Observatio
 
 
 def _pack_changes(store: OptionStore, storage: Options) -> dict[str, PackedOptions]:
-    from recell.fingerprint.values import hash_value
+    from recell.fingerprint.values import hash_value, serialize
 
     options, groups = store.list_options(storage), dict[str, Options]()
-    for key, value in sorted(subtract_options(options, _list_defaults(store, frozenset(options))).items()):
-        with contextlib.suppress(pickle.PicklingError, AttributeError, TypeError, SerializationError):
-            if (
-                not re.match(store.client_pattern, key)
-                and hash_value(value)
-                and b"__main__" not in pickle.dumps(value)
-            ):
-                groups.setdefault(store.get_group(key), {})[key] = value
-    return {group: PackedOptions(hash_value(items), pickle.dumps(items)) for group, items in groups.items()}
+    changes = subtract_options(options, _list_defaults(store, frozenset(options)))
+    for key in sorted(itertools.filterfalse(re.compile(store.client_pattern).match, changes)):
+        with contextlib.suppress(SerializationError):
+            hash_value(changes[key])
+            groups.setdefault(store.get_group(key), {})[key] = changes[key]
+    packed = {
+        group: PackedOptions(hash_value(items), msgspec.msgpack.encode(serialize(items).frames))
+        for group, items in groups.items()
+    }
+    if not _has_user_code(changes):  # Its globals may change.
+        _captured[store] = (copy_containers(storage), packed)
+    return packed
+
+
+def _has_user_code(value: object) -> bool:
+    return any(map(_has_user_code, value.values())) if isinstance(value, dict) else is_unaudited_code(value)
+
+
+def _unpack_options(packed: PackedOptions) -> Options:
+    from recell.fingerprint.values import deserialize
+
+    return dict(deserialize(msgspec.msgpack.decode(packed.data, type=list[bytearray])))
 
 
 @functools.cache

@@ -43,6 +43,13 @@ class SharedMemory(msgspec.Struct):
         }
 
 
+class SharedItems(msgspec.Struct):
+    """Stands for memory that holds references: the contiguous `items` from address `start` on."""
+
+    items: Array
+    start: int
+
+
 def find_memory_owner(array: Any) -> Any:
     while True:
         base = array.obj if isinstance(array, memoryview) else getattr(array, "base", None)
@@ -61,12 +68,12 @@ def make_layout_key(use: ArrayUse) -> object:
     return get_address(use.array), use.array.shape, use.array.strides, use.array.itemsize, use.is_borrowed
 
 
-def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory]:
+def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory | SharedItems]:
     """Return, by layout key, the shared memory of each array that overlaps another one."""
     uses_by_owner = collections.defaultdict(list)
     for use in encoder.findings.arrays:
         uses_by_owner[id(find_memory_owner(use.array))].append(use)
-    layouts = {}
+    layouts: dict[object, SharedMemory | SharedItems] = {}
     for candidates in uses_by_owner.values():
         owner = find_memory_owner(candidates[0].array)
         if isinstance(owner, bytearray | array_module.array) and encoder.has_encoded(owner):
@@ -77,13 +84,26 @@ def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory]:
             continue
         for group, start, stop in _group_by_bounds(_drop_shared_borrowers(candidates)):
             if _has_overlap([use.array for use in group], stop - start):
-                memory = SharedMemory(group[0].array, start, stop)
+                memory = _select_memory(group[0].array, start, stop)
                 layouts.update({make_layout_key(use): memory for use in group})
     return layouts
 
 
+def _select_memory(array: Array, start: int, stop: int) -> SharedMemory | SharedItems:
+    """Return the addresses from `start` to `stop` of the memory that `array` views."""
+    root: Any = array
+    base = root
+    while (base := getattr(base, "base", None)) is not None:
+        root = base if isinstance(base, numpy.ndarray) else root
+    if not root.dtype.hasobject:
+        return SharedMemory(array, start, stop)
+    first, last = ((address - get_address(root)) // root.itemsize for address in (start, stop - 1))
+    items = numpy.asarray(root).ravel("K")[first : last + 1]
+    return SharedItems(items, get_address(items))
+
+
 def ensure_writable(buffer: Any) -> Any:
-    return bytearray(buffer) if memoryview(buffer).readonly else buffer
+    return bytearray(buffer) if type(buffer) is not numpy.ndarray and memoryview(buffer).readonly else buffer
 
 
 @register_reducer(SharedMemory)

@@ -10,6 +10,7 @@ import numpy
 from recell.fingerprint.adapters.array_memory import (
     Array,
     ArrayUse,
+    SharedItems,
     ensure_writable,
     find_memory_owner,
     get_address,
@@ -106,27 +107,32 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharin
         encoder.findings.arrays.append(use)
     layouts = encoder.context.array_layouts
     memory = layouts.get(make_layout_key(use)) if layouts else None
-    if array.dtype.hasobject:
-        if (
-            memory is not None
-            and not use.is_borrowed
-            and is_writable
-            and encoder.context.namespace is not None
-        ):
-            raise TypeError("overlapping views of an object array cannot be restored as views")
-        state = (_reduce_items(array.ravel().tolist()), is_writable)
-        arguments: tuple[Any, ...] = (array.shape, dtype, "F" if flags.fnc else "C")
-        return Reduction(numpy.empty, arguments, state, state_setter=fill_array, sharing=sharing)
-    if memory is not None:
+    if memory is not None and array.dtype.kind == "T":  # Its items point into an arena of the dtype.
+        if is_writable and not use.is_borrowed and encoder.context.namespace is not None:
+            raise TypeError("overlapping views of a StringDType array cannot be restored as views")
+    elif memory is not None:
         offset = get_address(array) - memory.start
-        arguments = (memory, dtype, array.shape, is_writable, array.strides, offset)
+        arguments: tuple[Any, ...] = (memory, dtype, array.shape, is_writable, array.strides, offset)
         return Reduction(restore_array, arguments, sharing=sharing)
+    if array.dtype.hasobject:
+        return _reduce_object_array(array, is_writable, sharing)
     strides = None
     if not flags.c_contiguous:
         array, strides = _compact_array(array)
     data: Any = _clear_padding(array).reshape(-1).view(numpy.uint8) if array.nbytes else b""
     arguments = (pickle.PickleBuffer(data), dtype, use.array.shape, is_writable, strides)
     return Reduction(restore_array, arguments, sharing=sharing)
+
+
+def _reduce_object_array(array: Array, is_writable: bool, sharing: Sharing) -> Reduction:
+    state = (_reduce_items(array.ravel().tolist()), is_writable)
+    arguments = (array.shape, _describe_dtype(array.dtype), "F" if array.flags.fnc else "C")
+    return Reduction(numpy.empty, arguments, state, state_setter=fill_array, sharing=sharing)
+
+
+@register_reducer(SharedItems)
+def _reduce_shared_items(memory: SharedItems, encoder: Encoder) -> Reduction:
+    return _reduce_object_array(memory.items, True, Sharing.PRESERVED)
 
 
 def _reduce_items(items: list[Any]) -> Reduction | list[Any]:

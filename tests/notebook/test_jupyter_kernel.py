@@ -282,3 +282,19 @@ def test_running_kernel_follows_upgrades(project, tmp_path):
             kernel.execute_cell("import msgspec")
             assert run_after_installing(kernel, imported_version) == f"{imported_version}\n"
             assert run_after_installing(kernel, later_version) == f"{imported_version}\n"
+
+
+def test_second_interrupt_during_capture_undoes_the_cell(project):
+    definition = (
+        "import signal\nclass Interrupter:\n    def __init__(self, count): self.count = count\n"
+        "    def __getstate__(self):\n"
+        "        while self.count: self.count -= 1; signal.raise_signal(signal.SIGINT)\n"
+        "        return vars(self)"
+    )
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, [definition, "values = []", "values.append(1); first = Interrupter(1)"])
+        failure = kernel.execute_cell("values.append(2); second = Interrupter(2)", expected_status="error")
+        assert "undone" in failure.status_text
+        following = kernel.execute_cell("print(values, first.count)")
+        assert following.text == "[1] 0\n"
+        assert "restart the kernel" in following.status_text

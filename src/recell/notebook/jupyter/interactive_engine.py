@@ -17,6 +17,7 @@ from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards
+from recell.notebook.jupyter.interrupts import ignore_first_interrupt
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
@@ -25,7 +26,7 @@ from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.outputs import has_timings
 from recell.notebook.records import Group, Message
 from recell.notebook.report import CellReport
-from recell.tracing.scope import suspend_thread
+from recell.tracing.scope import mark_volatile, suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
 
 # A cell waits this many seconds for its tasks, which is enough for saved ones, before it returns.
@@ -70,6 +71,7 @@ class InteractiveEngine:
         self._request: CellRequest | None = None
         self._idle_execution: CellExecution | None = None
         self._notices: list[str] = []
+        self._unrecorded_index = 0
         self._commit_lock = threading.Lock()
 
     def begin_request(self, request: CellRequest) -> CellExecution | None:
@@ -91,6 +93,8 @@ class InteractiveEngine:
             request.early_reads = EarlyReads(engine.state)
         report.reason = engine.explain_miss(request.source, step)
         request.running = self.executor.begin_cell(report.index, request.source)
+        if self._unrecorded_index:  # It may have changed libraries in ways that the state lacks.
+            mark_volatile(f"cell [{self._unrecorded_index}] could not be recorded; restart the kernel")
         request.status_line.follow_tasks(request.running.tasks, engine.session.store.loop)
         return request.running.execution
 
@@ -112,6 +116,10 @@ class InteractiveEngine:
             if request.step is not None:
                 request.step.cell_id = request.cell_id
                 self._notices += describe_order_hazards(self.engine.steps, self.notebook.list_cell_ids())
+        except BaseException:
+            if request.running is not None and request.step is None:
+                self._discard_execution(request.running)
+            raise
         finally:
             self._request = None
             if request.running not in self.background_cells:
@@ -135,7 +143,7 @@ class InteractiveEngine:
         is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
         early_reads = request.early_reads or EarlyReads(self.engine.state)
         is_finished = is_finished and early_reads.wait_for_producers(TASK_GRACE_PERIOD)
-        with forbid_waiting():
+        with forbid_waiting(), ignore_first_interrupt():
             capture = self.executor.capture_cell(cell, error)
         if early_reads.has_observed_progress():
             capture.record.volatile_reasons.append("saw unfinished tasks of an earlier cell")
@@ -149,6 +157,14 @@ class InteractiveEngine:
             self._shell.replay_messages(
                 [Message("clear_output", {"wait": False}), *step.messages], cell.index
             )
+
+    def _discard_execution(self, cell: RunningCell) -> None:
+        """Return the variables that `cell` accessed to their saved values, because its capture failed."""
+        bindings, tracker = self.engine.state.bindings, cell.execution.tracker
+        names = bindings.keys() & (tracker.reads | tracker.writes)
+        self.executor.runtime.variables.discard_values(bindings[name] for name in names)
+        self._unrecorded_index = cell.index
+        self._add_notice("The cell could not be recorded, so its changes to variables were undone.")
 
     def _append_capture(
         self, index: int, source: str, capture: CellCapture, cell: RunningCell | None

@@ -86,17 +86,21 @@ class RecellKernel(IPythonKernel):
         cell_id: str | None = None,
         **options: Any,
     ) -> Any:
-        source, tracking = CellSource(code), contextlib.ExitStack()
-        with tracking:
-            if not (silent or source.is_empty or is_magic_cell(code)):
-                tracking.enter_context(
-                    self.track_cell(source, self.shell.execution_count, cell_id or "", self.shows_status)
+        source = CellSource(code)
+        is_tracked = not (silent or source.is_empty or is_magic_cell(code))
+        index = self.shell.execution_count
+        tracking = self.track_cell(source, index, cell_id or "", self.shows_status)
+        try:
+            with tracking if is_tracked else contextlib.nullcontext():
+                reply = await super().do_execute(  # type: ignore[no-untyped-call]
+                    source.text, silent, store_history, *arguments, cell_id=cell_id, **options
                 )
-            reply = await super().do_execute(  # type: ignore[no-untyped-call]
-                source.text, silent, store_history, *arguments, cell_id=cell_id, **options
-            )
-            if reply["payload"]:
-                mark_volatile("sent a request to the front end")
+                if reply["payload"]:
+                    mark_volatile("sent a request to the front end")
+        except (Exception, KeyboardInterrupt) as error:  # ipykernel would send no reply.
+            self.shell.showtraceback()
+            details = {"ename": type(error).__name__, "evalue": str(error), "traceback": []}
+            return {"status": "error", "execution_count": index, **details}
         return reply
 
     def do_complete(self, code: str, cursor_pos: int) -> Any:

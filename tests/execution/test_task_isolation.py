@@ -166,7 +166,9 @@ def test_output_of_c_code_and_subprocesses_is_captured(project):
         "__import__('help' + 'ers'[:index + 3]).read_cached('input.txt')",
         "Reader().read_text()",
         "reader.read_text()",
-        "read_on_module()",
+        "read_on_object(numpy)",
+        "read_on_object(logging.getLogger('reader'))",
+        "read_on_object(yaml.SafeLoader)",
         "read_with_default()",
         "str(pandas.read_csv('zip://input.txt::input.zip', header=None).iloc[0, 0])",
         "mimetypes.inited and mimetypes.guess_type('a.input')[0] or read_mime_type()",
@@ -179,7 +181,7 @@ def test_cached_file_data_never_hides_a_read(project, expression):
     )
     source = f"""
         sys.path.insert(0, os.getcwd())
-        import functools, mimetypes, helpers, numpy, pandas
+        import functools, logging, mimetypes, helpers, numpy, pandas, yaml
 
         @functools.cache
         def read_cached(path):
@@ -188,10 +190,10 @@ def test_cached_file_data_never_hides_a_read(project, expression):
         def read_with_default(cache=[]):
             return (cache or cache.append(open("input.txt").read()) or cache)[0]
 
-        def read_on_module():
-            if not hasattr(numpy, "text"):
-                numpy.text = open("input.txt").read()
-            return numpy.text
+        def read_on_object(owner):
+            if not hasattr(owner, "text"):
+                owner.text = open("input.txt").read()
+            return owner.text
 
         def read_mime_type():
             mimetypes.init(["input.types"])

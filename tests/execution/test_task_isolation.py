@@ -29,6 +29,7 @@ def run_script(project, source):
         ("numpy.geterr()['divide']", "numpy.seterr(divide='raise')"),
         ("hasattr(numpy, 'leaked')", "numpy.leaked = 1"),
         ("decimal.getcontext().prec", "decimal.getcontext().prec = 3"),
+        ("logging.getLogger('task').disabled", "logging.getLogger('task').disabled = True"),
         ("len(SEEN)", "SEEN.append(1)"),
         ("float(small[0])", "small[0] = 5"),
         ("float(large[0])", "large[0] = 5"),
@@ -36,7 +37,7 @@ def run_script(project, source):
 )
 def test_changed_state_does_not_reach_later_tasks(project, read_state, change_state):
     source = f"""
-        import decimal, numpy
+        import decimal, logging, numpy
         SEEN = []
 
         @recell.task

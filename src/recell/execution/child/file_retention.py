@@ -27,7 +27,7 @@ NON_CACHING_PACKAGES = NON_CACHING_LIBRARIES | frozenset(
     fractions functools genericpath glob gzip hashlib heapq io itertools json lzma math numbers operator os
     pathlib pickle posix posixpath random re shutil statistics string struct subprocess tarfile tempfile
     textwrap time tomllib types typing uuid warnings zipfile zlib importlib mmap
-    configparser gc pprint
+    configparser gc logging pprint
     _yaml dateutil fsspec lz4 metpy msgpack pint tqdm xclim yaml zstandard
     """.split()  # noqa: SIM905
 )

@@ -17,10 +17,26 @@ from recell.tracing.library_graph import find_usage
 from recell.tracing.options.stores import OPTION_STORES, copy_containers, is_equal
 from recell.tracing.scope import suspend_tracing
 
+_DERIVED_LOGGER_ATTRIBUTES = frozenset({"name", "parent", "manager", "_cache"})
+
+
+def _read_loggers(logging: Any) -> dict[tuple[str, str], object]:
+    """Return the attributes in which loggers differ from a new one. Creating a logger is no change."""
+    defaults = vars(logging.Logger(""))
+    return {
+        (logger.name, name): value
+        for logger in (logging.root, *logging.root.manager.loggerDict.values())
+        if isinstance(logger, logging.Logger)
+        for name, value in vars(logger).items()
+        if name not in _DERIVED_LOGGER_ATTRIBUTES and (name not in defaults or value != defaults[name])
+    }
+
+
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     **{store.module_name: store.read_storage for store in OPTION_STORES.values()},
     "fsspec.implementations.memory": lambda memory: len(memory.MemoryFileSystem.store),
+    "logging": _read_loggers,
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
 }
 

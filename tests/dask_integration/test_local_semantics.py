@@ -53,7 +53,7 @@ dask.compute([(dask.delayed(append_square)(i), dask.delayed(fill_element)(output
 
 
 MUTATING_FUNCTIONS = """
-import helpers
+import helpers, os
 log, output, totals, call_count, generator = [], np.zeros(2), {}, 0, np.random.default_rng(1)
 def create_counter():
     count = 0
@@ -93,6 +93,7 @@ MUTATING_CALLS = {
     "dask.delayed(lambda: log)().append(9)": "log",
     "(lambda new: dask.delayed(lambda x, _: x.is_fitted)(new, new.fit()))(dask.delayed(Model)())": "0",
     "(lambda new: dask.delayed([new, dask.delayed(set_item)(new, 2)]))(dask.delayed(lambda: {})())": "0",
+    "dask.delayed(lambda: os.environ.update(STAGE='b'))()": "os.environ['STAGE']",
     "dask.delayed(increment)()": "increment()",
     "dask.delayed(count_call)()": "call_count",
     "dask.delayed(count_instance)()": "Model.instance_count",
@@ -138,16 +139,21 @@ def test_mutation_before_an_exception_takes_effect(session):
     assert log == [1]
 
 
-def test_mutating_call_that_appended_to_a_file_is_not_repeated(session, tmp_path):
-    log = []
+def test_mutating_call_appends_to_a_file_once(session, tmp_path):
+    log, sizes = [], {}
 
     def append_line():
         with open("log.txt", "a") as file:
-            log.append(file.write("line"))
+            return file.write("line")
 
+    def record_size():
+        sizes["line"] = append_line()
+
+    dask.compute(dask.delayed(lambda: log.append(append_line()))(), dask.delayed(record_size)())
+    assert (log, sizes) == ([4], {"line": 4})
     with pytest.raises(recell.TaskError, match="modified a file in place"):
-        dask.delayed(append_line)().compute()
-    assert (tmp_path / "log.txt").read_text() == "line"
+        dask.delayed(lambda alias: alias.append(append_line()))(log).compute()
+    assert (tmp_path / "log.txt").read_text() == "line" * 3
 
 
 def test_reading_objects_and_mutating_blocks_stay_on_workers(project):
@@ -165,6 +171,9 @@ def test_reading_objects_and_mutating_blocks_stay_on_workers(project):
         rows["snow"] = 1
         return rows
     assert len(dask.delayed(add_column)(dask.delayed(add_column)(dask.delayed(table).copy())).compute()) == 2
+    for read in (lambda: float(lazy.mean().to_array()[0]), lambda: len(lazy.load())):
+        lazy = xr.open_dataset("mask.nc")
+        assert dask.delayed(read)().compute()
     blocks = da.from_array(np.zeros(4), 2).map_blocks(clip_block, meta=np.zeros(0))
     print(xr.apply_ufunc(scale, xr.DataArray(blocks), dask="parallelized", vectorize=True).values)
     print(dd.from_pandas(table, 2).map_partitions(add_column).snow.sum().compute())

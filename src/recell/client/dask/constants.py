@@ -1,15 +1,16 @@
 """Serializes each object that a graph embeds once, however many tasks use it."""
 
-import re
 import sys
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
+from recell.client.dask.code_hints import CodeHints, find_hints, mutates_variable_and_file
 from recell.client.dask.costs import Kind, is_opaque_function
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph import Constant, Graph, Operation
 from recell.client.dask.library_state import check_library_state
+from recell.client.dask.mutation import MUTATION_REASON
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
@@ -20,13 +21,8 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
-from recell.formats.module_names import get_package
-from recell.tracing.library_state.packages import is_audited
 from recell.tracing.scope import suspend_tracing
 
-_RANDOM_NAMES = re.compile(
-    rb"[Rr]andom|randn|randint|randperm|\x04rand|default_rng|rvs|(?<!re)sample|secrets|uuid"
-)
 _DASK_COLLECTION_PACKAGES = ("dask.array", "dask.bag", "dask.dataframe")
 
 
@@ -35,21 +31,20 @@ class CapturedConstant:
     """What stands for all the equal constants of a graph.
 
     `argument` arrives in a task as the value. If `is_function`, it is the callable itself, which
-    belongs in the task's function snapshot. `may_be_random` says that it has a name such as `random`, and
-    `has_native_generator` that it uses a library whose draws a task process may not observe.
+    belongs in the task's function snapshot.
     """
 
     argument: Any
     packages: frozenset[str] = frozenset()
     is_mutable: bool = False
     is_function: bool = False
-    may_be_random: bool = False
-    has_native_generator: bool = False
+    hints: CodeHints = field(default_factory=CodeHints)
     digest: Digest = b""
 
 
 class ConstantTable:
-    def __init__(self) -> None:
+    def __init__(self, forbids_mutation: bool) -> None:
+        self._forbids_mutation = forbids_mutation
         # The session also sets how the paths in file-backed values are encoded.
         self._store = get_session().store
         self.captured: dict[Constant, CapturedConstant] = {}
@@ -102,11 +97,12 @@ class ConstantTable:
         if is_opaque_function(value):
             check_library_state(packages - self._unchanged_packages)
             self._unchanged_packages |= packages
+            data_names = {name.rpartition(".")[2] for name in findings.global_values}
+            if self._forbids_mutation and mutates_variable_and_file(findings.code_objects, data_names):
+                # A task's change to the file would remain when this process repeats the call.
+                raise SerializationError(MUTATION_REASON)
             function = CapturedConstant(value, packages, is_mutable, is_function=True)
-            function.may_be_random = bool(_RANDOM_NAMES.search(payload.frames[0]))
-            function.has_native_generator = "numba" in packages or not all(
-                map(is_audited, map(get_package, packages))
-            )
+            function.hints = find_hints(bytes(payload.frames[0]), packages)
             function.digest = encoder.compute_digest()
             return self._interned.setdefault(function.digest, function)
         tree = build_tree(payload)

@@ -115,7 +115,7 @@ class StageBuilder:
         program, functions, inputs = self._build_program([node], ResultMode.VALUE, operand_sources)
         # Dask runs every key, so equal calls must not share one random sample. Inputs from different stages
         # can turn out equal too, but numbering all calls would tie each identity to its block's position.
-        may_be_random = any(function.may_be_random for function in functions)
+        may_be_random = any(function.hints.may_be_random for function in functions)
         identity = (msgspec.msgpack.encode(program), functions, () if may_be_random else inputs)
         program.occurrence = self._occurrences[identity]
         self._occurrences[identity] += 1
@@ -175,7 +175,8 @@ def _create_watch(
             watch.captured_indices += [index] * (node.container is not None)
     for index, operand in enumerate(nodes[-1].operands):
         watch.operand_indices += [index] * (operand.kind is Kind.OPAQUE and not operand.is_block)
-    if any(function.may_be_random for function in functions):
+    watch.includes_process = any(function.hints.may_change_process for function in functions)
+    if any(function.hints.may_be_random for function in functions):
         watch.includes_generators = sample_counts.has_seeded_generator()
     return None if watch == Watch() else watch
 

@@ -32,8 +32,9 @@ class Submission:
 
     def __init__(self, graph: Graph) -> None:
         self._graph = graph
-        self._constants = ConstantTable()
-        self._builder = StageBuilder(self._constants.captured, graph.is_threaded and not has_client())
+        forbids_mutation = graph.is_threaded and not has_client()
+        self._constants = ConstantTable(forbids_mutation)
+        self._builder = StageBuilder(self._constants.captured, forbids_mutation)
         self._refs: dict[Source, Ref] = {}
 
     def run_tasks(self, should_wait: bool) -> dict[Node, Ref]:
@@ -97,7 +98,7 @@ class Submission:
         def is_random(stage: Stage) -> bool:
             ref = self._refs[stage]
             return any(
-                function.may_be_random and (function.has_native_generator or not has_finished)
+                function.hints.may_be_random and (function.hints.has_native_generator or not has_finished)
                 for function in stage.functions
             ) or (has_finished and session.is_random_task(cast(Batch, ref.column).fingerprints[ref.index]))
 

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from typing import Any
 
 from recell.formats.trace import ErrorModes
-from recell.tracing.library_state.setter_calls import is_library_filter
 
 
 def capture_error_modes() -> ErrorModes | None:
@@ -24,13 +23,12 @@ def capture_error_modes() -> ErrorModes | None:
     raised = [name for name, mode in inspect.unwrap(get_modes)().items() if mode == "raise"]
     filters: list[tuple[str, str, str, str]] = []
     error_categories: list[type] = []
-    item: Any
-    for item in reversed(warnings.filters):
-        action, message, category, module, _ = item
+    category: Any
+    for action, message, category, module, _ in reversed(warnings.filters):
         overlaps = any(
             issubclass(category, other) or issubclass(other, category) for other in error_categories
         )
-        if (action == "error" or overlaps) and not is_library_filter(item):
+        if action == "error" or overlaps:
             error_categories += [category] * (action == "error")
             filters.append((action, _get_pattern(message), _format_name(category), _get_pattern(module)))
     return ErrorModes(raised, filters) if raised or filters else None

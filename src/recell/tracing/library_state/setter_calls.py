@@ -56,9 +56,7 @@ call_counts = collections.Counter[str]()
 # What those calls did to the standard library.
 _call_descriptions: list[str] = []
 _configured_loggers: set[logging.Logger] = set()
-# The warning filters that user code has added, and those that libraries add when they are imported.
 _added_filters: set[object] = set()
-_library_filters: set[object] = set()
 
 
 @functools.cache
@@ -86,11 +84,6 @@ def read_warning_filters() -> Items:
     return {"filters": repr([item for item in warnings.filters if item in _added_filters])}
 
 
-def is_library_filter(item: object) -> bool:
-    """Return whether only an import added the warning filter `item`, as it will in a task process."""
-    return item in _library_filters and item not in _added_filters
-
-
 def record_generator_use(packages: set[str]) -> None:
     """Count the use of `packages` as a change if one has a native random generator that was seeded."""
     if "polars" in packages and call_counts["polars"]:
@@ -103,8 +96,6 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
     if module_name == "warnings":
         if caller == "__main__" or (not is_audited(caller) and is_user_module(caller)):
             _added_filters.add(warnings.filters[-1 if keywords.get("append") else 0])
-        elif sys._getframe(2).f_code.co_name == "<module>":
-            _library_filters.add(warnings.filters[-1 if keywords.get("append") else 0])
         return result
     if caller != "__main__" and is_audited(caller):
         return result

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from types import FrameType
 from typing import Protocol
@@ -72,9 +72,13 @@ class EpochListener:
 
 
 class LibraryTracker:
-    """There is one per process. A package is watched from when notebook code can first reach it."""
+    """There is one per process. A package is watched from when notebook code can first reach it.
 
-    def __init__(self) -> None:
+    `on_local_import` is called after each outermost import of a local module, before its importer continues.
+    """
+
+    def __init__(self, on_local_import: Callable[[], None]) -> None:
+        self._on_local_import = on_local_import
         self.watch = LibraryWatch()
         self.history = LibraryHistory(self.watch)
         self._listener: ChangeListener | None = None
@@ -235,6 +239,8 @@ class LibraryTracker:
             if len(self._local_imports) == 1:
                 self._commit_changes()
             self._local_imports.pop()
+        if not self._local_imports:
+            self._on_local_import()
 
     @contextlib.contextmanager
     def _observe_library_import(self, name: str, is_package: bool) -> Iterator[None]:

@@ -83,7 +83,7 @@ class Runtime:
         self._guard_rebuild = guard_rebuild
         self.lazy_arrays = LazyArrayMonitor(self.variables.indexes.has_array_caches)
         self.background_work = BackgroundWork()
-        self.libraries = LibraryTracker()
+        self.libraries = LibraryTracker(self.modules.record_initial_data)
         self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))
         self.library_caches = LibraryCaches(self.libraries.watch)
         self._player = SetupPlayer(

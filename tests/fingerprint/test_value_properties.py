@@ -34,8 +34,8 @@ arrays = numpy_strategies.arrays(dtypes, numpy_strategies.array_shapes(min_dims=
 
 def describe_value(value):
     """Return a text that is equal exactly for indistinguishable values."""
-    if isinstance(value, set | frozenset):
-        return f"{type(value)}({','.join(sorted(map(describe_value, value)))})"
+    if isinstance(value, set | frozenset):  # A subclass may keep the order.
+        return f"{type(value.copy())}({','.join(sorted(map(describe_value, value)))})"
     if isinstance(value, list | tuple | dict):
         items = value.items() if isinstance(value, dict) else value
         return f"{type(value)}({','.join(map(describe_value, items))})"

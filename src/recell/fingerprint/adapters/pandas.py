@@ -13,6 +13,7 @@ from recell.fingerprint.registry import (
     Sharing,
     Unaliased,
     find_reducer,
+    make_call,
     reduce_by_protocol,
     reduce_immutable,
     reduce_with_state,
@@ -107,6 +108,18 @@ def restore_frame(arrays: tuple[Any, ...], index: Any, columns: Any) -> Any:
     frame = pandas.DataFrame(data, positions, copy=len(arrays) > _MAX_UNCONSOLIDATED_COLUMNS)
     frame.index, frame.columns = index, columns
     return frame
+
+
+@register_reducer(
+    "pandas.core.internals.managers.BlockManager", "pandas.core.internals.managers.SingleBlockManager"
+)
+def _reduce_manager(manager: Any, encoder: Encoder) -> Reduction:
+    """A subclass such as GeoDataFrame pickles its manager, whose own pickle loses copy-on-write."""
+    if manager.ndim == 1:
+        values = make_call(restore_series, _borrow_values(manager.internal_values()), manager.index, None)
+    else:
+        values = _reduce_frame(pandas.DataFrame._from_mgr(manager, manager.axes), encoder)
+    return make_call(getattr, values._replace(sharing=Sharing.IGNORED), "_mgr")
 
 
 def _get_metadata(value: Any) -> tuple[Any, ...]:

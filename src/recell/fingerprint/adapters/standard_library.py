@@ -19,6 +19,7 @@ from recell.fingerprint.registry import (
     Reduction,
     Reference,
     Sharing,
+    Unaliased,
     make_call,
     reduce_by_protocol,
     reduce_immutable,
@@ -265,3 +266,10 @@ def _reduce_status(status: os.stat_result, encoder: Encoder) -> Reduction | Refe
     if encoder.context.namespace is not None:
         raise TypeError("the file's status may have changed by the time it is restored")
     return reduce_immutable(status, encoder)
+
+
+@register_reducer(types.SimpleNamespace)
+def _reduce_namespace(namespace: Any, encoder: Encoder) -> Reduction | Reference:
+    if encoder.context.namespace is not None and encoder.is_attribute_dict_shared(vars(namespace)):
+        raise TypeError("another value holds its `__dict__`, which cannot be assigned")
+    return Reduction(types.SimpleNamespace, (), Unaliased(dict(vars(namespace))))

@@ -178,3 +178,5 @@ variable at 5 GB took 4.5, 5.0 and 3.1 s, and the first rerun 2.2, 5.4 and 2.0 s
 
 Extrapolated to 500 GB on these machines: 9 to 11 minutes to export, about 3 s to attach, 6 to 9 s until the first
 variable, and 17 to 28 minutes until durable.
+
+[bulk-transfers.md](bulk-transfers.md) has the profiles of these transfers, the changes that followed and a third run.

@@ -125,5 +125,5 @@ fsck, which found no problem.
 | Without GC | 1,009 | 0.97 s | 1.44 s | 1.69 s |
 | During GC | 1,540 | 1.03 s | 1.58 s | 2.49 s |
 
-The cycles took 44 and 93 s, and left 1.00 and 0.99 times two copies in packs. The second reclaimed 5.0 GB instead of
-2.5 GB, because the first round's live half had not been collected before it.
+The cycles took 44 and 93 s, and left 1.00 and 0.99 times two copies in packs. They reclaimed 2.5 and 5.0 GB:
+the first round's live half outlasted the cycle between the rounds.

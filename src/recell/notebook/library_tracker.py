@@ -81,6 +81,7 @@ class LibraryTracker:
         self._on_local_import = on_local_import
         self.watch = LibraryWatch()
         self.history = LibraryHistory(self.watch)
+        self.exit_handler_names: set[str] = set()  # The globals of the notebook's `atexit` handlers.
         self._listener: ChangeListener | None = None
         self._module_count = 0
         self._used_packages: set[str] = set()

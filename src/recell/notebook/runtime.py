@@ -111,6 +111,12 @@ class Runtime:
         for random_state in self.random_states:
             random_state.apply_settings(state.settings)
 
+    def prepare_exit(self, state: State) -> None:
+        """Load the variables of `state` that exit handlers read. The store is closed before they run."""
+        if names := self.libraries.exit_handler_names:
+            self.synchronize_process(state)
+            self.variables.load_variables(state.find_global_closure(names, set()))
+
     def adopt_values(
         self, state: State, values: dict[Binding, dict[str, Any]], setup: list[SetupAction]
     ) -> None:

@@ -127,6 +127,8 @@ class SetupRecorder:
             if not self._may_escape_observation(statement):
                 return
             action, is_repeatable = SetupAction(statement=source), False
+        if "atexit" in self._classifier.list_configured_packages(statement):
+            self._libraries.exit_handler_names.update(action.global_names)
         settings = self._find_library_settings(statement, action) or {scope.value}
         for setting in settings:
             self._extend_digest(setting, source.encode(), action.arguments)

@@ -83,6 +83,7 @@ class SetupClassifier:
         for simple in _iterate_simple_statements(statement):
             if package := self._find_configured_package(simple):
                 scopes.add(SetupScope.PLOTS if package in PLOT_PACKAGES else SetupScope.PROCESS)
+                is_repeatable &= package != "atexit"  # A run that executes no cell repeats no statement.
                 # numba knows a function by its identity, which repeating the definition would not keep.
                 is_repeatable &= not (package == "numba" and isinstance(simple, _DEFINITIONS))
             elif not isinstance(simple, ast.Import | ast.ImportFrom | ast.Pass) and not _is_print(simple):

@@ -99,6 +99,8 @@ class NotebookRunner:
             )
         if engine.steps or not self._sources:
             self._commit_steps(is_final=True)
+        if "_executor" in vars(self):
+            self._executor.runtime.prepare_exit(engine.state)
 
     def close(self) -> None:
         """Finish the uploads."""

@@ -22,7 +22,6 @@ from recell.fingerprint.registry import (
 )
 from recell.fingerprint.scopes import select_first
 
-_DEFAULT_EXCEPTION_HANDLER = CallbackRegistry().exception_handler
 _INVALID = vars(TransformNode())["_invalid"]
 # The attributes that an invalidated transform computes again.
 _CACHES_BY_TRANSFORM = {
@@ -76,20 +75,49 @@ def set_transform_state(node: Any, state: dict[str, Any]) -> None:
 
 @register_reducer("matplotlib.cbook.CallbackRegistry")
 def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
-    if not registry._pickled_cids and registry.exception_handler is _DEFAULT_EXCEPTION_HANDLER:
-        return Reduction(create_callback_registry, (registry._signals and tuple(registry._signals),))
-    state = registry.__getstate__()
-    registry._cid_gen = itertools.count(state["_cid_gen"])
-    state["callbacks"] = {signal: callbacks for signal, callbacks in state["callbacks"].items() if callbacks}
-    for callback in state["callbacks"].get("units", {}).values():
-        if type(event := getattr(callback, "keywords", {}).get("event")) is object:
+    """matplotlib drops most callbacks, such as a colorbar's. Here only a canvas loses them."""
+    signals = registry._signals and tuple(registry._signals)
+    is_canvas = "draw_event" in (signals or ())
+    callbacks = sorted(
+        (cid, signal, callback, cid in registry._pickled_cids)
+        for signal, proxies in list(registry.callbacks.items())
+        for cid, proxy in list(proxies.items())
+        if (cid in registry._pickled_cids or not is_canvas)
+        and (callback := proxy()) is not None
+        and type(getattr(callback, "__self__", None)).__name__ != "Colorizer"
+    )
+    for _, signal, callback, _ in callbacks:
+        if signal == "units" and type(event := getattr(callback, "keywords", {}).get("event")) is object:
             declare_anonymous_sentinel(event)
-    state["_cid_gen"] = max(state["_pickled_cids"], default=-1) + 1
-    return reduce_with_state(registry, dict(sorted(state.items())))
+    arguments = (registry.exception_handler, signals, callbacks[-1][0] + 1 if callbacks else 0)
+    return Reduction(
+        create_callback_registry, arguments, tuple(callbacks) or None, state_setter=add_callbacks
+    )
 
 
-def create_callback_registry(signals: Any) -> CallbackRegistry:
-    return CallbackRegistry(signals=signals)
+def create_callback_registry(exception_handler: Any, signals: Any, next_cid: int) -> Any:
+    registry: Any = CallbackRegistry(exception_handler, signals=signals)
+    registry._cid_gen = itertools.count(next_cid)
+    return registry
+
+
+def add_callbacks(registry: Any, callbacks: tuple[tuple[int, str, Any, bool], ...]) -> None:
+    later_cids = registry._cid_gen
+    for cid, signal, callback, is_picklable in callbacks:
+        registry._cid_gen = itertools.count(cid)
+        (registry._connect_picklable if is_picklable else registry.connect)(signal, callback)
+    registry._cid_gen = later_cids
+
+
+@register_reducer("matplotlib.colorizer.Colorizer")
+def _reduce_colorizer(colorizer: Any, encoder: Encoder) -> Reduction:
+    """It connects itself on loading, so that a norm that many figures share holds none of them."""
+    state = vars(colorizer) | {"_id_norm": colorizer.norm.callbacks}
+    return reduce_with_state(colorizer, state)._replace(state_setter=set_colorizer_state)
+
+
+def set_colorizer_state(colorizer: Any, state: dict[str, Any]) -> None:
+    vars(colorizer).update(state, _id_norm=state["_id_norm"].connect("changed", colorizer.changed))
 
 
 @register_reducer("matplotlib.artist.Artist", subclasses=True)

@@ -1,6 +1,7 @@
 """Reducers for numpy. An array is its dtype, shape, axis order, writability and viewed bytes."""
 
 import mmap
+import operator
 import pickle
 from collections.abc import Sequence
 from typing import Any
@@ -58,6 +59,8 @@ def _reduce_dtype(dtype: Any, encoder: Encoder) -> Reduction | Reference:
 
 @register_reducer(numpy.generic, subclasses=True)
 def _reduce_scalar(scalar: Any, encoder: Encoder) -> Reduction | Reference:
+    if scalar.dtype.names:  # A row is a view of its structured array.
+        return make_call(operator.getitem, numpy.asarray(scalar), ())
     if scalar.dtype.kind not in "biufcMm" or type(scalar) is not scalar.dtype.type:
         return reduce_immutable(scalar, encoder)
     return make_call(restore_scalar, scalar.dtype.str, _clear_padding(numpy.asarray(scalar)).tobytes())
@@ -214,7 +217,9 @@ def _reduce_masked_array(array: Any, encoder: Encoder) -> Reduction:
         default = numpy.ma.empty(0, array.dtype).fill_value
         if array._fill_value.tobytes() != numpy.asarray(default).tobytes():
             fill_value = numpy.array(array._fill_value)
-    return Reduction(restore_masked_array, (array.data, mask, fill_value, array.hardmask, array.sharedmask))
+    arguments = (array.data, mask, fill_value, array.hardmask, array.sharedmask)
+    attributes = {name: value for name, value in vars(array).items() if not name.startswith("_")}
+    return Reduction(restore_masked_array, arguments, attributes or None, state_setter=set_attributes)
 
 
 def restore_masked_array(data: Array, mask: Any, fill_value: Any, is_hard: bool, is_shared: bool) -> Any:

@@ -122,6 +122,15 @@ def _reduce_manager(manager: Any, encoder: Encoder) -> Reduction:
     return make_call(getattr, values._replace(sharing=Sharing.IGNORED), "_mgr")
 
 
+@register_reducer("pandas.core.generic.NDFrame", subclasses=True)
+def _reduce_subclass(value: Any, encoder: Encoder) -> Reduction | Reference:
+    """Add the attributes that the class does not list in `_metadata`."""
+    reduction = reduce_by_protocol(value)
+    if isinstance(reduction, Reduction) and type(value).__getstate__ is pandas.DataFrame.__getstate__:
+        return reduction._replace(state=reduction.state | dict(_get_metadata(value)[2]))
+    return reduction
+
+
 def _get_metadata(value: Any) -> tuple[Any, ...]:
     attributes = tuple(item for item in vars(value).items() if _is_user_attribute(value, item[0]))
     return value.attrs or None, value.flags.allows_duplicate_labels, attributes

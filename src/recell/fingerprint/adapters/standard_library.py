@@ -19,7 +19,6 @@ from recell.fingerprint.registry import (
     Reduction,
     Reference,
     Sharing,
-    Unaliased,
     make_call,
     reduce_by_protocol,
     reduce_immutable,
@@ -272,4 +271,4 @@ def _reduce_status(status: os.stat_result, encoder: Encoder) -> Reduction | Refe
 def _reduce_namespace(namespace: Any, encoder: Encoder) -> Reduction | Reference:
     if encoder.context.namespace is not None and encoder.is_attribute_dict_shared(vars(namespace)):
         raise TypeError("another value holds its `__dict__`, which cannot be assigned")
-    return Reduction(types.SimpleNamespace, (), Unaliased(dict(vars(namespace))))
+    return Reduction(types.SimpleNamespace, (), dict(vars(namespace)))

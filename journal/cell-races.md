@@ -1,0 +1,36 @@
+# Races between kernels that read different inputs
+
+## Problem
+
+P3 says that the loser of a race on a cell adopts the winner's record. A nondeterministic cell can read other files or variables
+in each kernel, so the loser has to check that the winner's inputs held for it too. Three kinds of cell could not, and kept their own result:
+
+| Cell | Why the check was skipped |
+| --- | --- |
+| Saved behind later cells in `recell run` | Those cells may have changed files, variables or the environment |
+| Wrote files | Its own writes may have changed its inputs |
+| Returned before its tasks in Jupyter | Later cells may have used its values. It never adopted a winner. |
+
+## Options
+
+| Design | Outcome |
+| --- | --- |
+| Check the winner's inputs on the saving thread | Wrong: after a later cell set an environment variable, it selected the result for that later value. A test keeps this case. |
+| Redo the run from the cell | Not built. If a later cell has overwritten an input, neither record matches, and the cell executes on the overwritten file. |
+| Upload in the background and publish on the main thread | Not built. The publish waits behind the uploads' fsyncs, and a long next cell would delay it. |
+| Publish in the background, and hand only a contested race to the main thread | **Chosen** |
+
+The main thread applies the cell's initial settings and validates both records. The cell's own observations stand in for inputs that
+have changed since: a rival matches if its changed observations are among the cell's own, and it did not see the later state of another.
+Entries that the cell's lookup had rejected are not rivals, so a rerun after a changed file validates nothing twice.
+
+## What remains
+
+- Two executions with different sets of read variables have different keys. Each kernel checks the other sets before it publishes,
+  and the earlier sets afterwards. If a kernel does all of that between the other's check and publish, both keep their result,
+  each under its own fingerprint. Closing that interval needs a further write to a shared key in every save.
+- The Jupyter kernel appends the winner as if the user had run the cell again. Dropping the cells that ran meanwhile, as `recell run` does,
+  would discard interactive work, and waiting for the tasks would block the kernel for hours.
+
+The first Jupyter test passed or failed by timing. A group counted as saved once its Refs were serialized, which is before the publish.
+A reader now waits for the save whenever the tasks have finished.

@@ -82,6 +82,7 @@ _ADAPTED_PACKAGES = {
     "scipy",
     "sklearn",
     "statsmodels",
+    "sympy",
     "xarray",
     "zarr",
 }

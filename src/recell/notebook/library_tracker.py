@@ -193,7 +193,7 @@ class LibraryTracker:
                 continue
             # A cell that uses an accessor depends on its import directly.
             accessors += (registered := list_registered_accessors(change))
-            if registered or not can_patch:
+            if registered or not can_patch or change.node.package == name:
                 self.history.commit_changes([change], IMPORT_EPOCH)
             else:
                 patches.append(change)

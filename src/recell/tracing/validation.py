@@ -30,7 +30,11 @@ from recell.tracing.library_inputs import (
 from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
 from recell.tracing.programs import find_program
 from recell.tracing.scope import suspend_tracing
-from recell.tracing.signatures import decode_unproven_observations, skip_untouched_files
+from recell.tracing.signatures import (
+    MIN_PARALLEL_RECORD_SIZE,
+    decode_unproven_observations,
+    skip_untouched_files,
+)
 from recell.tracing.urls import VersionUnavailableError, fetch_version, get_url
 
 # The state of an input that cannot be examined. It equals no recorded state.
@@ -73,7 +77,8 @@ class Validator:
 
     def find_record_changes(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
         """As `find_changes`, for an encoded record. `on_wait` is called while subprocesses check it."""
-        self._digests.add_record(frames)
+        if len(frames[0]) >= MIN_PARALLEL_RECORD_SIZE:
+            self._digests.add_record(frames)
         return self.find_changes(decode_unproven_observations(frames, self._mapper.root_directories, on_wait))
 
     def describe_change(self, observation: Observation) -> str:

@@ -9,6 +9,10 @@ import xarray as xr
 import zarr
 
 from recell.client.dask import costs
+from recell.client.dask.grouping import group_saved_nodes
+from recell.client.dask.internals import optimize_collection
+from recell.client.dask.planning import plan_graph
+from recell.client.dask.translation import translate_graph
 from recell.client.failures import InputMismatchError
 from recell.client.refs import Ref, RefList
 from recell.formats.content import get_size
@@ -158,3 +162,14 @@ def test_days_of_a_climatology_are_saved_by_a_few_tasks(session, monkeypatch):
     part_lists = RefList.from_column(log.batches[0]).result()
     assert sum(map(len, part_lists)) == 50
     assert len(part_lists) <= costs.PEER_TASK_COUNT
+
+
+def test_tasks_that_slice_a_saved_mean_are_not_merged_for_its_inputs():
+    days = pd.date_range("1991", "2000-12-31")
+    month_lengths = tuple(pd.date_range("1991", "2000-12", freq="MS").days_in_month)
+    blocks = da.zeros((len(days), 180, 360), chunks=(month_lengths, -1, -1), dtype="f4").map_blocks(np.flip)
+    with xr.set_options(use_flox=False):
+        months = xr.DataArray(blocks + 1, {"time": days}, ["time", "lat", "lon"]).groupby("time.month")
+        result = (months - months.mean() > 1).resample(time="YS").sum()
+    graph = translate_graph(*optimize_collection(result.data))
+    assert set(map(len, group_saved_nodes(graph, plan_graph(graph)))) == {1}

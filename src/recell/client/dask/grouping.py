@@ -30,7 +30,8 @@ def group_saved_nodes(graph: Graph, slices: dict[Node, list[Node]]) -> list[list
         elif roots is None or node.is_saved:
             roots = frozenset([node] * node.is_saved)
         if node in slices:
-            roots |= grouping.plan_sliced_node(node, slices[node], slicing_roots.pop(node))
+            computing_roots = grouping.plan_sliced_node(node, slices[node], slicing_roots.pop(node))
+            roots = frozenset([node]) if node.is_saved else roots | computing_roots
         if node.kind is slice_kind:
             slicing_roots[node.operands[0]] |= roots
         elif node.kind < opaque_kind:

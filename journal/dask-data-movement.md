@@ -45,4 +45,4 @@ With numba too, tasks used 123 s of CPU time in 11 s on 5 slots, so workers now 
 - Workers read `memory://` from their own empty file system, which Zarr turns into fill values.
 - A delayed function that appends to a global list changed a copy. Hashing a task's globals after each call would
   detect every such case, but would also move each function with a memo dictionary into the kernel. Only calls with
-  no result and no written file are repeated there.
+  no result and no written file were repeated there, until [dask-local-semantics.md](dask-local-semantics.md).

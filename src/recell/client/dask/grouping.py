@@ -2,7 +2,7 @@
 
 Such a block is recomputed by each task if that is cheapest. Otherwise those tasks are merged into one, or
 else the block is saved, whole or in slices. Blocks that are broadcast, such as the days of a
-climatology, are saved many to a task. See journal/dask-data-movement.md.
+climatology, are saved many to a task. See journal/dask-grouping.md.
 """
 
 import operator

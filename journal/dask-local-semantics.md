@@ -1,0 +1,55 @@
+# Keeping the behaviour of Dask's threaded scheduler
+
+## Problem
+
+A notebook without a `Client` was written for threads. A task that ran `log.append(x); return y` changed only a copy, because
+recell repeated in the kernel just the calls that returned `None`. Equal unseeded calls in two cells shared one sample.
+
+## Mutation
+
+| Option | Outcome |
+| --- | --- |
+| Guess from a `None` result | Built first. Wrong for every function that also returns a value or writes a file. |
+| Send the mutated copies back | Not built: the appends of several tasks cannot be merged in general. |
+| Make captured arrays read-only | Not built: code that catches the error, or only asks for a writable buffer, would change behaviour. |
+| Hash captured objects before and after the call, and fail the task | Chosen. A failure saves nothing, discards staged files and stops the dependants. |
+
+The client keeps the tasks that succeeded. A call that mutated nothing and follows no mutating call could have run first
+under threads, so its result is valid. Three rejected files among 40,000 therefore cost three calls in the kernel.
+
+Mutating *another call's result* matters only if something else sees that object. Checking only shared results would put the
+graph's other consumers into a call's identity: adding `normalize(data, statistics)` would rerun `statistics`. So every task
+reports which operands it mutated or returned, and the client decides.
+
+CPU time of 120 tasks, single runs on a loaded machine:
+
+| The function's global | With a `Client` | Without |
+| --- | --- | --- |
+| A 100 MB array | 1.0 s | 7.7 s |
+| A dictionary of 10,000 lists | 1.7 s | 10.1 s |
+
+That cost is why tasks under a `Client` are not checked, although it makes adding one rerun some calls.
+
+An independent review found what the first version got wrong:
+
+- Reading an unchunked dataset fills its cache, which looked like a mutation. Such a variable now counts by its file for as
+  long as its data equals the file's.
+- `done.append(i)` beside a progress log raised an error, because the append to the log cannot be undone. Suppressing the
+  second append would be wrong if its text depends on the mutated state. Functions whose bytecode shows both now start in
+  the kernel, and the error remains for the others.
+- Figures and `os.environ` were not watched.
+
+Wrong guess: that bags need this too. Their default scheduler uses processes, and the comparison with plain Dask failed.
+
+## Samples
+
+Salting a random call with its cell's source would redraw on every edit of that cell. Instead the number of graphs in which
+a function has drawn is part of its calls' identity, and is saved as a setting of the notebook.
+
+That makes a false positive costly: a lazy variable would be recomputed in each cell that uses it. The detector had three:
+`np.random.seed(i)` inside a task, importing `numpy.random`, and `RandomState(42)`, which reads entropy and then discards it.
+It now ignores those, and the UUIDs that libraries make for locks. It had missed `random.Random()`, `os.urandom` and `uuid4`.
+
+## Dask's own tests
+
+With these changes and forwarded warnings, the tests that fail only on recell went from 14 to 5.

@@ -79,7 +79,10 @@ def _reduce_extension_array(array: Any, encoder: Encoder) -> Reduction | Referen
 @register_reducer(pandas.Index, subclasses=True)
 def _reduce_index(index: Any, encoder: Encoder) -> Reduction | Reference:
     encoder.findings.indexes.append(index)
-    return _reduce_parts(index, lambda part: Unaliased(_borrow_values(part)), Sharing.IGNORED)
+    reduction = _reduce_parts(index, lambda part: Unaliased(_borrow_values(part)), Sharing.IGNORED)
+    if isinstance(reduction, Reduction) and type(index) is pandas.MultiIndex and index.name is not None:
+        return reduction._replace(state={"_name": index.name})  # xarray sets it, and pandas drops it.
+    return reduction
 
 
 @register_reducer(pandas.Series)

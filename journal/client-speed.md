@@ -56,13 +56,49 @@ anything, and about 15% of the profile was in the scheduler. Verifying on the I/
 flight, and no unverified blob leaves `ContentClient`. More batches in flight, a shorter switch interval and pinning to
 four cores changed nothing. Disabling the cyclic collector gained less than the noise.
 
+## Less work under the GIL
+
+The map took 1.24 s, half of joblib's time; the target is a third. The profile had no step above a fifth. Each change
+below was switched off by itself, in 21 alternating runs at a load average of 20. Median (quartiles), in seconds:
+
+| Version | Seconds | Verdict |
+| --- | --- | --- |
+| All changes | 0.99 (0.93–1.04) | |
+| The I/O thread verifies small blobs, instead of the consumer | 1.13 (1.09–1.18) | The consumer verifies. It then reads each blob from memory once, and the I/O thread copies from the socket meanwhile. The iterator of `ContentClient` does it, so no unverified blob leaves that class. |
+| Receive buffers are zero-filled | 1.05 (0.99–1.08) | They are uninitialized. |
+| One-frame blobs take the general path | 1.02 (0.95–1.08) | The shorter path stays: 7 lines. |
+| A decoding context per value, instead of a shared one (f652305) | 0.99 (0.97–1.05) | Sharing was removed. |
+| 8 MiB batches, instead of 16 MiB (f652305) | 0.98 (0.90–1.04) | 8 MiB. |
+| In addition, the consumer routes the requests, decodes the responses and reuses one hasher | 0.92 (0.85–0.98) | Not kept. It is a second store client without retries or fallbacks, and still misses the target. |
+
+Six idle runs of each could not resolve these differences. Together they gave 1.04 s (0.98–1.13) against 1.23 s
+(1.17–1.39) at f7a999a, in nine idle runs each. No gain came from `SO_RCVLOWAT`, although it removed a third of the context
+switches, from six batches in flight, or from pinning each thread to a core.
+
+`RefList.result` also fetched nothing before a block of 1,024 tasks had finished, and left three batches to load after the
+last task. Blocks now shrink towards the end of a running map. With 12 workers, the wait after the last task of T2 fell
+from about 0.06 s (loaded) to 0.03 s (idle).
+
 ## What remains
 
-The map takes 1.24 s (1.13–1.40), half of joblib's time; the target is a third. The client's two threads run almost in
-turn: 6 µs per result to look it up, 4.5 to hash it, about 5 in two copies, and the rest in a flat tail of Python work and
-allocation. Each store node needs 0.55 s too. Overlap needs either a hash call that takes many buffers, which the library
-lacks, or helper processes that verify into shared memory. The second was not built: it would add process start-up to
-every fetch, to gain at most 0.7 s on 655 MB.
+Medians of six idle runs with timers, which took 1.08 s. The last two rows are divided by the CPU time of loaded runs.
+
+| The consuming thread | Seconds |
+| --- | --- |
+| Connects, serializes the arguments and forms batches | 0.15 |
+| Waits for lookups | 0.02 |
+| Waits for batches, mostly while the I/O thread still fingerprints | 0.16 |
+| Verifies and unpickles: CPU time | 0.48 |
+| Waits for the GIL meanwhile | 0.25 |
+
+A bare loop that only hashes and unpickles received messages into reused memory takes 5.4 µs per result, or 0.22 s. With
+the 0.22 s of the same map without stored results, the limit for one Python process is 0.44 s. Each of the three store nodes
+needs 0.5 s of CPU time, starting 0.1 s into the run, so they limit it to 0.6 s.
+
+Hashing cannot overlap the rest: it releases the GIL for 4 µs at a time, which is less than a thread takes to wake. That
+needs either a hash call that takes many buffers, which the library lacks, or helper processes that verify. Those were not
+built, for at most 0.25 s on 655 MB. One digest of a whole response, computed by the store, would take one call, but the
+client would no longer verify each result against its own digest.
 
 ## One call at a time
 
@@ -76,4 +112,9 @@ Client wall time per call in µs, for 2,000 calls. One run each, on a loaded mac
 | `ref.result()` over a `RefList` | 652 | 95 | Reading ahead after two consecutive reads. |
 | `Executor.map` | 877 | 91 | The same. |
 
-Skipping the hash of the globals would need proof that none was mutated, and a wrong proof is a stale answer.
+In a traced kernel, every `submit` releases the GIL in `getcwd`, so the I/O thread sent one lookup per call. A single call now
+starts after 0.6 ms per pending call, and at most 5 ms. A lone call has no delay. For 8,000 submits in `recell run`, that and a
+cheaper search for accessors took 1,035 µs per call to 646 µs, and 606 to 416 µs with saved results (one run each, loaded).
+Appending calls to one batch would save more, but the queue could then no longer cancel one of them.
+
+Most of a `submit` is the function's snapshot. Skipping the hash of the globals would need proof that none was mutated, and a wrong proof is a stale answer.

@@ -53,10 +53,38 @@ Idle machine, three alternating runs, median (range). The newer commit also has 
 | Tasks of 10 ms, time above the 33.3 s bound | 6.12 s (5.85–6.30) | 2.34 s (2.12–2.38) |
 | The same unchanged, results fetched ([client-speed.md](client-speed.md)) | 2.33 s (2.31–2.66) | 1.55 s (1.41–1.64) |
 
-A bare loop exceeds the bound by 0.04 s. Of the 2.3 s, 1.05 s is CPU time of the task processes (310 µs per task, no step
-above a third), 0.5 s is the supervisor answering the benchmark's `open`, and about 0.2 s each are start-up and gaps between
-leases. The other 0.4 s is not accounted for. A supervisor that answers without even reading the path still takes 110 µs
-instead of 160. So a third of joblib's overhead, about 1.2 s, is out of reach with tracing and isolation in Python.
+A bare loop exceeds the bound by 0.04 s.
+
+## Accounting for every stage
+
+0.4 s of that result had no known cause. `python -m benchmarks.one_machine.slot_times` puts wall and CPU times into each
+result, so its stages add up to the total. The missing part was time in which a running task was off its core.
+
+Its figures are in [the performance table](../docs/performance.md).
+
+The cold caches are a property of this virtual machine. In a process without recell, serializing one small dict takes 16 µs
+after a spin of 0.1 ms, 41 to 77 µs after 3 ms and 96 to 160 µs after 10 ms. Scanning 1 MiB takes 12 µs before and 61 µs after.
+
+| Change | Its own gain per task, loaded machine |
+| --- | --- |
+| Restore the working directory and the umask, instead of comparing them | About 30 µs |
+| The supervisor reads an untracked path from `/proc/PID/mem`, instead of through ctypes | 21 µs (133 to 112) |
+| Load atom arguments once per batch | 14 µs (23 to 9) |
+| Measure a result's size without memory views | 6 µs |
+| Leases of up to 5 s ([scheduling.md](scheduling.md)) | 35 µs between leases, in a map of 8 s |
+| The worker sleeps for 2 ms before it hashes a lease's results, to leave the task's core | None. Not kept. |
+| `epoll` in the supervisor | A loss: 131 to 168 µs instead of 67 to 77, in a minimal supervisor. |
+| The supervisor blocks in `ioctl`, without `poll` | 4 to 29 µs in a minimal supervisor. Not built: it needs a thread per traced process. |
+
+Comparing all data of the libraries that a task names ([library-state.md](library-state.md)) took back part of these gains.
+
+Checking process state once per batch would save a quarter of the time between tasks. It misses a change that a later task
+of the batch undoes, and the tasks after a change would run twice. Writing records once per batch would let an endless task
+hold back the results before it. Neither was built.
+
+The time between tasks is spread over 28 steps, none above an eighth. The largest groups, in µs with the timers: comparing
+process state 91, serializing 45, writing the record 42, the tracer 37 and collecting output 33. A supervisor of ten lines,
+which only reads the path and answers, needs 67 to 77 µs.
 
 ## Real tasks
 

@@ -73,6 +73,34 @@ read the worker's environment variables at import instead of the client's. A pro
 and the worker keeps up to eight fork servers, keyed by those variables and libraries. Keying by the whole environment
 would give every login its own server.
 
+## Many library configurations
+
+**Problem.** Queues serve groups in rotation, which is the worst order for a cache of eight fork servers. With more
+configurations, every lease of 0.1 s imported its libraries again. With fewer, each switch still closed all idle processes.
+
+One slot, 200 tasks of 10 ms per configuration, each using xarray and h5py. One run each, on a loaded machine:
+
+| Version | 6 configurations, 12 s of work | 12 configurations, 24 s of work |
+| --- | --- | --- |
+| Before (f7a999a) | 20.4 s, 62 processes | 248 s, 205 fork servers |
+| Idle processes survive a switch | 18.2 s, 6 processes | 177 s, 144 fork servers |
+| Also, for 15 s after an eviction, the worker asks for the groups of its remaining servers | No eviction | 40 s, 16 fork servers |
+
+The preference defers only long backlogs, so a small edit still overtakes. It expires, so a group that no worker has loaded
+cannot starve. Raising the limit instead would keep a loaded xarray per configuration on every one-core worker.
+
+## What a fork per task still costs
+
+A netCDF task takes about 70 ms in a new process and 11 ms in a reused one. 30 ms of the difference is in the task itself, which
+runs cold and copies the fork server's pages. Another 25 to 30 ms passes between two tasks. Listing `sys.modules` in the fork
+server instead of each process saved 4 ms of CPU time. Preparing or prefaulting a spare process would help only where cores are idle,
+and was not built.
+
+So the aim is to need fewer forks. A task that read a file and also used `logging`, `gc`, `configparser` or `yaml` took 20
+to 38 ms, and now takes 2 ms. Listing `logging` as not caching failed a new test at first: a task can keep file data in an attribute of a
+logger. That also showed that a disabled logger stayed disabled for later tasks. Loggers are now compared. `threading`
+and `traceback` stay unlisted, because thread objects and `linecache` are not.
+
 ## Batches without losing results
 
 A no-op task cannot afford a round trip to the worker, so a process gets up to 2,048 tasks at once. That

@@ -66,7 +66,7 @@ connection. So much of the loss probably follows from our 64 connections per wor
 isolated. Fewer timers in the worker (one stall poll per pool, no polling of a lease's last task, one heartbeat a
 second) were expected to save 1%. The total stayed at 4.9%.
 
-Not run: machines that leave one core to the worker and the system. Seven spin loops on 8 cores lost about 0.4%.
+[worker-overhead.md](worker-overhead.md) isolates that loss, and has the later runs.
 
 ## Why one map was slower on a larger cluster
 
@@ -112,8 +112,7 @@ The target of 80% is still missed: 32 nodes reach 52 to 67% of linear, and 73 to
 cluster. Smaller batches probably cause the latter gap: a map takes three times as many leases as on 4 nodes.
 The machines cause the rest. Every map waits for every store node, and hashing gives each the same share. A fixed
 Python loop took 0.18 to 0.49 s on these machines, and CPU traces show the slowest four nodes saturated throughout while
-the others idle in waves. Moving primaries off slow nodes would address that. It was not built: each move starts a
-recovery, and the rate is already about ten times the target.
+the others idle in waves. [store-scaling.md](store-scaling.md) continues from here.
 
 A million tasks on 400 workers took 21.0 s and 301 MiB in the client, before these changes.
 

@@ -19,7 +19,7 @@ Each is one run, so differences under about 10% mean nothing.
 
 | Change | Its own effect | Kept |
 | --- | --- | --- |
-| Direct reads | `preadv` was 21% of a store node's samples, and readahead fetched up to a quarter more than was asked for. A node's CPU time per MB read fell from 5.0–7.8 to 2.1–4.0 ms. | Yes. A blob that is read again soon does enter the page cache, so shared inputs do not stay on the disk. |
+| Direct reads | `preadv` was 21% of a store node's samples, and readahead fetched up to a quarter more than was asked for. A node's CPU time per MB read fell from 5.0–7.8 to 2.1–4.0 ms. | Yes. A blob that is read again soon does enter the page cache, so shared inputs do not stay on the disk. The price is that the second read is not yet cached. |
 | No assembly of a worker's inputs | On one machine, the worker's event loop took 0.75 ms per MB instead of 1.12, and 0.7 to 0.8 instead of 1.8 under more load. This includes `mallopt`, which alone gave 1.0 to 1.6 in the second case. | Yes |
 | The least busy replica | Not separated from the previous row. Nodes then served 265 to 367 MB/s each, instead of equal shares. | Yes |
 | A larger upload window | None | No |

@@ -53,6 +53,20 @@ With `--attach --size-gb 0.1 --small-tasks N` on a loaded machine, attaching too
 
 Exporting a million tasks takes 14 s and 270 MB in the client, which decodes one cell's task tree whole.
 
+## One machine, two sizes
+
+Commit a9a6a37 and its parent, which differ only in documents, on an idle machine. Two further runs at 10 GB exceeded the
+145 s that I had allowed for a whole run, and printed nothing. The one below took 143 s.
+
+| Seconds | Export | restic backup | Ratio | Import | restic restore | Ratio per copy | `cp` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 GB, three runs | 1.41 (1.37 to 2.35) | 2.92 (2.71 to 2.97) | 2.1 | 2.21 (2.09 to 2.44) | 3.11 (2.94 to 3.19) | 2.8 | 1.11 |
+| 10 GB, one run | 6.39 | 19.5 | 3.0 | 26.3 | 22.5 | 1.7 | 11.9 |
+
+The import of 10 GB misses the goal of 2. It took 2.6 s per GB, against 1.4 s at 4 GB, and about as long as two runs of
+`cp`. I did not profile it. At 2 GB on a loaded machine, a later commit took 4.7 s, and the one before the changes of
+[bulk-transfers.md](bulk-transfers.md) 4.4 and 6.2 s.
+
 ## Pauses
 
 An exporter that was stopped for over 610 s, longer than any timeout, while its notebook was deleted and GC ran five

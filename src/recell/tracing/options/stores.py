@@ -69,10 +69,10 @@ class OptionStore:
 
 
 def copy_containers(value: Any) -> Any:
-    """Copy nested dictionaries and lists, without calling the methods of a subclass."""
+    """Copy nested dictionaries, lists and sets, without calling the methods of a subclass."""
     if isinstance(value, dict):
         return {key: copy_containers(item) for key, item in dict.items(value)}
-    return list(map(copy_containers, value)) if type(value) is list else value
+    return type(value)(map(copy_containers, value)) if type(value) in (list, set) else value
 
 
 def is_equal(first: object, second: object) -> bool:
@@ -80,7 +80,7 @@ def is_equal(first: object, second: object) -> bool:
         if isinstance(first, dict):
             return dict.__eq__(first, second) is True  # The method of a subclass would be an access.
         return first is second or bool(first == second)
-    except ValueError:  # An option holds an array.
+    except Exception:  # An option holds a value such as an array or `pandas.NA`.
         return False
 
 

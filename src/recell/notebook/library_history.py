@@ -53,9 +53,7 @@ class LibraryHistory:
 
     def find_changed_packages(self, packages: Set[str]) -> set[str]:
         changes = [*self._watch.find_changes(packages), *(change for _, change in self._log)]
-        return {change.node.package for change in changes if _is_missing_in_tasks(change.node)}.intersection(
-            packages
-        )
+        return {change.node.package for change in changes if _is_missing_in_tasks(change)} & packages
 
     def create_address(self, node: Node) -> Address | None:
         """Return None if the path to `node` has a key that another process cannot recognize."""
@@ -130,11 +128,12 @@ class LibraryHistory:
         )
 
 
-def _is_missing_in_tasks(node: Node) -> bool:
+def _is_missing_in_tasks(change: Change) -> bool:
     """Tasks get accessors, methods and colormaps through task_patches.py, and have their own generators."""
-    names = ACCESSOR_OWNERS.get(node.package, ())
-    is_accessor_owner = issubclass(type(node.value), type) and node.value.__name__ in names
-    return not (is_accessor_owner or node.key in ("_cmaps", NUMBA_GENERATORS))
+    node = change.node
+    if issubclass(type(node.value), type) and node.value.__name__ in ACCESSOR_OWNERS.get(node.package, ()):
+        return not all(hasattr(type(item), "__get__") for item in change.difference.assigned_items.values())
+    return node.key not in ("_cmaps", NUMBA_GENERATORS)
 
 
 def _is_literal(key: object) -> bool:

@@ -23,7 +23,7 @@ _BUILTIN_TYPE_NAMES = {value: name for name, value in sorted(vars(types).items()
 _DERIVED_ATTRIBUTES = {"__dict__", "__weakref__", "__module__", "__slots__", "_abc_impl"}
 # A source position, and a cache that pickling an instance creates.
 _IGNORED_ATTRIBUTES = {"__firstlineno__", "__slotnames__"}
-_IMMUTABLE_TYPE_FLAG = 1 << 8
+IMMUTABLE_TYPE_FLAG = 1 << 8
 
 # Every class that was loaded by value -> its structure key, or b"".
 _loaded_classes: "weakref.WeakKeyDictionary[type, Digest]" = weakref.WeakKeyDictionary()
@@ -42,7 +42,7 @@ def _reduce_class(cls: type, encoder: Encoder) -> Reduction | Reference:
         return reference
     if cls in _BUILTIN_TYPE_NAMES:
         return Reference("types", _BUILTIN_TYPE_NAMES[cls])
-    if cls.__flags__ & _IMMUTABLE_TYPE_FLAG:
+    if cls.__flags__ & IMMUTABLE_TYPE_FLAG:
         raise SerializationError(f"Cannot serialize the extension type {cls.__module__}.{cls.__qualname__}")
     findings = encoder.findings
     findings.classes.append(cls)
@@ -100,7 +100,7 @@ def set_class_attributes(cls: type, attributes: tuple[tuple[str, Any], ...]) -> 
     if id(cls) in get_decoding_context().reused_ids:
         return
     # Bypass metaclasses written in Python, which may forbid assignment as EnumType does.
-    metaclass: Any = next(base for base in type(cls).__mro__ if base.__flags__ & _IMMUTABLE_TYPE_FLAG)
+    metaclass: Any = next(base for base in type(cls).__mro__ if base.__flags__ & IMMUTABLE_TYPE_FLAG)
     for name, value in attributes:
         metaclass.__setattr__(cls, name, value)
 

@@ -64,7 +64,7 @@ def _reads_outer_data(wrapper: Any) -> bool:
         else:
             is_imported = callable(value) and getattr(value, "__name__", None) == name
             origin = (is_imported and getattr(value, "__module__", None)) or "__main__"
-        if is_user_module(origin) or get_package(origin) == get_package(str(function.__module__)):
+        if is_user_module(origin) or get_package(origin) == get_package(function.__module__):
             return True
     return bool(function.__closure__)
 

@@ -71,7 +71,7 @@ class LibraryOptions:
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
         """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""
         applied, snapshots = dict(self._applied), dict(self._snapshots)
-        present = {package: _list_options(package) for package in snapshots}
+        present = {package: OPTION_STORES[package].read_options() for package in snapshots}
         with monitor.ignore_accesses():
             try:
                 self.apply_settings(settings)
@@ -127,7 +127,7 @@ class LibraryOptions:
     def _set_options(self, package: str, options: Options) -> None:
         """Set `options`, and reset all others of `package`."""
         store = OPTION_STORES[package]
-        store.set_options(self._get_defaults(package, _list_options(package)) | options)
+        store.set_options(self._get_defaults(package, store.read_options()) | options)
         self._snapshots[package] = copy_containers(store.find_storage())
 
     def _get_defaults(self, package: str, keys: Options) -> Options:
@@ -140,12 +140,8 @@ class LibraryOptions:
         return {key: defaults[key] for key in keys}
 
     def _handle_import(self, package: str, module: object) -> None:
-        self._defaults[package] = _list_options(package)
+        self._defaults[package] = OPTION_STORES[package].read_options()
         self._snapshots[package] = copy_containers(OPTION_STORES[package].find_storage())
-
-
-def _list_options(package: str) -> Options:
-    return (store := OPTION_STORES[package]).list_options(store.find_storage())
 
 
 def _read_error_modes(original: Function, *arguments: Any, **keywords: Any) -> Any:

@@ -24,11 +24,7 @@ from recell.notebook.process_settings import encode_variables, may_contain_secre
 from recell.notebook.records import SetupAction
 from recell.notebook.replaced_variables import ReplacedVariable, describe_replacement
 from recell.notebook.setup_statements import PLOT_PACKAGES, SetupClassifier, SetupScope
-from recell.tracing.library_state.packages import (
-    ENGINE_PACKAGES,
-    SELF_CONTAINED_PACKAGES,
-    is_audited,
-)
+from recell.tracing.library_state.packages import ENGINE_PACKAGES, SELF_CONTAINED_PACKAGES, is_audited
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import read_standard_library_settings, read_warning_filters
 from recell.tracing.library_state.watch import IMPORT_EPOCH

@@ -56,7 +56,7 @@ def find_singleton_name(value: object) -> str | None:
 def is_unaudited_code(value: Any) -> bool:
     """Return whether the notebook or an unaudited package defines `value` or its class."""
     if type(value) is types.FunctionType:
-        package = get_package(str(dict.get(value.__globals__, "__name__", "__main__")))
+        package = get_package(dict.get(value.__globals__, "__name__", "__main__"))
     else:
         package = find_defining_package(value)
     return package == "__main__" or not is_audited(package)

@@ -130,16 +130,13 @@ def merge_small_sections(sections: list[Section]) -> list[Section]:
 
 def _create_word_reader(indexes: list[int]) -> Callable[[], bytes]:
     """numpy's loop is three times as fast after a task, because its cache misses overlap."""
-    if len(indexes) >= _MIN_VECTORIZED_COUNT and hasattr(
-        numpy := sys.modules.get("numpy", sys), "frombuffer"
-    ):
+    numpy: Any = sys.modules.get("numpy")
+    if len(indexes) >= _MIN_VECTORIZED_COUNT and hasattr(numpy, "frombuffer"):
         take_words, index_array = numpy.frombuffer(_MEMORY_WORDS, "Q").take, numpy.array(indexes)
         return lambda: take_words(index_array).tobytes()
-    get_words, pack_words = (
-        operator.itemgetter(*indexes, indexes[0]),
-        struct.Struct(f"{len(indexes) + 1}Q").pack,
-    )
-    return lambda: pack_words(*get_words(_MEMORY_WORDS))  # The repeated index makes the result a tuple.
+    get_words = operator.itemgetter(*indexes, indexes[0])  # The repeated index makes the result a tuple.
+    pack_words = struct.Struct(f"{len(indexes) + 1}Q").pack
+    return lambda: pack_words(*get_words(_MEMORY_WORDS))
 
 
 def _has_dictionary(node: Node) -> bool:

@@ -91,7 +91,7 @@ def record_generator_use(packages: set[str]) -> None:
 
 
 def _call_setter(module_name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
-    caller = get_package(str(dict.get(sys._getframe(2).f_globals, "__name__")))
+    caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
     result = original(*arguments, **keywords)
     if module_name == "warnings":
         if caller == "__main__" or (not is_audited(caller) and is_user_module(caller)):

@@ -25,10 +25,7 @@ from recell.tracing.library_state.nodes import ATOM_TYPES, Node, compute_differe
 from recell.tracing.library_state.owners import find_defining_package
 from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.sections import Change, Section, create_sections
-from recell.tracing.library_state.selection import (
-    has_unreadable_state,
-    select_accessor,
-)
+from recell.tracing.library_state.selection import has_unreadable_state, select_accessor
 
 # The epoch of the objects that a module has when it is first watched.
 INITIAL_EPOCH = b""

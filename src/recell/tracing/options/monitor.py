@@ -49,11 +49,10 @@ def ignore_accesses() -> Iterator[None]:
 def list_used_options(packages: Iterable[str]) -> set[tuple[str, str]]:
     """Return the options that work, which could reach `packages`, has read or may have read unobserved."""
     unobserved = _OBSERVERS.keys() - (() if _FORK in read_options else _observed_packages)
-    stores = {package: OPTION_STORES[package] for package in unobserved.intersection(packages)}
     return read_options - {_FORK} | {
         (package, key)
-        for package, store in stores.items()
-        for key in store.list_options(store.find_storage())
+        for package in unobserved.intersection(packages)
+        for key in OPTION_STORES[package].read_options()
     }
 
 

@@ -60,11 +60,14 @@ class OptionStore:
                 options[name] = copy_containers(value)
         return options
 
+    def read_options(self) -> Options:
+        return self.list_options(self.find_storage())
+
     def list_defaults(self) -> Options:
         return self.list_options(self.read_defaults(sys.modules[self.module_name]))
 
     def set_options(self, options: Options) -> None:
-        for key, value in subtract_options(options, self.list_options(self.find_storage())).items():
+        for key, value in subtract_options(options, self.read_options()).items():
             self.write_option(sys.modules[self.module_name], key, copy_containers(value))
 
 
@@ -88,8 +91,8 @@ def subtract_options(options: Options, base: Options) -> Options:
     return {key: value for key, value in options.items() if not is_equal(value, base.get(key))}
 
 
-def _describe_plain_store(module_name: str, **fields: Any) -> OptionStore:
-    """Describe a module with a dictionary `OPTIONS`, whose values may be context variables."""
+def _create_plain_store(module_name: str, **fields: Any) -> OptionStore:
+    """Return the store of a module with a dictionary `OPTIONS`, whose values may be context variables."""
 
     def read_defaults(module: Any) -> Options:
         """The library keeps no copy of its defaults, so the module's body is executed again."""
@@ -215,14 +218,14 @@ OPTION_STORES = {
             lambda config, key, value: config.set_config(**{key: value}),
             lambda config: config._global_config,
         ),
-        _describe_plain_store(
+        _create_plain_store(
             "xarray.core.options",
             # The list of engines is cached.
             find_topic=lambda key: "" if key == "netcdf_engine_order" else key,
             client_pattern="warn_|file_cache",
         ),
         *map(
-            _describe_plain_store,
+            _create_plain_store,
             (
                 "cf_xarray.options",
                 "flox.options",

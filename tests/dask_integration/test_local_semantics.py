@@ -1,5 +1,6 @@
 """Notebooks that rely on Dask's in-process schedulers get the same answers."""
 
+import logging
 import warnings
 
 import dask
@@ -266,3 +267,8 @@ def test_loop_of_equal_seeded_graphs_executes_once(project):
     print(len({draw().compute() for _ in range(3)}))
     """
     assert run_script(project, source) == ("1", {"draw": 1})
+
+
+def test_log_records_reach_the_handlers_of_the_caller(session, caplog):
+    dask.delayed(lambda: logging.warning("processed"))().compute()
+    assert caplog.messages == ["processed"]

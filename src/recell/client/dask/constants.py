@@ -9,7 +9,7 @@ from recell.client.dask.code_hints import CodeHints, find_hints, mutates_variabl
 from recell.client.dask.costs import Kind, is_opaque_function
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph import Constant, Graph, Operation
-from recell.client.dask.library_state import check_library_state
+from recell.client.dask.library_state import check_library_state, check_log_handlers
 from recell.client.dask.mutation import MUTATION_REASON
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
@@ -101,6 +101,8 @@ class ConstantTable:
             if self._forbids_mutation and mutates_variable_and_file(findings.code_objects, data_names):
                 # A task's change to the file would remain when this process repeats the call.
                 raise SerializationError(MUTATION_REASON)
+            if self._forbids_mutation and "logging" in findings.modules:
+                check_log_handlers(bytes(payload.frames[0]))
             function = CapturedConstant(value, packages, is_mutable, is_function=True)
             function.hints = find_hints(bytes(payload.frames[0]), packages)
             function.digest = encoder.compute_digest()

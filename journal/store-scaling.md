@@ -32,7 +32,7 @@ that row and the last had a profiler on half of the nodes.
 
 ## Balancing primaries
 
-Weights from a speed test at start-up cannot work here: the same loop took 0.19 s and 0.47 s on one machine within seconds.
+Weights from a speed test at start-up cannot work here: the same loop took 0.20 s and 0.48 s on one machine within seconds.
 
 So the controller measured each event loop's utilization, and after 2 s of saturation swapped primaries with their backups, which
 copies no data. With one of four local nodes sharing its core with a spin loop, the rate rose from 60,000 to 93,000 (one run each).
@@ -50,7 +50,8 @@ Three alternating runs at a56d80b: 32 nodes save 649,000 tasks per second (627,0
 
 Every map waits for every node. Eight times the slowest cluster of 4 is 727,000 (692,000–760,000), so these machines allow 84%, and
 32 nodes reach 89% of that. The slowest machine is saturated throughout, and uses 19 to 21% more CPU per task than in its cluster
-of 4. A node handles 6,600 requests instead of 4,000, half of them pulls, and has eight times the connections.
+of 4. On machines C a node handled 6,600 requests instead of 4,000, half of them pulls, over eight times the connections.
 
 Larger rounds queue a whole storm at once. In one run with 128 workers, the slowest of 60 users had looked up 40,000 fingerprints
-after 1.49 s. 56 small edits, most of them during the storm, had a median overhead of 0.96 s and a maximum of 2.08 s.
+after 1.49 s. 56 small edits, most of them during the storm, had a median overhead of 0.96 s and a maximum of 2.08 s. A node with its
+share of that storm, 75,000 queued calls, peaked at 88 MiB (measured on one machine).

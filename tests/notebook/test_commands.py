@@ -181,5 +181,5 @@ def test_exit_flushes_the_files_and_runs_the_exit_handlers_of_modules(project):
     project.write_file(
         "log.py", f"import gzip\nfile = gzip.open({str(log_path)!r}, 'wt')\nfile.write('buffered')"
     )
-    project.run(["import log"])
+    project.run(["import log", "import pandas"])  # A large import freezes the existing objects.
     assert gzip.decompress(log_path.read_bytes()) == b"buffered"

@@ -36,7 +36,10 @@ def close_writable_files() -> None:
     Python would not finalize those of modules, because the engine's audit hooks keep them alive.
     """
     descriptors, files = _list_writable_descriptors(), []
-    for item in gc.get_objects() if descriptors else ():
+    if not descriptors:
+        return
+    gc.unfreeze()  # `get_objects` omits frozen objects.
+    for item in gc.get_objects():
         with contextlib.suppress(Exception):  # `fileno` runs the code of arbitrary types.
             if issubclass(type(item), io.IOBase) and item.fileno() in descriptors:
                 files.append(item)

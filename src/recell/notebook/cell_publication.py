@@ -31,15 +31,20 @@ class UndecidedRaceError(Exception):
 
 
 class CellPublication:
-    """Saves `cell`, which executed after the last lookup of its source in `index`."""
+    """Saves `cell`, which executed after `lookup`, by default the last one of its source in `index`."""
 
     def __init__(
-        self, store: BlockingStore, index: CellIndex, settings: ProcessSettings, cell: SavedCell
+        self,
+        store: BlockingStore,
+        index: CellIndex,
+        settings: ProcessSettings,
+        cell: SavedCell,
+        lookup: Lookup | None,
     ) -> None:
         self._store, self._index, self._settings = store, index, settings
         self._record, self._entry = record, entry = cell.record, cell.entry
         self._unsaved_trees = cell.unsaved_trees
-        self._lookup = index.lookups.get(record.code, Lookup(State(), [], set()))
+        self._lookup = lookup or index.lookups.get(record.code, Lookup(State(), [], set()))
         reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
         reads_entry = Entry(reads_variant, build_reads_tree(record).content)
         fingerprint = compute_cell_fingerprint(record.code, record.dependencies)

@@ -15,7 +15,7 @@ from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import Effects
-from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Miss, SavedCell
+from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
 from recell.notebook.cell_publication import CellPublication
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
@@ -110,9 +110,9 @@ class Engine:
         """Save `cell`, which executed here. Return another kernel's record if that kernel was first."""
         return self.prepare_save(cell).save_cell()
 
-    def prepare_save(self, cell: SavedCell) -> CellPublication:
+    def prepare_save(self, cell: SavedCell, lookup: Lookup | None = None) -> CellPublication:
         """Return what saves `cell`, also on another thread and after later cells have run."""
-        return CellPublication(self.session.store, self.index, self.process_settings, cell)
+        return CellPublication(self.session.store, self.index, self.process_settings, cell, lookup)
 
     def list_saved_steps(self) -> list[Step]:
         """Return the steps before the first one that is still being saved."""

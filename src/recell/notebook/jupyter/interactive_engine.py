@@ -185,7 +185,7 @@ class InteractiveEngine:
         step = self.executor.append_cell(
             cell.index, cell.source.text, capture, self.executor.save_values(capture)
         )
-        is_saved = threading.Event()
+        is_saved, lookup = threading.Event(), self.engine.index.lookups[cell.source.digest]
 
         def wait_until_saved(group: Group) -> None:
             has_pending_tasks = any(batch.pending_count for batch in cell.tasks.batches)
@@ -208,7 +208,7 @@ class InteractiveEngine:
             suspend_thread()
             try:
                 early_reads.complete_dependencies(capture.record)
-                self._races.save_step(step, self.executor.complete_cell(capture, cell))
+                self._races.save_step(step, self.executor.complete_cell(capture, cell), lookup)
             except RecellError as error:
                 self._add_notice(f"Cell [{cell.index}] was not saved: {error}")
                 step.cell = self.executor.abandon_cell(capture)

@@ -3,7 +3,7 @@
 import collections
 import contextlib
 
-from recell.notebook.cell_index import SavedCell
+from recell.notebook.cell_index import Lookup, SavedCell
 from recell.notebook.cell_publication import CellPublication, UndecidedRaceError
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.engine import Engine, Step
@@ -16,9 +16,9 @@ class LostRaces:
         self._engine = engine
         self._races = collections.deque[tuple[Step, CellPublication]]()
 
-    def save_step(self, step: Step, cell: SavedCell) -> None:
-        """Save `cell` as that of `step`, on a background thread."""
-        publication = self._engine.prepare_save(cell)
+    def save_step(self, step: Step, cell: SavedCell, lookup: Lookup) -> None:
+        """Save `cell`, which executed after `lookup`, as that of `step`, on a background thread."""
+        publication = self._engine.prepare_save(cell, lookup)
         with contextlib.suppress(UndecidedRaceError):
             if (winner := publication.save_cell(is_background=True)).record is cell.record:
                 step.cell = winner

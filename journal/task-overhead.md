@@ -60,7 +60,15 @@ A bare loop exceeds the bound by 0.04 s.
 0.4 s of that result had no known cause. `python -m benchmarks.one_machine.slot_times` puts wall and CPU times into each
 result, so its stages add up to the total. The missing part was time in which a running task was off its core.
 
-Its figures are in [the performance table](../docs/performance.md).
+| Stage, in one idle run at 715eb6a | Seconds | µs per task |
+| --- | --- | --- |
+| Between two tasks: isolating and recording them | 0.60 | 179 |
+| The supervisor answers the task's `open` | 0.42 | 125 |
+| Between two leases | 0.24 | 71 |
+| A running task is off its core. Which process displaces it was not traced; its worker uses 140 µs per task. | 0.23 | 68 |
+| Before the first task: connecting, serializing the arguments, the first lookup and upload | 0.16 | |
+| After a slot's last task | 0.06 | |
+| Total | 1.71 | |
 
 The cold caches are a property of this virtual machine. In a process without recell, serializing one small dict takes 16 µs
 after a spin of 0.1 ms, 41 to 77 µs after 3 ms and 96 to 160 µs after 10 ms. Scanning 1 MiB takes 12 µs before and 61 µs after.
@@ -85,6 +93,30 @@ hold back the results before it. Neither was built.
 The time between tasks is spread over 28 steps, none above an eighth. The largest groups, in µs with the timers: comparing
 process state 91, serializing 45, writing the record 42, the tracer 37 and collecting output 33. A supervisor of ten lines,
 which only reads the path and answers, needs 67 to 77 µs.
+
+## Common patterns
+
+`python -m benchmarks.task_patterns` on an idle machine at 715eb6a, with 12 workers. Seconds, one run each:
+
+| Pattern | Tasks | Cold | joblib.Memory | Warm | joblib.Memory |
+| --- | --- | --- | --- | --- | --- |
+| Read a text file | 4,000 | 0.36 | 0.48 | 0.04 | 0.17 |
+| `numpy.load` | 4,000 | 0.53 | 0.54 | 0.03 | 0.24 |
+| Read netCDF | 1,000 | **1.06** | 0.76 | 0.01 | 0.14 |
+| The same with a fork per task | 200 | **1.44** | 0.24 | 0.01 | 0.14 |
+| Arrays of 16 KB | 10,000 | 0.98 | 1.47 | 0.57 | 0.79 |
+| Arrays of 100 KB | 2,000 | 0.68 | 0.75 | 0.24 | 0.86 |
+| Arrays of 1 MB | 200 | 0.55 | 0.82 | 0.26 | 0.52 |
+| Arrays of 10 MB | 24 | **0.98** | 0.60 | 0.49 | 0.50 |
+| Small DataArrays | 2,000 | 0.75 | 0.80 | 0.33 | 0.64 |
+| Three dependent maps | 3,000 | 0.95 | 1.69 | 0.03 | 1.53 |
+| A loop of `submit`; joblib gets one batch | 2,000 | **0.86** | 0.36 | **0.77** | 0.12 |
+| The same with `recell.Executor` | 2,000 | **1.32** | 0.34 | **1.22** | 0.14 |
+| 50 maps of 20 tasks | 1,000 | 0.47 | 1.13 | 0.09 | 0.95 |
+| Single calls | 50 | 0.34 | 0.53 | 0.09 | 0.52 |
+
+In one earlier run of the first ten patterns on a loaded machine, Dask was faster only with a fork per task (0.36 s
+against 1.34 s) and with arrays of 10 MB (0.65 s against 1.57 s), which it does not save.
 
 ## Real tasks
 

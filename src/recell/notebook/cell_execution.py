@@ -6,12 +6,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
 from recell.formats.module_names import get_package
-from recell.formats.trace import (
-    FileEffect,
-    Observation,
-    ObservationKind,
-    View,
-)
+from recell.formats.trace import FileEffect, Observation, ObservationKind, View
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.cell_libraries import CellLibraries
 from recell.notebook.cell_source import CellSource
@@ -19,13 +14,7 @@ from recell.notebook.cell_variables import CellVariables
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.process_settings import is_secret
-from recell.notebook.records import (
-    CellRecord,
-    Message,
-    Read,
-    ReadKind,
-    get_owner_module,
-)
+from recell.notebook.records import CellRecord, Message, Read, ReadKind, get_owner_module
 from recell.notebook.resizable_arrays import find_resized_variables
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder

@@ -5,11 +5,7 @@ import sys
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.module_names import get_package
-from recell.formats.trace import (
-    Observation,
-    ObservationKind,
-    View,
-)
+from recell.formats.trace import Observation, ObservationKind, View
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.accessors import find_accessor_modules
 from recell.notebook.background_work import BACKGROUND_WORK
@@ -20,11 +16,7 @@ from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import get_import_setting
 from recell.notebook.outputs import has_mime_type
 from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY
-from recell.notebook.records import (
-    Message,
-    Read,
-    ReadKind,
-)
+from recell.notebook.records import Message, Read, ReadKind
 from recell.notebook.replaced_variables import find_reading_packages
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder, get_library_setting

@@ -9,13 +9,7 @@ from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_ext
 from recell.notebook.lazy_arrays import get_cached_digest, identify_backend, is_array_cache
 from recell.notebook.live_classes import distinguish_class
 from recell.notebook.live_variables import is_tracked_name
-from recell.notebook.records import (
-    CellRecord,
-    IndexLink,
-    Read,
-    ReadKind,
-    get_owner_module,
-)
+from recell.notebook.records import CellRecord, IndexLink, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
 from recell.notebook.setup_recorder import SetupRecorder
 from recell.notebook.temporary_directories import take_new_directories

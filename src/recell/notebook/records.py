@@ -72,7 +72,7 @@ class ReadKind(enum.IntEnum):
     SETTING = 6  # The process setting `name`.
     LOCAL_MODULE = 7  # The source of the local module `name`. A space and a search path may follow.
     IMPORT = 8  # Whether an earlier cell imported the module `name`. Without one, all imports.
-    HOLDERS = 9  # The set of variables that reference the class `name`.
+    HOLDERS = 9  # The set of variables that hold the class or library object with the key `name`.
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
     ARRAY_CACHE = 11  # Whether a lazily opened array is in memory. `name` is as for INDEX_HOLDERS.
     EQUAL_CLASS = 12  # Whether a variable holds a class with the key `name`, equal to one that the cell made.

@@ -14,13 +14,7 @@ from recell.rpc import frames
 from recell.rpc.address import join_address
 from recell.rpc.channel import SecureChannel, compute_binding
 from recell.rpc.credential import Credential, Identity
-from recell.rpc.errors import (
-    ConnectionLostError,
-    ProtocolError,
-    RpcTimeoutError,
-    decode_error,
-    encode_error,
-)
+from recell.rpc.errors import ConnectionLostError, ProtocolError, RpcTimeoutError, decode_error, encode_error
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.responder import start_request

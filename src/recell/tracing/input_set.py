@@ -20,11 +20,7 @@ from recell.tracing.file_states import (
 )
 from recell.tracing.output_set import OutputSet
 from recell.tracing.overlay import Overlay
-from recell.tracing.paths import (
-    is_covered,
-    iterate_ancestors,
-    make_listing_subject,
-)
+from recell.tracing.paths import is_covered, iterate_ancestors, make_listing_subject
 from recell.tracing.policy import PathPolicy
 from recell.tracing.programs import uses_file_times
 

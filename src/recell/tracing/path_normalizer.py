@@ -5,12 +5,7 @@ import re
 
 from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.output_set import OutputSet
-from recell.tracing.paths import (
-    NOTEBOOK_ROOT,
-    is_notebook_relative,
-    is_utf8,
-    iterate_ancestors,
-)
+from recell.tracing.paths import NOTEBOOK_ROOT, is_notebook_relative, is_utf8, iterate_ancestors
 from recell.tracing.policy import PathPolicy
 
 _MAX_LINK_DEPTH = 8

@@ -6,19 +6,12 @@ import stat
 
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import AccessLog, Note, NoteKind
-from recell.tracing.file_states import (
-    ABSENT,
-    get_signature,
-    get_status,
-    read_link,
-)
+from recell.tracing.file_states import ABSENT, get_signature, get_status, read_link
 from recell.tracing.input_set import InputSet
 from recell.tracing.output_set import OutputSet
 from recell.tracing.overlay import Overlay
 from recell.tracing.path_normalizer import PathNormalizer
-from recell.tracing.paths import (
-    is_utf8,
-)
+from recell.tracing.paths import is_utf8
 from recell.tracing.policy import PathPolicy
 from recell.tracing.update_gate import UpdateGate
 

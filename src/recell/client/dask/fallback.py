@@ -46,7 +46,8 @@ def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool) -> bo
     for node, ref in refs.items():
         error = ref.column.errors[ref.index] if wait_for_failure([ref]) else None
         if error and error not in fallback_errors and node.kind is not Kind.LOCAL:
-            reason = _find_fallback_reason(error) or ref.result()
+            if not (reason := _find_fallback_reason(error)):
+                ref.result()  # Raises the task's exception.
             fallback_errors.add(error)
         if error or node.kind is Kind.LOCAL:
             withdrawn[node] = ref

@@ -1,11 +1,7 @@
 """Gives calls their outcomes, and removes them from the table."""
 
 from recell.execution.messages import Failed, Failure, Outcomes, Saved
-from recell.execution.protocol import (
-    MIN_LOCAL_INPUT_SIZE,
-    GroupId,
-    TaskId,
-)
+from recell.execution.protocol import MIN_LOCAL_INPUT_SIZE, GroupId, TaskId
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import TaskSet, TaskState, Waiter
 from recell.execution.queue.task_table import TaskTable

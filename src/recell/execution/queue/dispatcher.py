@@ -51,9 +51,8 @@ class Dispatcher:
         self._queue_count = max(request.queue_count, 1)
         self._workers.unpark_worker(worker)
         leases: list[Lease] = []
-        while (lane := self._lanes.find_lane(worker, request.preferred_groups)) and len(
-            leases
-        ) < request.lease_count:
+        preferred_groups = request.preferred_groups
+        while (lane := self._lanes.find_lane(worker, preferred_groups)) and len(leases) < request.lease_count:
             leases.append(self._create_lease(lane, worker, self._get_lease_size(lane, request.max_duration)))
         if lane is None:
             self._workers.park_worker(worker)

@@ -96,3 +96,46 @@ and nothing in its signature said that it read the present files.
 - Several fast paths read CPython's internals: dictionary versions, the item array of a list and the layout of
   `lru_cache`. Each new Python version needs them checked.
 - Several kinds of `Read` pack two fields into one space-separated name.
+
+## Third review: after the work on library state and Dask
+
+A third model that wrote none of the code read every change to `src/recell` since 84ea34f, about 8,000 added lines in 250
+files. It ran import-linter and a count of each name's uses, and tried 31 notebooks built from its suspicions. Six of them
+failed. The layer contract holds, and the count found no new dead function.
+
+### Defects that were fixed
+
+| Defect | Evidence | Cause and fix |
+| --- | --- | --- |
+| `recell run` lost the buffered writes to a local module's open file | `import mylog`, `import pandas`, `mylog.f.write("hello")` left an empty file | The exit finds open files with `gc.get_objects`, which omits frozen objects, and a large import now freezes all objects. The exit unfreezes them first. |
+| An edited Dask graph restored the old result | `delayed(str.upper)(digest, dask_key_name=f"up-{digest}")` with another digest | A layer's token was removed from the whole payload. It now stays in a bare argument, and before `.`, `/` or `_`. |
+| A Dask function missed a patched class attribute | `pd.Series.SCALE = 3`, and the task read the default | Every change to a class that takes accessors counted as sent to tasks. Now only descriptors do, so this call runs in the kernel. |
+| Adding to a set in `dask.config` was not saved | The next run printed `{1}`, not `{1, 2}` | The snapshot shared the set. |
+| `pd.NA` in `dask.config` ended the run | `TypeError` while comparing options | Only the `ValueError` of arrays was caught. |
+| A Jupyter cell with running tasks could lose a race to a result for other variables | Reading only | Its save took the last lookup of its source, which a second execution may have replaced. |
+
+The first defect came from two changes that were each right alone. `gc.freeze` changes process-wide state, and neither
+module named the other.
+
+### Suspicions that were wrong
+
+- Dask options with integer or dotted keys, a value of `{}` or `None`, or `1.0` after `1` are restored.
+- A formula that writes to its block through a positional `out` or `sort` gives Dask's result.
+- Predicting `resize` keeps aliases and deleted names right, also if the call fails or never runs.
+- Reading found no defect in the ordering of replication retries, reads from backups, direct reads, the stamping of found
+  keys or lease preemption.
+
+### Left as it is
+
+- An empty array that two variables share only through containers is restored as two arrays. That is the sixth failure.
+  Dask collections share such arrays as their `meta`, and would otherwise all be aliases.
+- A graph's string argument that ends in a hyphen and the token of one of its layers still loses that token from the
+  identity. The payload does not say which strings are keys.
+- Only dictionaries, lists and sets are copied into the snapshot of options, so mutating another object there is unseen.
+  Tasks silently do not adopt an option that cannot be serialized.
+- Dask tasks send warnings and mutation reports as marked lines of standard error, so `client/session.py` and
+  `client/failures.py` import from `client/dask`. A field of `Effects` would be cleaner.
+- Options are recognized among the settings by the text ` options/` in their names.
+- `client/dask/internals.py` (382 lines) both reads graphs and reduces Dask's objects, to keep the private interfaces in one
+  file. `fingerprint/scopes.py` (373 lines) captures globals, imports and accessors.
+- The source grew from 51,000 to 55,000 lines.

@@ -31,6 +31,25 @@ That is faster than dill in each run, but not the half that is the target.
 
 The benchmark's cells are independent, which is the best case. A notebook whose next cell reads the value gets the first row.
 
+## The upload is the limit
+
+The disk was assumed to be the limit. Three threads with direct writes stored 2 GB in 0.42 to 0.62 s on the idle machine, while computing
+the state takes 0.58 to 0.69 s, so nearly all of the writing could be hidden. Uploading data that is already hashed, on a loaded machine:
+
+| Variant | Seconds per GB | Kept |
+| --- | --- | --- |
+| Two uploads at a time | 1.60-1.77 | |
+| Six | 1.24-1.52 | Yes |
+| Twelve | 1.45-1.47 | No |
+| Six, without sampling for compression; with 12 MiB batches; with both | 1.18; 1.21; 1.15, beside 1.24 (one run each) | No |
+| Six, with Reno in place of BBR on loopback | 1.46-1.75, beside 1.40-1.65 | No |
+
+The client's event loop and each of the three stores' use about 0.7 s of CPU per GB, mostly copying messages, and the disk is busy for
+70% of the time. Six store nodes gave 1.12 s. One range of chunks per hashing thread, instead of one future per chunk, cut 83 MB from 13.8 to 9.2 ms.
+
+On the idle machine, 1 GB now adds 0.74 s (0.62-0.95), beside 1.06 s (1.04-1.06) for dill. Three runs of f7a999a on another such machine
+gave 1.00 s (0.99-1.07), beside 1.19 s.
+
 ## What makes it safe
 
 - Only a cell that affects later ones through variables alone is deferred: no settings, setup, written files or volatility.

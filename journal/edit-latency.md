@@ -101,22 +101,67 @@ kernel would no longer be fresh; it was not built.
 median 6.23 s, p99 9.51 s, maximum 9.83 s. Without imports: 3.54, 5.97 and 6.35 s. The 16 kernels, 12 workers and 3 stores shared
 32 virtual CPUs, so this is the distribution on a busy machine. One user's p99 would take an hour and was not measured.
 
-## First runs against ipykernel
+## Moving work off the main thread
 
-`python -m benchmarks.kernel_overhead`: seconds, median (range) of five alternating runs on the idle machine, at 2a00148.
-The kernel connects and starts its supervisor before the first cell, which took 0.169 s on a loaded machine without that.
+"Without imports" now subtracts the imports' time in plain Python. The figures above subtract each edit's own, which is longer.
 
-| Cell | ipykernel | recell | Allowed | Verdict and cause |
-| --- | --- | --- | --- | --- |
-| Assignment | 0.008 (0.007-0.009) | 0.024 (0.020-0.025) | 0.029 | Met |
-| Top-level loop | 0.703 (0.655-1.256) | 0.737 (0.707-1.293) | 0.793 | Met |
-| Building a 64 MB frame | 0.057 (0.056-0.058) | 0.181 (0.172-0.290) | 0.256 | Met |
-| `groupby` | 0.222 (0.219-0.225) | 0.251 (0.238-0.281) | 0.283 | Met |
-| First cell of the kernel | 0.029 (0.025-0.037) | 0.075 (0.066-0.087) | 0.052 | **Missed.** The first snapshot of library state |
-| Imports | 0.898 (0.840-1.290) | 1.184 (1.111-1.366) | 1.008 | **Missed.** Import hooks, intercepted calls and library snapshots |
-| Loop over a function | 0.618 (0.605-0.639) | 0.723 (0.646-0.856) | 0.700 | **Missed.** Not isolated |
-| `iterrows` | 0.573 (0.562-0.618) | 0.703 (0.656-0.946) | 0.670 | **Missed.** Not isolated; met in two earlier sets of runs |
-| 100,000 dictionaries | 0.252 (0.190-0.274) | 0.464 (0.460-0.588) | 0.305 | **Missed.** Checking that no container is shared, then encoding |
-| Writing 40 netCDF files | 0.652 (0.628-0.705) | 1.329 (1.238-1.463) | 0.840 | **Missed.** It imports Dask; uploading the files |
-| Reading them | 0.130 (0.113-0.174) | 0.420 (0.347-0.469) | 0.175 | **Missed.** Intercepted calls explain about a third of the difference |
-| Plot | 0.260 (0.217-0.331) | 0.542 (0.435-0.583) | 0.325 | **Missed.** Serializing the figure, after it is displayed |
+Nine checked edits per version, in three alternating rounds on the idle machine. The plain script took 2.1 s, and its imports 1.36 s.
+The later version also has the changes of [kernel-overhead.md](kernel-overhead.md) up to that commit.
+
+| Version | Overhead, s |
+| --- | --- |
+| f7a999a | 3.78 (3.47-3.98) |
+| de3d36f | 3.26 (2.91-3.97) |
+| That, with input files checked in the kernel's process | 3.53 (3.11-3.90) |
+| That, with the interpreter's finalization | 3.42 (3.05-4.08) |
+| That, with OpenBLAS's default spin | 3.34 (3.03-3.87) |
+
+All ranges overlap, so the evidence for each change is again its own stage, on a loaded machine:
+
+| Change | Its own measurement |
+| --- | --- |
+| A subprocess decodes and checks the record of 40,000 observations. If some cell has never executed, the shell starts meanwhile. | Validation and shell start: 340 to 180 ms |
+| Exit without destroying modules, unless a file is open for writing | Interpreter start and exit: 200 to 125 ms |
+| `OPENBLAS_THREAD_TIMEOUT=22`. numpy and scipy each start 31 threads, which spun for 0.1 s. | Their CPU time: 5.3 to 0.1 s. No measured gain in one user's wait. |
+| One lookup for both phases | A miss: three round trips to one, about 2.5 ms each cell |
+| A cell's small files join its one write | 20 and 12 ms in sequence, to 24 ms |
+| Reading the shell's settings no longer imports its lazy magics | The executor's start: 17 to 8 ms |
+
+The exit's test found lost data. A file that a local module held open was never flushed, because the audit hooks keep it alive through
+finalization. Such files are now closed explicitly. Two mistakes followed: without `gc.freeze()`, IPython's exit handler collected for
+0.25 s, and `gc.get_objects()` omits files that an import has frozen.
+
+### The bound, and the rest
+
+`edit_overhead --edits 5 --timelines 3` at 5439179, idle machine: overhead 3.71 s (3.23-3.77), or 2.31 s without the plain imports' 1.40 s.
+The plain script with IPython imported, no garbage collection and no finalization took 1.70 s (1.62-2.21). That bounds one fresh process,
+and the target leaves 0.7 s above it. The instrumented edits took 3.39 s:
+
+| Stage of the main thread | ms |
+| --- | --- |
+| Library imports | 1,750 |
+| The cells' own code | 564 |
+| Start-up; shell and tracer; interpreter start and exit | 216; 182; 94 |
+| Capturing state; loading variables, with library snapshots | 182; 92 |
+| Saving seven cells; commit | 104; 8 |
+| Input validation; cell lookups; connecting | 62; 54; 42 |
+| Fingerprinting, waiting for and fetching 1,000 tasks | 36 |
+
+All threads were idle for only 165 ms of that, and the I/O thread ran for 104 ms: the wait is Python code under one GIL.
+A sampling profile had no function of recell above 60 ms.
+
+Alone and without the collector, the imports take 1.15-1.27 s. Per-module timings put the hooks and the I/O thread at 14 to 21% more.
+The remainder appears soon after the cold run, and is probably the virtual machine's first touch of memory. In one comparison, an edit then took 3.47 s with
+0.85 s of system time, and 3.02 s with 0.47 s after another process had touched 1 GiB. Later rounds showed no such difference (2.99-3.26 s).
+Two CPUs, or one BLAS thread, changed nothing.
+
+### Rejected
+
+| Option | Result |
+| --- | --- |
+| Importing later cells' libraries during each save | Idle time 214 to 190 ms in six alternating runs, and an interrupt could no longer cancel a save |
+| Faulting in Python's heap on another thread, or with huge pages | About 0.09 s less system time in the plain script. It replaces the arena allocator through ctypes. |
+| Running the next cell on a value that is not saved yet | Not built. It gains at most the 104 ms of saves, and the value may lose a race (P3). |
+| A second kernel that imports the later cells' libraries, then takes over from the checkpoint | Not built. The timeline suggests 0.4 s, which still misses the target. State that cannot be observed would be lost within one run. |
+
+A wrong guess: on the loaded machine the target looked nearly met. The plain script is a third slower there, and its imports are what is subtracted.

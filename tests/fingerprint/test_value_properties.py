@@ -11,7 +11,7 @@ from recell.fingerprint.values import deserialize_inline, serialize, serialize_m
 from recell.formats.merkle import build_tree
 from tests.support.serialization import compute_digest, copy_value
 
-property_settings = settings(deadline=None, database=None, suppress_health_check=list(HealthCheck))
+property_settings = settings(deadline=None, derandomize=True, suppress_health_check=list(HealthCheck))
 
 atoms = st.one_of(
     st.none(),

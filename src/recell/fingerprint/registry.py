@@ -71,6 +71,7 @@ _IGNORED = Sharing.IGNORED
 _ADAPTED_PACKAGES = {
     "cartopy",
     "cftime",
+    "geopandas",
     "holoviews",
     "matplotlib",
     "numba",
@@ -80,6 +81,7 @@ _ADAPTED_PACKAGES = {
     "pyarrow",
     "regionmask",
     "scipy",
+    "shapely",
     "sklearn",
     "statsmodels",
     "sympy",

@@ -216,7 +216,7 @@ def _reduce_masked_array(array: Any, encoder: Encoder) -> Reduction:
     if array._fill_value is not None:
         default = numpy.ma.empty(0, array.dtype).fill_value
         if array._fill_value.tobytes() != numpy.asarray(default).tobytes():
-            fill_value = numpy.array(array._fill_value)
+            fill_value = Unaliased(array._fill_value)
     arguments = (array.data, mask, fill_value, array.hardmask, array.sharedmask)
     attributes = {name: value for name, value in vars(array).items() if not name.startswith("_")}
     return Reduction(restore_masked_array, arguments, attributes or None, state_setter=set_attributes)

@@ -72,6 +72,18 @@ def run_users(workload, names, duration, reclaim_duration, long_pause, maintenan
     workload.run_users(names, maintenance_interval)
 
 
+@main.command("long-maps")
+@click.option("--duration", default=600.0)
+@click.option("--interval", default=60.0, help="Seconds between maps.")
+@click.option("--seed", default=0, help="Selects the topics.")
+@click.pass_obj
+def run_long_maps(workload, duration, interval, seed):
+    """Run maps of 5,000 tasks. They get long leases only while no other user competes."""
+    workload.seed = seed
+    threading.Timer(duration, workload.stop_event.set).start()
+    workload.run_long_maps(interval)
+
+
 @main.command("fault")
 @click.argument("action", type=click.Choice(ACTIONS))
 @click.argument("target", type=click.Choice(TARGETS))

@@ -8,8 +8,10 @@ import recell
 
 
 def compute_topic(topic, variants):
-    indexes = range(tasks.SAMPLE_COUNT)
+    indexes = range(tasks.LONG_SAMPLE_COUNT if topic >= tasks.FIRST_LONG_TOPIC else tasks.SAMPLE_COUNT)
     samples = tasks.draw_sample.map(indexes, topic=topic)
+    if not variants:
+        tasks.log_event("read", **tasks.describe_contents(samples.result()))
     for variant in variants:
         transformed = tasks.transform_sample.map(indexes, samples, topic=topic, variant=variant)
         combined = tasks.combine_values.submit(transformed, topic, variant)

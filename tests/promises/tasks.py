@@ -15,6 +15,12 @@ import recell
 SAMPLE_COUNT = 16
 VARIANTS = (0, 1, 2)
 MULTI_CHUNK_SIZE = 2_500_000
+# A cell with a value of this size is saved while the following cells run.
+BACKGROUND_SAVE_SIZE = 4_500_000
+# Topics from this one on have a single map, with enough work to get leases of several seconds on 30 slots.
+FIRST_LONG_TOPIC = 1_000_000
+LONG_SAMPLE_COUNT = 5000
+LONG_SAMPLE_DURATION = 0.1
 # Every task result of this topic fits in its index entry, so publishing needs no upload.
 INLINE_TOPIC = 1
 # Executions block while the history's path with this suffix exists.
@@ -58,8 +64,14 @@ def choose_size(topic, index):
     return 20_000 if index % 4 == 0 and topic != INLINE_TOPIC else 0
 
 
+def choose_state_size(topic):
+    return BACKGROUND_SAVE_SIZE if topic % 7 == 4 else choose_size(topic + 1, 0)
+
+
 @recell.task
 def draw_sample(index, topic):
+    if topic >= FIRST_LONG_TOPIC:
+        time.sleep(LONG_SAMPLE_DURATION)
     return create_value(f"sample/{topic}/{index}", size=choose_size(topic, index))
 
 
@@ -73,12 +85,7 @@ def combine_values(values, topic, variant):
     return create_value(f"combine/{topic}/{variant}", values)
 
 
-def describe_values(samples, transformed, combined, *cell_values):
-    """Return the nonce of each key, and the keys whose bytes or inputs are wrong."""
-    values = [*samples, *transformed, combined, *cell_values]
-    inputs = [*([] for _ in samples), *([sample] for sample in samples), transformed]
-    if cell_values:
-        inputs += [[], [cell_values[0], combined]]
+def describe_contents(values):
     return {
         "values": {value["key"]: value["nonce"] for value in values},
         "corrupt_keys": [
@@ -86,6 +93,17 @@ def describe_values(samples, transformed, combined, *cell_values):
             for value in values
             if value["payload"] != generate_payload(value["key"], value["nonce"], value["size"])
         ],
+    }
+
+
+def describe_values(samples, transformed, combined, *cell_values):
+    """Return the nonce of each key, and the keys whose bytes or inputs are wrong."""
+    values = [*samples, *transformed, combined, *cell_values]
+    inputs = [*([] for _ in samples), *([sample] for sample in samples), transformed]
+    if cell_values:
+        inputs += [[], [cell_values[0], combined]]
+    return {
+        **describe_contents(values),
         "inconsistent_keys": [
             value["key"]
             for value, expected in zip(values, inputs, strict=True)

@@ -19,7 +19,7 @@ CELLS = (
     "import json\nimport tasks",
     "topic = {topic}\nindexes = range(tasks.SAMPLE_COUNT)",
     "samples = tasks.draw_sample.map(indexes, topic=topic)",
-    "state = tasks.create_value('state/%d' % topic, size=tasks.choose_size(topic + 1, 0))",
+    "state = tasks.create_value('state/%d' % topic, size=tasks.choose_state_size(topic))",
     "variant = {variant}",
     "transformed = tasks.transform_sample.map(indexes, samples, topic=topic, variant=variant)\n"
     "combined = tasks.combine_values.submit(transformed, topic, variant)",

@@ -7,6 +7,7 @@ newest and revisit older ones. Notebooks of odd topics are deleted again, so tha
 import collections
 import dataclasses
 import functools
+import itertools
 import os
 import random
 import shutil
@@ -20,7 +21,7 @@ from pathlib import Path
 
 from tests.promises.history import History, read_events
 from tests.promises.operations import find_commits, group_operations
-from tests.promises.tasks import VARIANTS
+from tests.promises.tasks import FIRST_LONG_TOPIC, VARIANTS
 from tests.promises.user import Result, User, is_running_after
 
 MAIN_SITE, PARTNER_SITE = "main", "partner"
@@ -72,6 +73,14 @@ class Workload:
             for site in self.cluster_directories
         ]
         run_in_threads(functions, len(functions))
+
+    def run_long_maps(self, interval: float) -> None:
+        """Until `stop_event` is set, compute a long topic, read it again and wait `interval` seconds."""
+        for topic in itertools.count(FIRST_LONG_TOPIC + 1000 * self.seed):
+            for _ in range(2):
+                self.create_user("admin").compute_topic(topic, [])
+            if self.stop_event.wait(interval):
+                return
 
     def verify_history(self, thread_count: int) -> None:
         """Read every result and remaining checkpoint in this machine's history again."""

@@ -50,6 +50,10 @@ That makes a false positive costly: a lazy variable would be recomputed in each 
 `np.random.seed(i)` inside a task, importing `numpy.random`, and `RandomState(42)`, which reads entropy and then discards it.
 It now ignores those, and the UUIDs that libraries make for locks. It had missed `random.Random()`, `os.urandom` and `uuid4`.
 
+A subprocess's draws are unobservable. Counting every subprocess as random was not built: the count is per function, so a
+trial `compute()` inserted before a graph of `cdo` calls would rerun them all. The names in the function's code decide instead,
+as for numba. A program that draws without such a name still shares its sample.
+
 ## Dask's own tests
 
 With these changes and forwarded warnings, the tests that fail only on recell went from 14 to 5.

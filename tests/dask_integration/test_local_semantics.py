@@ -272,3 +272,17 @@ def test_loop_of_equal_seeded_graphs_executes_once(project):
 def test_log_records_reach_the_handlers_of_the_caller(session, caplog):
     dask.delayed(lambda: logging.warning("processed"))().compute()
     assert caplog.messages == ["processed"]
+
+
+def test_subprocess_is_repeated_only_if_its_code_names_a_generator(project):
+    source = """
+    import os, subprocess
+    functions = [
+        lambda: COUNT("run") and subprocess.check_output(["od", "-N8", "/dev/urandom"]),
+        lambda: COUNT("system") and os.system("awk 'BEGIN {random_value = rand()}'"),
+        lambda: COUNT("echo") and subprocess.check_output(["echo", "text"]),
+    ]
+    for function in functions * 2:
+        dask.delayed(function)().compute()
+    """
+    assert run_script(project, source)[1] == {"run": 2, "system": 2, "echo": 1}

@@ -14,24 +14,33 @@ _RANDOM_NAMES = re.compile(
     rb"[Rr]andom|randn|randint|randperm|\x04rand|default_rng|rvs|(?<!re)sample|secrets|uuid"
 )
 _PROCESS_STATE_NAMES = re.compile(rb"environ|chdir|plot|seaborn")
+_RANDOM_COMMANDS = re.compile(r"random|\brand\b|\bshuf\b|uuid", re.IGNORECASE)
+_SUBPROCESS_NAMES = frozenset({"Popen", "check_call", "check_output", "popen", "subprocess", "system"})
 _UPDATE_MODES = frozenset({"a", "ab", "at", "a+", "r+", "r+b", "rb+"})
 _MUTATING_METHODS = frozenset({"add", "append", "extend", "insert", "pop", "put", "setdefault", "update"})
 
 
 class CodeHints(NamedTuple):
-    """`has_native_generator` says that the function uses a library whose draws a task may not observe."""
+    """`has_native_generator` says that a task may not observe the draws of a library or a subprocess."""
 
     may_be_random: bool = False
     has_native_generator: bool = False
     may_change_process: bool = False
 
 
-def find_hints(encoding: bytes, packages: Set[str]) -> CodeHints:
+def find_hints(encoding: bytes, packages: Set[str], code_objects: list[types.CodeType]) -> CodeHints:
+    has_random_command = any(map(_runs_random_command, code_objects))
     return CodeHints(
-        bool(_RANDOM_NAMES.search(encoding)),
-        "numba" in packages or not all(map(is_audited, map(get_package, packages))),
+        has_random_command or bool(_RANDOM_NAMES.search(encoding)),
+        has_random_command or "numba" in packages or not all(map(is_audited, map(get_package, packages))),
         bool(_PROCESS_STATE_NAMES.search(encoding)),
     )
+
+
+def _runs_random_command(code: types.CodeType) -> bool:
+    """Return whether `code` starts a subprocess and has a literal that names a generator."""
+    literals = (str(constant) for constant in code.co_consts if type(constant) in (str, tuple))
+    return not _SUBPROCESS_NAMES.isdisjoint(code.co_names) and any(map(_RANDOM_COMMANDS.search, literals))
 
 
 def mutates_variable_and_file(code_objects: list[types.CodeType], data_names: Set[str]) -> bool:

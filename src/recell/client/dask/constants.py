@@ -104,7 +104,7 @@ class ConstantTable:
             if self._forbids_mutation and "logging" in findings.modules:
                 check_log_handlers(bytes(payload.frames[0]))
             function = CapturedConstant(value, packages, is_mutable, is_function=True)
-            function.hints = find_hints(bytes(payload.frames[0]), packages)
+            function.hints = find_hints(bytes(payload.frames[0]), packages, findings.code_objects)
             function.digest = encoder.compute_digest()
             return self._interned.setdefault(function.digest, function)
         tree = build_tree(payload)

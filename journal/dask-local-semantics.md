@@ -54,6 +54,11 @@ A subprocess's draws are unobservable. Counting every subprocess as random was n
 trial `compute()` inserted before a graph of `cdo` calls would rerun them all. The names in the function's code decide instead,
 as for numba. A program that draws without such a name still shares its sample.
 
+A notebook's seed did not reach `sklearn.utils.shuffle`, because only functions with such a name had their generators watched.
+Watching every call was not built: the watch is part of a call's identity, so adding a seed would rerun deterministic calls.
+The client instead repeats the calls that the detector reported. The detector does not say which generator drew, so a library's
+own unseeded generator also moves its call to the kernel. Volatile calls stay, because they cannot be repeated.
+
 ## Dask's own tests
 
 With these changes and forwarded warnings, the tests that fail only on recell went from 14 to 5.

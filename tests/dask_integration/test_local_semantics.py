@@ -286,3 +286,11 @@ def test_subprocess_is_repeated_only_if_its_code_names_a_generator(project):
         dask.delayed(function)().compute()
     """
     assert run_script(project, source)[1] == {"run": 2, "system": 2, "echo": 1}
+
+
+def test_seed_of_the_notebook_applies_to_draws_inside_a_library(project):
+    definitions = f"{IMPORTS}\nfrom sklearn.utils import shuffle"
+    call = "print(dask.delayed(str)(dask.delayed(shuffle)(np.arange(20))).compute())"
+    project.run([definitions, "pass", call])
+    for seed in (1, 2):
+        project.check([definitions, f"np.random.seed({seed})", call, call, "print(np.random.rand())"])

@@ -16,6 +16,11 @@ from recell.client.session import get_session
 from recell.fingerprint.values import deserialize
 from recell.formats.errors import SerializationError
 
+_SEEDED_DRAW_REASON = (
+    "a function draws random numbers after the notebook seeded a global generator "
+    "(open a Client() if it may ignore the seed)"
+)
+
 
 def report_local_fallback(reason: object) -> None:
     get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {reason}")
@@ -26,10 +31,11 @@ def wait_for_failure(refs: Iterable[Ref]) -> bool:
     return any(RefList([ref]).wait() and has_failed(ref) for ref in refs)
 
 
-def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool) -> bool:
+def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool, seeded_draws: set[Node]) -> bool:
     """Make LOCAL the nodes that mutated a copy or could not transfer a value. Return whether there are any.
 
-    `refs` has the task of each non-LOCAL node, in dependency order. Any other failure is raised.
+    `refs` has the task of each non-LOCAL node, in dependency order. `seeded_draws` become LOCAL too.
+    Any other failure is raised.
     """
     reports = {
         node: report
@@ -39,6 +45,8 @@ def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool) -> bo
         and (report := read_report(effects.stderr))
     }
     reason = MUTATION_REASON if _make_local(graph, find_visible_mutations(graph, reports)) else ""
+    if _make_local(graph, seeded_draws):
+        reason = _SEEDED_DRAW_REASON
     if not (reason or has_failure):
         return False
     fallback_errors: set[BaseException] = set()

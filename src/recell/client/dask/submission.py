@@ -32,9 +32,9 @@ class Submission:
 
     def __init__(self, graph: Graph) -> None:
         self._graph = graph
-        forbids_mutation = graph.is_threaded and not has_client()
-        self._constants = ConstantTable(forbids_mutation)
-        self._builder = StageBuilder(self._constants.captured, forbids_mutation)
+        self._emulates_threads = graph.is_threaded and not has_client()
+        self._constants = ConstantTable(forbids_mutation=self._emulates_threads)
+        self._builder = StageBuilder(self._constants.captured, forbids_mutation=self._emulates_threads)
         self._refs: dict[Source, Ref] = {}
 
     def run_tasks(self, should_wait: bool) -> dict[Node, Ref]:
@@ -46,9 +46,7 @@ class Submission:
             results = self._plan_tasks()
             if should_wait:
                 report_progress([self._refs[stage] for stage in self._builder.stages])
-                while withdraw_tasks(
-                    self._graph, self._list_node_tasks(), wait_for_failure(results.values())
-                ):
+                while self._withdraw_tasks(wait_for_failure(results.values())):
                     results = self._submit_nodes(self._list_local_operands())
                 RefList(results.values()).get_contents()
         except BaseException:
@@ -90,6 +88,24 @@ class Submission:
         return {
             node: self._refs[item] for node, item in sources if item in self._refs and _is_task_step(node)
         }
+
+    def _withdraw_tasks(self, has_failure: bool) -> bool:
+        refs = self._list_node_tasks()
+        is_seeded = self._emulates_threads and sample_counts.has_seeded_generator()
+        seeded_draws = set(filter(self._has_unwatched_draw, refs)) if is_seeded else set()
+        return withdraw_tasks(self._graph, refs, has_failure, seeded_draws)
+
+    def _has_unwatched_draw(self, node: Node) -> bool:
+        """Return whether the task of `node` can be repeated, and drew although its code does not show it."""
+        stage = self._builder.sources[node]
+        if node.kind is not Kind.OPAQUE or not isinstance(stage, Stage):
+            return False
+        batch, index = cast(Batch, self._refs[stage].column), self._refs[stage].index
+        return (
+            index not in batch.volatile_reasons
+            and get_session().is_random_task(batch.fingerprints[index])
+            and not any(function.hints.may_be_random for function in stage.functions)
+        )
 
     def _count_samples(self, has_finished: bool) -> None:
         """Make later graphs draw new samples. Where draws cannot be observed, the code's names decide."""

@@ -59,6 +59,23 @@ Watching every call was not built: the watch is part of a call's identity, so ad
 The client instead repeats the calls that the detector reported. The detector does not say which generator drew, so a library's
 own unseeded generator also moves its call to the kernel. Volatile calls stay, because they cannot be repeated.
 
+## Imports made for their effect
+
+`IterativeImputer` raised in a task, because only the kernel had imported `enable_iterative_imputer`.
+
+| Option | Outcome |
+| --- | --- |
+| Import all of the notebook's modules in tasks | Not built: they would join each call's identity, so a new import would rerun everything. |
+| Retry only some exception types in the kernel | Not built: a missing backend, accessor or codec can raise any type. |
+| Retry any exception in the kernel | Chosen. A call with a real error executes twice, unless it had a lasting effect. |
+
+The first failed call is retried at once and its value is kept, so a real error does not wait for the later tasks.
+
+## numba's frozen globals
+
+Not fixed. To freeze a function's globals as a task's compilation would have, the kernel needs the signatures that each task
+compiled, including reused tasks and nested dispatchers. Freezing at submission would be wrong for a function that no task called.
+
 ## Dask's own tests
 
 With these changes and forwarded warnings, the tests that fail only on recell went from 14 to 5.

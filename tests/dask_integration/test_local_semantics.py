@@ -1,6 +1,7 @@
 """Notebooks that rely on Dask's in-process schedulers get the same answers."""
 
 import logging
+import socket
 import warnings
 
 import dask
@@ -294,3 +295,42 @@ def test_seed_of_the_notebook_applies_to_draws_inside_a_library(project):
     project.run([definitions, "pass", call])
     for seed in (1, 2):
         project.check([definitions, f"np.random.seed({seed})", call, call, "print(np.random.rand())"])
+
+
+def test_function_uses_what_another_import_registered(project):
+    imports = f"{IMPORTS}, sklearn.impute\nfrom sklearn.experimental import enable_iterative_imputer"
+    cell = """
+log = []
+@dask.delayed
+def count_iterations(count):
+    log.append(sklearn.impute.IterativeImputer(max_iter=count).max_iter)
+    return count
+print(dask.delayed(sum)([count_iterations(dask.delayed(abs)(-i)) for i in range(3)]).compute(), sorted(log))
+def impute(block):
+    return sklearn.impute.IterativeImputer().fit_transform(block)
+print(da.ones((60_000, 1), chunks=30_000).map_blocks(impute, dtype=float).persist().sum().compute())
+"""
+    project.check([imports, cell])
+
+
+def test_error_in_a_function_is_raised_with_its_output_once(session, capsys):
+    with pytest.raises(ZeroDivisionError):
+        dask.delayed(lambda: print("started") or 1 / 0)().compute()
+    assert capsys.readouterr().out == "started\n"
+
+
+def test_failed_call_with_a_lasting_effect_is_not_repeated(session, tmp_path):
+    def append_line():
+        with open("log.txt", "a") as file:
+            return file.write("line") / 0
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+        for function in (append_line, lambda: socket.create_connection(address).close() or 1 / 0):
+            with pytest.raises(ZeroDivisionError):
+                dask.delayed(function)().compute()
+        server.accept()[0].close()
+        server.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            server.accept()
+    assert (tmp_path / "log.txt").read_text() == "line"

@@ -70,6 +70,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `exception` is the serialized exception. It is empty if the task raised none (a crash, no matching
     worker) or if it cannot be serialized. `message` is always set, and names the task in the first case.
+    `may_have_external_effect` says that the task opened a connection or was volatile.
     """
 
     message: str
@@ -79,6 +80,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     stdout: str = ""
     stderr: str = ""
     has_modified_in_place: bool = False
+    may_have_external_effect: bool = False
 
 
 class Failed(msgspec.Struct, array_like=True):

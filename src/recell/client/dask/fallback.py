@@ -7,6 +7,8 @@ from recell.client.batch import Batch
 from recell.client.dask.costs import Kind
 from recell.client.dask.futures import has_failed
 from recell.client.dask.graph import Graph, Node
+from recell.client.dask.local_semantics import has_client
+from recell.client.dask.local_steps import evaluate_nodes
 from recell.client.dask.mutation import MUTATION_REASON, MutationError, read_report
 from recell.client.dask.planning import propagate_local_nodes
 from recell.client.dask.shared_operands import find_visible_mutations
@@ -14,8 +16,9 @@ from recell.client.failures import DeferredFailure, TaskError
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.values import deserialize
-from recell.formats.errors import SerializationError
+from recell.formats.errors import RecellError, SerializationError
 
+_TASK_ONLY_FAILURE_REASON = "a function fails in a task, which has only the imports that its code names"
 _SEEDED_DRAW_REASON = (
     "a function draws random numbers after the notebook seeded a global generator "
     "(open a Client() if it may ignore the seed)"
@@ -35,7 +38,7 @@ def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool, seede
     """Make LOCAL the nodes that mutated a copy or could not transfer a value. Return whether there are any.
 
     `refs` has the task of each non-LOCAL node, in dependency order. `seeded_draws` become LOCAL too.
-    Any other failure is raised.
+    Any other failure is raised, unless its call succeeds in this process, where Dask's threads would make it.
     """
     reports = {
         node: report
@@ -54,7 +57,14 @@ def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool, seede
     for node, ref in refs.items():
         error = ref.column.errors[ref.index] if wait_for_failure([ref]) else None
         if error and error not in fallback_errors and node.kind is not Kind.LOCAL:
-            if not (reason := _find_fallback_reason(error)):
+            exception = _load_exception(error)
+            if isinstance(exception, MutationError | SerializationError):
+                reason = str(exception)
+            elif _can_retry_locally(graph, node, error, exception):
+                reason = f"{_TASK_ONLY_FAILURE_REASON} ({error})"
+                if not graph.local_values:
+                    _retry_locally(graph, refs, node)
+            else:
                 ref.result()  # Raises the task's exception.
             fallback_errors.add(error)
         if error or node.kind is Kind.LOCAL:
@@ -74,14 +84,33 @@ def _make_local(graph: Graph, nodes: set[Node]) -> bool:
     return bool(nodes)
 
 
-def _find_fallback_reason(error: BaseException) -> str:
-    """Return the message of a task's `error` if this process would not raise it, or else ""."""
+def _load_exception(error: BaseException) -> object:
+    """Return the exception that the task with `error` raised, or None if there is none to load."""
     if isinstance(error, DeferredFailure) and error.failure.exception:
         with contextlib.suppress(SerializationError):
-            exception = deserialize(get_session().store.get([error.failure.exception])[0])
-            if isinstance(exception, MutationError | SerializationError):
-                return str(exception)
-    return ""
+            return deserialize(get_session().store.get([error.failure.exception])[0])
+    return None
+
+
+def _can_retry_locally(graph: Graph, node: Node, error: BaseException, exception: object) -> bool:
+    """A crash or a MemoryError is not retried, because it could end this process."""
+    return (
+        graph.is_threaded
+        and not has_client()
+        and node.kind is Kind.OPAQUE
+        and isinstance(exception, Exception)
+        and not isinstance(exception, RecellError | MemoryError)
+        and isinstance(error, DeferredFailure)
+        and not (error.failure.has_modified_in_place or error.failure.may_have_external_effect)
+    )
+
+
+def _retry_locally(graph: Graph, refs: dict[Node, Ref], node: Node) -> None:
+    """Evaluate `node` now, so that an error in its code is raised without waiting for the other tasks."""
+    _withdraw_task(refs[node], _TASK_ONLY_FAILURE_REASON)
+    other_refs = {other: ref for other, ref in refs.items() if other is not node}
+    # The operands are kept too, because the call may mutate them.
+    graph.local_values = evaluate_nodes(graph, other_refs, [*node.operands, node])
 
 
 def _withdraw_task(ref: Ref, reason: str) -> None:

@@ -1,7 +1,7 @@
 """A task graph that is independent of Dask's classes and keys."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
@@ -64,11 +64,13 @@ class Graph:
     """`nodes` is in depth-first postorder from `outputs`, which depends on no key's name.
 
     `is_threaded` says that Dask would use threads by default, as it does for every collection but a bag.
+    `local_values` has the nodes that this process has already evaluated.
     """
 
     nodes: list[Node]
     outputs: list[Node]
     is_threaded: bool
+    local_values: dict[Node, Any] = field(default_factory=dict)
 
 
 def list_read_constants(nodes: Iterable[Node]) -> list[Any]:

@@ -26,11 +26,14 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
     use_counts = Counter(outputs)
     steps: deque[Node] = deque()
     for node in reversed(graph.nodes):
-        if node in use_counts and node not in results:
+        if node in use_counts and node not in results and node not in graph.local_values:
             steps.appendleft(node)
             use_counts.update(node.operands)
     uses = [*(operand for node in steps for operand in node.operands), *outputs]
-    values = _PrefetchingValues({node: results[node] for node in uses if node in results})
+    values = _PrefetchingValues(
+        {node: results[node] for node in uses if node in results and node not in graph.local_values}
+    )
+    values.update(graph.local_values)
     for node in steps:
         if node.container is not None:
             values[node] = gather_futures(node.container)

@@ -130,6 +130,10 @@ class ResultWriter:
                 stdout=details.stdout,
                 stderr=details.stderr,
                 has_modified_in_place=has_modified_in_place,
+                may_have_external_effect=bool(
+                    details.volatile_reasons
+                    or (details.log and (details.log.connections or details.log.volatile_reasons))
+                ),
             )
             return TaskFailure(task_id, failure, can_retry=not has_modified_in_place)
         trace = resolve_trace(details.log, group.view, self._digests, _get_outputs(record))

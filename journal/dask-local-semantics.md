@@ -51,8 +51,9 @@ That makes a false positive costly: a lazy variable would be recomputed in each 
 It now ignores those, and the UUIDs that libraries make for locks. It had missed `random.Random()`, `os.urandom` and `uuid4`.
 
 A subprocess's draws are unobservable. Counting every subprocess as random was not built: the count is per function, so a
-trial `compute()` inserted before a graph of `cdo` calls would rerun them all. The names in the function's code decide instead,
-as for numba. A program that draws without such a name still shares its sample.
+trial `compute()` inserted before a graph of `cdo` calls would rerun them all. Letting any name in the code decide, as for numba,
+failed two tests: seeded functions were repeated. The string literals of the function that starts the subprocess decide
+instead. A program that draws without such a name in its command still shares its sample.
 
 A notebook's seed did not reach `sklearn.utils.shuffle`, because only functions with such a name had their generators watched.
 Watching every call was not built: the watch is part of a call's identity, so adding a seed would rerun deterministic calls.

@@ -46,7 +46,7 @@ These are in the limits of docs/identity.md and docs/dask.md.
 - Whether a write to a frame reaches an earlier `df.t.values` depends on pandas' live references and block layout, which are not saved.
   The layout also decides which columns `1000 % df` upcasts. Saving it would give equal frames different digests.
 - A numba function that only a task compiled does not freeze its globals in the kernel. A sample that only a subprocess draws is reused,
-  unless the code names a generator ([details](dask-local-semantics.md)).
+  unless its command names a generator ([details](dask-local-semantics.md)).
 - A shared `fill_value`, a `LinearRing` in a GeoSeries, a precision grid, and the order of items added to a restored set.
 
 ## Wrong guesses

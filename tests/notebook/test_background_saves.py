@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.support.cluster import wait_until
 from tests.support.notebooks import Project
 
 
@@ -94,3 +95,30 @@ def test_inputs_that_a_later_cell_changes_during_the_upload_select_no_other_resu
             "print(int(field[0]))",
         ]
         project.check(cells)
+
+
+@pytest.mark.parametrize("size", [1, 2_000_000])
+def test_loser_with_a_known_read_set_adopts_a_winner_with_a_new_one(project, size):
+    barrier = project.log_directory / "barrier"
+    barrier.mkdir()
+    draw = f"""time.sleep(0)
+name = 'second'
+with contextlib.suppress(FileExistsError):
+    os.mkdir(f'{barrier}/started-{{scenario}}')
+    name = 'first'
+while scenario and name == 'first' and not os.path.exists('{barrier}/open'):
+    time.sleep(0.01)
+a = np.random.default_rng().random({size})
+print(a[0], globals()[name])"""
+    setup = "import contextlib, os, time, numpy as np, numpy.random\nfirst, second = 1, 2"
+    project.write_notebook([setup, "scenario = 0", draw, "print(a[0])"])
+    project.run()
+    project.write_notebook([setup, "scenario = 1", draw, "print(a[0])"])
+    colleague = project.copy_for_colleague()
+    with ThreadPoolExecutor() as pool:
+        loser = pool.submit(project.run)
+        wait_until((barrier / "started-1").exists)
+        winner = colleague.run()
+        (barrier / "open").touch()
+    print(winner.texts, loser.result().texts, colleague.run().texts, sep="\n")
+    assert winner.texts == loser.result().texts == colleague.run().texts

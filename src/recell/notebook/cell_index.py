@@ -133,6 +133,9 @@ class CellIndex:
                 return self._match_candidates(lookup, candidates, Miss([item for _, item in examples]))
             examples = self._load_examples([code], [reads_entries])[0]
 
+    def fetch_reads_variants(self, code: Digest) -> set[bytes]:
+        return {entry.variant for entry in self._lookup_entries([(EntryKind.CELL_READS, code)])[0]}
+
     def resolve_read_sets(self, code: Digest, state: State) -> list[ReadSet]:
         return [_resolve_example(code, state, example) for example in self._fetch_examples([code])[0]]
 

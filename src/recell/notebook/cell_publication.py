@@ -71,10 +71,9 @@ class CellPublication:
         code, reads_entry = self._record.code, self._own.reads.entry
         if not self._is_published:
             # Publishing under an earlier read set would hide a rival that is already in use.
-            other_sets = [
-                item for item in self._lookup.read_sets if item.entry.variant != reads_entry.variant
-            ]
-            if winner := self._find_winner(self._index.list_candidates(code, other_sets), is_background):
+            other_variants = self._index.fetch_reads_variants(code) - {reads_entry.variant}
+            candidates = self._list_candidates(other_variants, is_background)
+            if winner := self._find_winner(candidates, is_background):
                 return winner
         while True:
             reads_entries, entries, *_ = self._index.publish_entries(self._list_entries())
@@ -82,7 +81,7 @@ class CellPublication:
             variants = itertools.takewhile(
                 reads_entry.variant.__ne__, (item.variant for item in reads_entries)
             )
-            candidates = self._list_earlier_candidates(set(variants), is_background)
+            candidates = self._list_candidates(set(variants), is_background)
             candidates += [
                 create_candidate(code, reads_entry, self._own.cell.fingerprint, item) for item in entries
             ]
@@ -95,7 +94,7 @@ class CellPublication:
         fingerprint = compute_rebase_fingerprint(self._record.code, self._record.dependencies)
         return [*self._own, IndexedEntry(EntryKind.CELL, fingerprint, self._entry)]
 
-    def _list_earlier_candidates(self, reads_variants: set[bytes], is_background: bool) -> list[Candidate]:
+    def _list_candidates(self, reads_variants: set[bytes], is_background: bool) -> list[Candidate]:
         code, read_sets = self._record.code, self._lookup.read_sets
         if not reads_variants <= {item.entry.variant for item in read_sets}:
             with self._use_initial_settings(is_background):

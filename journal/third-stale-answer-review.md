@@ -44,6 +44,7 @@ Their tests are `shared_memory.toml` and `figures.toml` in `tests/review/cases/`
 These are in the limits of docs/identity.md and docs/dask.md.
 
 - Whether a write to a frame reaches an earlier `df.t.values` depends on pandas' live references and block layout, which are not saved.
+  They are now [rebuilt before a write](frame-writes.md), with the exceptions listed there.
   The layout also decides which columns `1000 % df` upcasts. Saving it would give equal frames different digests.
 - A numba function that only a task compiled does not freeze its globals in the kernel. A sample that only a subprocess draws is reused,
   unless its command names a generator ([details](dask-local-semantics.md)).

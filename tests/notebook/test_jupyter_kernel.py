@@ -298,3 +298,15 @@ def test_second_interrupt_during_capture_undoes_the_cell(project):
         following = kernel.execute_cell("print(values, first.count)")
         assert following.text == "[1] 0\n"
         assert "restart the kernel" in following.status_text
+
+
+def test_write_to_restored_frame_copies_shared_block(project):
+    start = [
+        "import pandas as pd\ndf = pd.DataFrame({'a': [1, 2], 'b': [3, 4]})",
+        "column = df.b",
+        "values = df.a.values",
+    ]
+    for value in (5, 6):
+        with open_kernel(project) as kernel:
+            cells = [*start, f"df.loc[0, 'a'] = {value}", "int(df.a[0]), int(values[0])"]
+            assert run_cells(kernel, project, cells)[-1].text == f"({value}, 1)"

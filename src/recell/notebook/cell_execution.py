@@ -12,6 +12,7 @@ from recell.notebook.cell_libraries import CellLibraries
 from recell.notebook.cell_source import CellSource
 from recell.notebook.cell_variables import CellVariables
 from recell.notebook.dependencies import resolve_reads
+from recell.notebook.frame_history import find_frame_history, list_exposed_arrays, predict_frame_writes
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.process_settings import is_secret
 from recell.notebook.records import CellRecord, Message, Read, ReadKind, get_owner_module
@@ -47,6 +48,9 @@ class CellExecution:
         loaded_names, bound_names = source.predict_names()
         predicted_names = state.find_global_closure(loaded_names - bound_names, bound_names)
         state.wait_until_saved(predicted_names)
+        self._written_frames = predict_frame_writes(state, source.text, loaded_names | bound_names)
+        frame_history = find_frame_history(state, self._written_frames)
+        self._has_exact_frames = runtime.frames.rebuild_frames(frame_history)
         runtime.variables.load_variables(predicted_names | state.list_library_classes())
         resized_names = find_resized_variables(state, source.text, predicted_names)
         released_names = runtime.variables.reload_for_resizing(resized_names) if resized_names else set()
@@ -61,6 +65,8 @@ class CellExecution:
         runtime.libraries.start_listening(self._setup)
         runtime.lazy_arrays.begin_cell()
         self.tracker.read_variables(released_names.union(runtime.background_work.exposed_names))
+        if frame_history:
+            self.tracker.read_variables(list_exposed_arrays(state, frame_history))
         self.tracker.released_names = released_names
         take_imports()
         runtime.shell.namespace.set_listener(self.tracker)
@@ -130,6 +136,12 @@ class CellExecution:
         reasons = self._add_untraced_inputs(trace, libraries, variables, outputs, view)
 
         reads.update(Read(ReadKind.SETTING, name) for name in self._setup.settings)
+        if mutated_frames := sorted(self._written_frames & variables.mutated_names):
+            reads.update(Read(ReadKind.FRAME_HISTORY, name) for name in mutated_frames)
+            if not self._has_exact_frames:
+                reasons.add(
+                    f"wrote to {', '.join(mutated_frames)}, whose sharing with arrays could not be rebuilt"
+                )
         record.dependencies = resolve_reads(self._state, sorted(reads))
         record.setup, record.settings = (
             self._setup.actions,

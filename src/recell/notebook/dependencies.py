@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
+from recell.notebook.frame_history import find_frame_history
 from recell.notebook.process_settings import use_search_path
 from recell.notebook.records import Dependency, Read, ReadKind
 from recell.notebook.state import State
@@ -76,6 +77,9 @@ def _resolve_read(state: State, read: Read) -> Dependency:
             return Dependency(read, _PRESENT if state.is_array_cached(name, int(position)) else b"")
         case ReadKind.EQUAL_CLASS:
             return Dependency(read, _PRESENT if has_equal_class(state, read.name) else b"")
+        case ReadKind.FRAME_HISTORY:
+            sources = [origin.source.encode() for origin in find_frame_history(state, [read.name])]
+            return Dependency(read, hash_parts(*sources) if sources else b"")
         case ReadKind.SETTING if read.name.endswith(" options"):
             values = sorted(value for name, value in state.settings.items() if name.startswith(read.name))
             return Dependency(read, hash_parts(*values) if values else b"")
@@ -124,6 +128,8 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
             return f"other variables of {name.split()[0]} are in memory"
         case ReadKind.SETTING:
             return f"{name} changed"
+        case ReadKind.FRAME_HISTORY:
+            return f"the cells that may share the memory of {name} changed"
         case ReadKind.IMPORT if not name:
             return "the imports before its environment variables changed"
         case ReadKind.IMPORT:

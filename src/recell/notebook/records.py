@@ -76,6 +76,8 @@ class ReadKind(enum.IntEnum):
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
     ARRAY_CACHE = 11  # Whether a lazily opened array is in memory. `name` is as for INDEX_HOLDERS.
     EQUAL_CLASS = 12  # Whether a variable holds a class with the key `name`, equal to one that the cell made.
+    # The cells that decide which arrays share memory with a pandas object.
+    FRAME_HISTORY = 13
 
 
 class Read(NamedTuple):

@@ -21,6 +21,7 @@ from recell.notebook.external_variables import (
     get_open_figures,
     set_open_figures,
 )
+from recell.notebook.frame_rebuilder import FrameRebuilder
 from recell.notebook.frozen_libraries import LibraryFreezer
 from recell.notebook.group_values import deserialize_group
 from recell.notebook.lazy_arrays import LazyArrayMonitor, fill_cache
@@ -74,6 +75,7 @@ class Runtime:
         self._store = store
         self.imports = DeferredImports()
         self.variables = self._create_variables()
+        self.frames = FrameRebuilder(self.variables, self.replay_cell, self._is_reproduced)
         self.freezer = LibraryFreezer(self.variables.collect_namespace_values)
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
@@ -122,14 +124,20 @@ class Runtime:
     ) -> None:
         """Continue from `state` after a cell that created `values` and performed `setup` in this process."""
         self._player.add_performed_actions(setup)
+        self.frames.add_executed_groups(values)
         self.variables.activate_state(state, values)
 
-    def replay_cell(self, origin: Origin, cause: str) -> tuple[dict[str, Any], Any]:
-        """Execute an earlier cell silently on copies of its inputs. Return its variables and its result."""
+    def replay_cell(
+        self, origin: Origin, cause: str, inputs: dict[Binding, dict[str, Any]] | None = None
+    ) -> tuple[dict[str, Any], Any]:
+        """Execute an earlier cell silently on copies of its inputs. Return its variables and its result.
+
+        The groups in `inputs` are used as they are, not copied.
+        """
         self._player.complete_replays()
         epochs = {action.epoch for action in origin.state.setup}
         with self.libraries.use_listener(None), self.libraries.history.use_epochs(epochs):
-            return self._execute_again(origin, cause)
+            return self._execute_again(origin, cause, inputs)
 
     def _replay_setup(self, origin: Origin, cause: str) -> None:
         """Execute an earlier cell for its effects on libraries. Its unsaved values may be part of those."""
@@ -142,7 +150,9 @@ class Runtime:
             self.libraries.watch_modules(module_names)
             self._player.complete_replays(module_names)
 
-    def _execute_again(self, origin: Origin, cause: str) -> tuple[dict[str, Any], Any]:
+    def _execute_again(
+        self, origin: Origin, cause: str, inputs: dict[Binding, dict[str, Any]] | None = None
+    ) -> tuple[dict[str, Any], Any]:
         shell, outer_variables = self.shell, self.variables
         with contextlib.ExitStack() as stack:
             stack.enter_context(shell.mute_outputs())
@@ -153,6 +163,8 @@ class Runtime:
             stack.callback(setattr, self, "variables", outer_variables)
             self.variables = self._create_variables()
             self.variables.activate_state(origin.state)
+            for binding, members in (inputs or {}).items():
+                self.variables.install_values(binding, members)
             self.variables.load_variables(
                 name for name in origin.state.bindings if get_owner_module(name) not in ("", PYPLOT)
             )

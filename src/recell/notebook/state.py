@@ -5,7 +5,15 @@ from dataclasses import dataclass, field
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
-from recell.notebook.records import CellRecord, Group, IndexLink, SetupAction, Variable, get_owner_module
+from recell.notebook.records import (
+    CellRecord,
+    Group,
+    IndexLink,
+    ReadKind,
+    SetupAction,
+    Variable,
+    get_owner_module,
+)
 from recell.tracing.library_state.packages import is_audited
 
 
@@ -19,6 +27,8 @@ class Origin:
     # Is set until the cell is saved. It waits until a group has its final digests and may be mutated.
     wait_until_saved: Callable[[Group], object] | None = None
     has_unsaved_values: bool = False
+    is_volatile: bool = False
+    read_names: tuple[str, ...] = ()
 
 
 # Identifies an index by the cell, the variable and the position at which it first appeared.
@@ -65,6 +75,9 @@ class State:
     def apply_record(self, record: CellRecord, origin: Origin) -> "State":
         """Return the state after the cell `origin`, whose changes `record` describes."""
         origin.has_unsaved_values = any(map(Group.has_errors, record.groups))
+        origin.is_volatile = bool(record.volatile_reasons)
+        reads = (item.read for item in record.dependencies)
+        origin.read_names = tuple(read.name for read in reads if read.kind is ReadKind.VALUE)
         bindings = dict(self.bindings)
         for name in record.deleted_names:
             bindings.pop(name, None)

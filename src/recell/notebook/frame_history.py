@@ -15,6 +15,12 @@ from recell.notebook.state import Binding, Origin, State
 
 _ARRAY_TYPE = re.compile(r"numpy\.ndarray|pandas\..*(Array|Categorical)")
 _ARRAY_ACCESS = re.compile(r"\.(values\b(?!\()|array\b(?!\()|to_numpy\b)|\basarray\b")
+_ALLOCATING_CALLS = frozenset(
+    """
+    abs argsort array astype concatenate copy corrcoef cos cumsum deg2rad exp flatten interp isnan log max
+    mean min percentile polyfit polyval sin sqrt stack std sum unique where zeros_like
+    """.split()  # noqa: SIM905
+)
 _WRITING_CALLS = frozenset({"copyto", "fill", "fill_diagonal", "put", "putmask", "shuffle", "sort", "update"})
 
 
@@ -59,7 +65,25 @@ def may_share_frame_memory(binding: Binding) -> bool:
     return _holds_frames(binding) or (
         any(map(_is_array, variables.values()))
         and bool(_ARRAY_ACCESS.search(origin.source) and _list_frame_inputs(origin))
+        and not variables.keys() <= _find_computed_names(origin.source)
     )
+
+
+@functools.lru_cache
+def _find_computed_names(source: str) -> set[str]:
+    """Return the names that `source` binds only to new arrays, as in `logs = np.log(df.t.values)`."""
+    nodes = list(ast.walk(_parse_cell(source)))
+    stores = {node for node in nodes if isinstance(node, ast.Name) and type(node.ctx) is ast.Store}
+    assignments = [node for node in nodes if isinstance(node, ast.Assign) and _is_computed(node.value)]
+    other_stores = stores.difference(*(node.targets for node in assignments))
+    return {node.id for node in stores} - {node.id for node in other_stores}
+
+
+def _is_computed(node: ast.expr) -> bool:
+    match node:
+        case ast.Call(func=ast.Attribute(attr=name), keywords=keywords):
+            return name in _ALLOCATING_CALLS and all(item.arg not in ("copy", "out") for item in keywords)
+    return isinstance(node, ast.BinOp | ast.Compare | ast.UnaryOp)
 
 
 def predict_frame_writes(state: State, source: str, used_names: set[str]) -> set[str]:

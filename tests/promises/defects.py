@@ -5,6 +5,7 @@ A generated `sitecustomize` module calls `patch_store_node`, so the product has 
 
 import fcntl
 import os
+import random
 import sys
 import time
 from pathlib import Path
@@ -12,6 +13,7 @@ from pathlib import Path
 # The markers are in the cluster directory, which is the working directory of its nodes.
 ISOLATION_MARKER = "{node_id}.isolated"
 CLOCK_STEP_MARKER = "clock-step"
+BATCH_LOSS_PROBABILITY = 0.002
 
 
 def patch_store_node(defect: str | None) -> None:
@@ -30,6 +32,29 @@ def drop_unsynced_writes(data_directory: Path) -> None:
         if marker.with_suffix("").exists():
             os.truncate(marker.with_suffix(""), int(os.readlink(marker)))
         marker.unlink()
+
+
+def lose_write_batches() -> None:
+    """Lose some replication batches and some receipts. Other faults end the stream before it can resend."""
+    from recell.cluster.replication.stream import WriteStream
+    from recell.rpc.errors import ConnectionLostError
+
+    initialize = WriteStream.__init__
+
+    def raise_random_loss() -> None:
+        if random.random() < BATCH_LOSS_PROBABILITY:
+            raise ConnectionLostError("injected loss of a write batch or its receipt")
+
+    def initialize_with_losses(self, sender, kind, stream_id, send_batch):
+        async def send_with_losses(batch):
+            raise_random_loss()
+            receipt = await send_batch(batch)
+            raise_random_loss()
+            return receipt
+
+        initialize(self, sender, kind, stream_id, send_with_losses)
+
+    WriteStream.__init__ = initialize_with_losses
 
 
 def _track_unsynced_writes() -> None:

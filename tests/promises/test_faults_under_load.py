@@ -31,7 +31,7 @@ def is_workload_covered(successes):
 
 
 def test_promises_hold_under_faults(start_run, create_cluster):
-    run, partner = start_run(workers=2), create_cluster(stores=2, workers=1)
+    run, partner = start_run("lose_write_batches", workers=2), create_cluster(stores=2, workers=1)
     workload = run.workload
     workload.cluster_directories[PARTNER_SITE] = partner.path
     workload.reclaim_duration, workload.topic_interval = float("inf"), 4

@@ -60,6 +60,8 @@ STATEMENTS = [
     "$p = pd.DataFrame({'x': $a})",
     "$p.loc[0, 'x'] = $n",
     "$p = $p",
+    "$p = $p[['x']]",
+    "$b = $p['x'].values[::-1]",
     "$p = $p.assign(y=#)",
     "$n = len($p.query('x > @$n'))",
     "def $f(x): return x + $n + #",

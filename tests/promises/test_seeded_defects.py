@@ -41,6 +41,8 @@ def create_barrier(run):
 def save_results(run):
     user = run.workload.create_user("admin")
     assert user.compute_topic(0, [0]) is not None
+    # An entry whose blob is lost fails its reader, but a lost inline result yields a second value.
+    assert user.compute_topic(INLINE_TOPIC, [0]) is not None
     assert user.run_notebook("admin/analysis", 2, 0)
 
 

@@ -100,7 +100,7 @@ and nothing in its signature said that it read the present files.
 ## Third review: after the work on library state and Dask
 
 A third model that wrote none of the code read every change to `src/recell` since 84ea34f, about 8,000 added lines in 250
-files. It ran import-linter and a count of each name's uses, and tried 31 notebooks built from its suspicions. Six of them
+files. It ran import-linter and a count of each name's uses, and tried 36 notebooks built from its suspicions. Six of them
 failed. The layer contract holds, and the count found no new dead function.
 
 ### Defects that were fixed
@@ -122,6 +122,7 @@ module named the other.
 - Dask options with integer or dotted keys, a value of `{}` or `None`, or `1.0` after `1` are restored.
 - A formula that writes to its block through a positional `out` or `sort` gives Dask's result.
 - Predicting `resize` keeps aliases and deleted names right, also if the call fails or never runs.
+- Rebuilding a frame does not overwrite a later version of its cell's file, repeat an `append` or advance a seeded generator.
 - Reading found no defect in the ordering of replication retries, reads from backups, direct reads, the stamping of found
   keys or lease preemption.
 
@@ -138,4 +139,7 @@ module named the other.
 - Options are recognized among the settings by the text ` options/` in their names.
 - `client/dask/internals.py` (382 lines) both reads graphs and reduces Dask's objects, to keep the private interfaces in one
   file. `fingerprint/scopes.py` (373 lines) captures globals, imports and accessors.
-- The source grew from 51,000 to 55,000 lines.
+- `resizable_arrays.py`, `frame_history.py` and Dask's `code_hints.py` predict behaviour from names in the code, so each
+  misses what a library does on the code's behalf.
+- The geopandas adapter registers with `copyreg`, so it also changes the user's own pickles. They load without recell.
+- The source grew from 51,000 to about 56,000 lines.

@@ -134,12 +134,14 @@ module named the other.
   identity. The payload does not say which strings are keys.
 - Only dictionaries, lists and sets are copied into the snapshot of options, so mutating another object there is unseen.
   Tasks silently do not adopt an option that cannot be serialized.
-- Dask tasks send warnings and mutation reports as marked lines of standard error, so `client/session.py` and
-  `client/failures.py` import from `client/dask`. A field of `Effects` would be cleaner.
+- Dask tasks send warnings and mutation reports as marked lines of standard error. A field of `Effects` would be cleaner.
 - Options are recognized among the settings by the text ` options/` in their names.
 - `client/dask/internals.py` (382 lines) both reads graphs and reduces Dask's objects, to keep the private interfaces in one
-  file. `fingerprint/scopes.py` (373 lines) captures globals, imports and accessors.
+  file.
 - `resizable_arrays.py`, `frame_history.py` and Dask's `code_hints.py` predict behaviour from names in the code, so each
   misses what a library does on the code's behalf.
 - The geopandas adapter registers with `copyreg`, so it also changes the user's own pickles. They load without recell.
 - The source grew from 51,000 to about 56,000 lines.
+
+After the review, `fingerprint/scopes.py` was split into four files, and `task_records.py` moved out of `client/dask`, which the
+session had imported for it.

@@ -4,7 +4,7 @@ import contextlib
 import sys
 from collections.abc import Iterable
 
-from recell.client.dask.task_records import replay_stderr
+from recell.client.task_records import replay_stderr
 from recell.execution.messages import Failure
 from recell.formats.content import ContentStore
 from recell.formats.errors import ClusterError, ContentMissingError, RecellError

@@ -11,11 +11,11 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from recell.client.dask.task_records import replay_stderr
 from recell.client.failures import describe_unread_failures
 from recell.client.lost_results import SupersededResults
 from recell.client.registration import Registration
 from recell.client.task_log import TaskLog
+from recell.client.task_records import replay_stderr
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.config import ClusterConfig

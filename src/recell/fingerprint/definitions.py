@@ -11,8 +11,8 @@ from typing import Any
 
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute
-from recell.fingerprint.scopes import hash_definition
 from recell.formats.class_keys import make_class_key
 from recell.formats.digest import Digest
 

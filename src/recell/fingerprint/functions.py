@@ -10,14 +10,10 @@ from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, resolve_token
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.function_caches import list_stateful_entries, set_cache_entries
+from recell.fingerprint.local_references import reduce_extension_reference, reduce_local_reference
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
-from recell.fingerprint.scopes import (
-    capture_references,
-    get_scope,
-    reduce_extension_reference,
-    reduce_local_reference,
-)
+from recell.fingerprint.scopes import capture_references, get_scope
 from recell.formats.digest import Digest
 
 _ATTRIBUTES = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__")

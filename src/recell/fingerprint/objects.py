@@ -13,6 +13,7 @@ import recell.fingerprint.classes  # noqa: F401  (both register reducers)
 from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.local_references import reduce_extension_reference
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
     Reducer,
@@ -22,7 +23,6 @@ from recell.fingerprint.registry import (
     find_reducer,
     reduce_by_protocol,
 )
-from recell.fingerprint.scopes import reduce_extension_reference
 from recell.formats.errors import RecellError, SerializationError
 from recell.formats.module_names import get_package
 

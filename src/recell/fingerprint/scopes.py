@@ -2,7 +2,6 @@
 
 import ast
 import builtins
-import contextlib
 import gc
 import importlib
 import importlib.machinery
@@ -10,37 +9,40 @@ import importlib.util
 import re
 import sys
 import types
-import warnings
 from collections.abc import Iterable
 from typing import Any
 
 import msgspec
 
-from recell.fingerprint.accessors import ACCESSOR_OWNERS
 from recell.fingerprint.atoms import ATOM_ENCODERS
-from recell.fingerprint.code_analysis import AttributePath, CodeReferences, Import, analyze_code
-from recell.fingerprint.context import EncodingContext, get_decoding_context
+from recell.fingerprint.code_analysis import AttributePath, Import, analyze_code
+from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.files import hash_file
+from recell.fingerprint.library_references import (
+    capture_accessors,
+    find_submodules,
+    require_libraries,
+)
+from recell.fingerprint.local_references import (
+    get_extension_path,
+    hash_definition,
+    reduce_extension_reference,
+    reduce_local_reference,
+    select_first,
+)
 from recell.fingerprint.locators import find_global_locator
 from recell.fingerprint.modules import (
     MAIN_MODULE,
     ModuleSnapshot,
-    PackagePath,
-    find_attribute,
     is_local_module,
-    is_user_module,
-    replace_modules,
 )
-from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
-from recell.fingerprint.task_patches import find_colormaps, patch_class, register_colormap
-from recell.formats.digest import Digest
+from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
+from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace
+from recell.fingerprint.task_patches import find_colormaps, register_colormap
 from recell.formats.errors import SerializationError
-from recell.formats.module_names import get_package
 
 _SHELL_NAMES = re.compile(r"In|Out|exit|quit|get_ipython|_+|_i+|_i?\d+|_[iod]h|_exit_code")
 _IMPORT_SYSTEM_NAMES = re.compile(r"__(builtins?|cached|file|loader|name|path|spec|warningregistry)__")
-_ACCESSOR_OWNERS = [Reference(package, name) for package, names in ACCESSOR_OWNERS.items() for name in names]
 _MISSING = object()
 
 
@@ -83,7 +85,7 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         _capture_all_globals(scope, encoder)
     for statement in references.imports:
         _capture_import(statement, scope, encoder)
-    _capture_accessors(references, encoder)
+    capture_accessors(references, encoder)
     for name, colormap in find_colormaps(function).items():
         encoder.defer_statement((register_colormap, name), make_call(register_colormap, name, colormap))
 
@@ -97,88 +99,6 @@ def _find_query_names(function: types.FunctionType) -> set[str]:
         if type(value) in (dict, list, tuple):
             values += gc.get_referents(value)
     return set(re.findall(r"@(\w+)", " ".join(text for text in values if type(text) is str)))
-
-
-def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] | None = None) -> Digest:
-    """Return a digest of `value` and all that it reaches, except the variables of `namespace`."""
-    context = encoder.context
-    if id(value) not in context.digests:
-        sibling = encoder.create_sibling(
-            EncodingContext(namespace, is_digest_only=True, probes=context.probes)
-        )
-        sibling.encode(value)
-        context.digests[id(value)] = (sibling.compute_digest(), sibling.findings.modules, value)
-    digest, modules, _ = context.digests[id(value)]
-    encoder.findings.modules |= modules
-    return digest
-
-
-def reduce_local_reference(value: object, reference: object, encoder: Encoder) -> Reduction:
-    """Reduce part of a local module to `reference`, with an encoding that changes with its code."""
-    return make_call(select_first, reference, hash_definition(value, encoder))
-
-
-def reduce_extension_reference(module_name: str, reference: object) -> Reduction | None:
-    """Add the file's digest to `reference` if the local module `module_name` is compiled."""
-    path = _get_extension_path(sys.modules.get(module_name))
-    return make_call(verify_extension, reference, module_name, hash_file(path)) if path else None
-
-
-def verify_extension(value: Any, module_name: str, expected_digest: bytes) -> Any:
-    """Return `value`, which is from a compiled module. Unlike Python code, that is not in the payload."""
-    path = _get_extension_path(sys.modules.get(module_name))
-    if path is None or hash_file(path) != expected_digest:
-        raise SerializationError(
-            f"The compiled module {module_name} at {path} differs from the one that the value or task was "
-            "saved with. Use the same build on the client and the workers."
-        )
-    return value
-
-
-def select_first(value: Any, *identity: object) -> Any:
-    return value
-
-
-def get_namespace() -> dict[str, Any]:
-    context = get_decoding_context()
-    if context.namespace is None:
-        context.namespace = {"__name__": MAIN_MODULE, "__builtins__": builtins}
-    return context.namespace
-
-
-def create_scope(name: str, is_importable: bool, is_package: bool) -> types.ModuleType:
-    module = ModuleSnapshot(name)
-    vars(module).update(__builtins__=builtins, __recell_importable__=is_importable)
-    if is_package:
-        vars(module)["__path__"] = PackagePath(name)
-    if is_importable:
-        get_decoding_context().modules.setdefault(name, module)
-    return module
-
-
-def import_modules(*names: str) -> None:
-    for name in names:
-        importlib.import_module(name)
-
-
-def evaluate_global(scope: types.ModuleType, package: str | None, source: str, name: str) -> None:
-    """Bind an unserializable global of a local module by running the module's saved `source`."""
-    context = get_decoding_context()
-
-    def execute_source() -> None:
-        variables = {
-            "__name__": scope.__name__,
-            "__package__": package,
-            "__file__": vars(scope).get("__file__"),
-        }
-        displaced = replace_modules(context.modules)
-        try:
-            exec(compile(source, f"<saved module {scope.__name__}>", "exec"), variables)
-        finally:
-            replace_modules(displaced)
-        setattr(scope, name, variables[name])
-
-    context.finalizers.append(execute_source)
 
 
 class _Scope(msgspec.Struct):
@@ -220,16 +140,11 @@ def _find_owner(scope: dict[str, Any]) -> types.ModuleType | None:
     return module if getattr(module, "__dict__", None) is scope else None
 
 
-def _get_extension_path(module: types.ModuleType | None) -> str | None:
-    path = getattr(module, "__file__", None) or ""
-    return path if path.endswith(tuple(importlib.machinery.EXTENSION_SUFFIXES)) else None
-
-
 def _is_encoded_by_value(module: types.ModuleType, encoder: Encoder) -> bool:
     name = module.__name__
     if name == MAIN_MODULE or type(module) is ModuleSnapshot or name not in sys.modules:
         return True
-    return encoder.context.namespace is None and is_local_module(name) and not _get_extension_path(module)
+    return encoder.context.namespace is None and is_local_module(name) and not get_extension_path(module)
 
 
 def _capture_global(
@@ -246,7 +161,7 @@ def _capture_global(
         value = get_scope(vars(value), encoder)
     elif isinstance(value, types.ModuleType):
         for path in sorted(paths):
-            _require_libraries(_find_submodules(value, path), encoder)
+            require_libraries(find_submodules(value, path), encoder)
     else:
         if module_name != MAIN_MODULE and "__file__" in scope and not _is_serializable(value, encoder):
             value = _reduce_to_source(scope, name, encoder)
@@ -333,41 +248,3 @@ def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) 
             _capture_global(vars(sys.modules[name]), child_name, [], encoder)
         else:
             _capture_all_globals(vars(sys.modules[name]), encoder)
-
-
-def _find_submodules(module: types.ModuleType, path: AttributePath) -> list[str]:
-    """Return the submodules on `path`. Lazy ones are loaded, so that earlier use makes no difference."""
-    names = []
-    for attribute in path:
-        child = vars(module).get(attribute)
-        if child is None:
-            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-                child = getattr(module, attribute)
-        if not isinstance(child, types.ModuleType) or child.__name__ not in sys.modules:
-            break
-        names.append(child.__name__)
-        module = child
-    return names
-
-
-def _require_libraries(names: list[str], encoder: Encoder) -> None:
-    if names:
-        encoder.findings.modules.update(names)
-        encoder.defer_statement(tuple(names), make_call(import_modules, *names))
-
-
-def _capture_accessors(references: CodeReferences, encoder: Encoder) -> None:
-    """Cover accessors such as `dataset.rio` and patched methods, which no global leads to."""
-    for owner in _ACCESSOR_OWNERS:
-        attributes = getattr(find_attribute(*owner), "__dict__", {})
-        for name in sorted(attributes.keys() & references.attribute_names):
-            value = attributes[name]
-            accessor = getattr(value, "_accessor", None) or getattr(value, "fget", value)
-            if isinstance(accessor, type | types.FunctionType) and is_user_module(accessor.__module__):
-                encoder.defer_statement((owner, name), make_call(patch_class, owner, name, value))
-            elif (
-                isinstance(accessor, type)
-                and accessor is not value
-                and get_package(accessor.__module__) != owner.module_name
-            ):
-                _require_libraries([accessor.__module__], encoder)

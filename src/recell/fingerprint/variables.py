@@ -11,9 +11,9 @@ from recell.fingerprint.context import DecodingContext, EncodingContext, decode_
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
 from recell.fingerprint.graph_names import normalize_graph_names
 from recell.fingerprint.library_objects import AddressFinder, encode_with_addresses
+from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import is_local_module
 from recell.fingerprint.objects import create_encoder, verify_loadable
-from recell.fingerprint.scopes import hash_definition
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError

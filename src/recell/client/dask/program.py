@@ -15,8 +15,8 @@ from recell.client.dask.costs import get_defining_package
 from recell.client.dask.expressions import Evaluator, compile_code
 from recell.client.dask.mutation import Watch, call_watched
 from recell.client.dask.read_windows import ReadWindow, read_window
-from recell.client.dask.task_records import forward_warnings
 from recell.client.failures import InputMismatchError
+from recell.client.task_records import forward_warnings
 from recell.fingerprint.values import hash_value
 from recell.formats.digest import Digest
 from recell.tracing.scope import ignore_reads

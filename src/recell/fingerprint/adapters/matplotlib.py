@@ -9,6 +9,7 @@ from matplotlib.transforms import TransformNode
 
 from recell.fingerprint.adapters.standard_library import declare_anonymous_sentinel, register_singletons
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.local_references import select_first
 from recell.fingerprint.registry import (
     NEW_OBJECT,
     Reduction,
@@ -20,7 +21,6 @@ from recell.fingerprint.registry import (
     reduce_with_state,
     register_reducer,
 )
-from recell.fingerprint.scopes import select_first
 
 _INVALID = vars(TransformNode())["_invalid"]
 # The attributes that an invalidated transform computes again.

@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
+from recell.fingerprint.local_references import reduce_extension_reference
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
     NEW_OBJECT,
@@ -24,7 +25,6 @@ from recell.fingerprint.registry import (
     reduce_immutable,
     register_reducer,
 )
-from recell.fingerprint.scopes import reduce_extension_reference
 
 register_reducer(
     complex,

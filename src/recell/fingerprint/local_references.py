@@ -1,0 +1,60 @@
+"""References to local code that is not in the payload, and the digests that identify that code."""
+
+import importlib
+import importlib.machinery
+import importlib.util
+import sys
+import types
+from typing import Any
+
+from recell.fingerprint.context import EncodingContext
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import hash_file
+from recell.fingerprint.registry import Reduction, make_call
+from recell.formats.digest import Digest
+from recell.formats.errors import SerializationError
+
+
+def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] | None = None) -> Digest:
+    """Return a digest of `value` and all that it reaches, except the variables of `namespace`."""
+    context = encoder.context
+    if id(value) not in context.digests:
+        sibling = encoder.create_sibling(
+            EncodingContext(namespace, is_digest_only=True, probes=context.probes)
+        )
+        sibling.encode(value)
+        context.digests[id(value)] = (sibling.compute_digest(), sibling.findings.modules, value)
+    digest, modules, _ = context.digests[id(value)]
+    encoder.findings.modules |= modules
+    return digest
+
+
+def reduce_local_reference(value: object, reference: object, encoder: Encoder) -> Reduction:
+    """Reduce part of a local module to `reference`, with an encoding that changes with its code."""
+    return make_call(select_first, reference, hash_definition(value, encoder))
+
+
+def reduce_extension_reference(module_name: str, reference: object) -> Reduction | None:
+    """Add the file's digest to `reference` if the local module `module_name` is compiled."""
+    path = get_extension_path(sys.modules.get(module_name))
+    return make_call(verify_extension, reference, module_name, hash_file(path)) if path else None
+
+
+def verify_extension(value: Any, module_name: str, expected_digest: bytes) -> Any:
+    """Return `value`, which is from a compiled module. Unlike Python code, that is not in the payload."""
+    path = get_extension_path(sys.modules.get(module_name))
+    if path is None or hash_file(path) != expected_digest:
+        raise SerializationError(
+            f"The compiled module {module_name} at {path} differs from the one that the value or task was "
+            "saved with. Use the same build on the client and the workers."
+        )
+    return value
+
+
+def select_first(value: Any, *identity: object) -> Any:
+    return value
+
+
+def get_extension_path(module: types.ModuleType | None) -> str | None:
+    path = getattr(module, "__file__", None) or ""
+    return path if path.endswith(tuple(importlib.machinery.EXTENSION_SUFFIXES)) else None

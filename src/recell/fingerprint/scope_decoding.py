@@ -1,0 +1,50 @@
+"""The functions that a payload calls to rebuild the globals of its code."""
+
+import builtins
+import types
+from typing import Any
+
+from recell.fingerprint.context import get_decoding_context
+from recell.fingerprint.modules import (
+    MAIN_MODULE,
+    ModuleSnapshot,
+    PackagePath,
+    replace_modules,
+)
+
+
+def get_namespace() -> dict[str, Any]:
+    context = get_decoding_context()
+    if context.namespace is None:
+        context.namespace = {"__name__": MAIN_MODULE, "__builtins__": builtins}
+    return context.namespace
+
+
+def create_scope(name: str, is_importable: bool, is_package: bool) -> types.ModuleType:
+    module = ModuleSnapshot(name)
+    vars(module).update(__builtins__=builtins, __recell_importable__=is_importable)
+    if is_package:
+        vars(module)["__path__"] = PackagePath(name)
+    if is_importable:
+        get_decoding_context().modules.setdefault(name, module)
+    return module
+
+
+def evaluate_global(scope: types.ModuleType, package: str | None, source: str, name: str) -> None:
+    """Bind an unserializable global of a local module by running the module's saved `source`."""
+    context = get_decoding_context()
+
+    def execute_source() -> None:
+        variables = {
+            "__name__": scope.__name__,
+            "__package__": package,
+            "__file__": vars(scope).get("__file__"),
+        }
+        displaced = replace_modules(context.modules)
+        try:
+            exec(compile(source, f"<saved module {scope.__name__}>", "exec"), variables)
+        finally:
+            replace_modules(displaced)
+        setattr(scope, name, variables[name])
+
+    context.finalizers.append(execute_source)

@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 
 from recell.fingerprint.variables import SerializedVariables
+from recell.formats.class_keys import get_class_name
 from recell.formats.content import ContentStore, get_size
 from recell.formats.merkle import build_tree
 from recell.formats.module_names import get_package
@@ -43,10 +44,8 @@ def rebase_record(
     base_names = {item.read.name for item in record.dependencies if item.read.kind is ReadKind.ALIASES}
     own_names = set(record.list_written_names()) - inherited_names
     groups = [group for group in record.groups if not inherited_names.isdisjoint(group.variables)]
-    if any(
-        group.has_errors() or any(map(get_owner_module, group.variables))
-        for group in [*groups, *(state.bindings[name].group for name in base_names)]
-    ):
+    base_groups = [state.bindings[name].group for name in base_names]
+    if not all(map(_can_load_copy, [*groups, *base_groups, *(group for group, _ in record.earlier_groups)])):
         return None
     saved: dict[str, Any] = {}
     for group in groups:
@@ -61,8 +60,6 @@ def rebase_record(
     if record.earlier_groups:
         earlier: dict[str, Any] = {}
         for group, names in record.earlier_groups:
-            if group.has_errors():
-                return None
             earlier |= _load_members(group, names, variables, store)
         others = _move_unread_members(
             others,
@@ -102,6 +99,12 @@ def is_worth_rebasing(record: CellRecord, duration: float) -> bool:
         sum(get_size(group.content) for group, _ in record.earlier_groups if group.content)
         <= duration * _REBASED_BYTES_PER_SECOND
     )
+
+
+def _can_load_copy(group: Group) -> bool:
+    """All copies of a group share one live notebook class, so they cannot differ in its attributes."""
+    class_names = (get_class_name(key) for item in group.variables.values() for key in item.global_names)
+    return not (group.has_errors() or any(map(get_owner_module, group.variables)) or any(class_names))
 
 
 def _move_unread_members(

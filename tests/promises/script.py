@@ -31,6 +31,6 @@ if __name__ == "__main__":
         if sys.argv[1] == "load":
             load_revision(sys.argv[2])
         else:
-            compute_topic(int(sys.argv[2]), map(int, sys.argv[3:]))
+            compute_topic(int(sys.argv[2]), list(map(int, sys.argv[3:])))
     finally:
         tasks.log_event("disconnection")

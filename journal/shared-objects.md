@@ -40,7 +40,8 @@ campaign found the stale case: mutate the class, then rebind its name.
 Reading that variable also reran the readers of old instances whenever the name was redefined, and a change to the old class through one
 instance missed the others. Holders now carry the class's token, and a cell that mutated one compares the class's digest. Two equal
 definitions had one token and loaded as one class. `recell run` now gives the second a new token. The Jupyter kernel does not, because a
-second "Run All" would then restore no cell that makes an instance.
+second "Run All" would then restore no cell that makes an instance. The fuzzer then found two different cells with equal
+definitions, so the kernel now merges them only for a cell whose id it has already run.
 
 For indexes, the first design ignored sharing, and a review found `index.name = ...` not reaching the frame. A stored id per index
 would not work, because a restored cell would carry the id of an older, equal execution of its source. Records store links

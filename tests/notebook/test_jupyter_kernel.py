@@ -310,3 +310,14 @@ def test_write_to_restored_frame_copies_shared_block(project):
         with open_kernel(project) as kernel:
             cells = [*start, f"df.loc[0, 'a'] = {value}", "int(df.a[0]), int(values[0])"]
             assert run_cells(kernel, project, cells)[-1].text == f"({value}, 1)"
+
+
+def test_equal_class_is_distinct_unless_its_own_cell_runs_again(project):
+    definition, check = "class Box: pass", "isinstance(box, Box)"
+    with open_kernel(project) as kernel:
+        kernel.execute_cell(definition, cell_id="first")
+        kernel.execute_cell("box = Box()")
+        kernel.execute_cell(definition, cell_id="first")
+        assert kernel.execute_cell(check).text == "True"
+        kernel.execute_cell(definition, cell_id="second")
+        assert kernel.execute_cell(check).text == "False"

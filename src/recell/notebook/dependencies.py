@@ -17,10 +17,10 @@ _PRESENT = b"\x01"
 _merges_equal_classes = False
 
 
-def merge_equal_classes() -> None:
-    """Treat an unchanged class that is defined again as the same, so that a second "Run All" restores."""
+def set_class_merging(is_enabled: bool) -> None:
+    """Set whether an unchanged class that is defined again counts as the earlier class."""
     global _merges_equal_classes
-    _merges_equal_classes = True
+    _merges_equal_classes = is_enabled
 
 
 def has_equal_class(state: State, key: str) -> bool:

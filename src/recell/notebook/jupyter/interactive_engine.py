@@ -12,7 +12,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import get_default_name
-from recell.notebook.dependencies import merge_equal_classes
+from recell.notebook.dependencies import set_class_merging
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.early_reads import EarlyReads
@@ -58,7 +58,6 @@ class InteractiveEngine:
         self, shell: KernelShell, session: Session, directory: str, supervisor: Supervisor | None
     ) -> None:
         session.on_notice = self._add_notice
-        merge_equal_classes()
         self.notebook = SavedNotebook(directory)
         self.name = os.environ.get("RECELL_NAME") or get_default_name(session, self.notebook.path)
         document = self.notebook.load_document()
@@ -78,6 +77,8 @@ class InteractiveEngine:
         """Restore the cell and return None, or start observing its execution."""
         engine, report, self._request = self.engine, request.report, request
         self.leave_idle_state()
+        # A top-to-bottom run defines the classes of a cell once, so a second "Run All" may restore them.
+        set_class_merging(any(step.cell_id and step.cell_id == request.cell_id for step in engine.steps))
         step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
             step = engine.restore_cell(report.index, request.source, is_interactive=True)

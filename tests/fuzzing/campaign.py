@@ -34,6 +34,8 @@ def create_project(root):
         install_library(site_directory, name, "1.0", source)
     search_path = [str(site_directory), *filter(None, [os.environ.get("PYTHONPATH")])]
     project.environment["PYTHONPATH"] = os.pathsep.join(search_path)
+    # Kernels that share a history database print an error when it is locked.
+    project.environment["IPYTHONDIR"] = str(root / "ipython")
     return project
 
 

@@ -3,7 +3,70 @@
 `baseline` (3437137) and main ran alternately, three times each, on an idle 32-core AMD EPYC machine with 3 stores and
 12 workers. Both used main's benchmark code, with new data and a new cluster for each run, and every answer was checked.
 
-## The final source (a18fad8)
+## The final comparison (01c8489 and c39c261)
+
+Seconds, median (range). The fixes of wrong answers that followed c39c261, from bbd10ff on, were not timed.
+
+01c8489, `one_machine --suites state fanout --repeats 1`. The virtual CPUs waited for the host for 535 s in the first baseline run,
+which has every baseline maximum but T4's, and for at most 11 s in the others.
+
+| Work | Baseline | Main | Ratio | Peer, in main's runs |
+| --- | --- | --- | --- | --- |
+| T1, cold no-op tasks | 1.73 (1.68–3.62) | 0.82 (0.78–0.87) | 0.47 | joblib 3.63 (3.59–3.80) |
+| T2, cold, whole time | 37.81 (37.33–63.21) | 35.23 (34.74–35.27) | 0.93 | 36.69 (36.32–37.15) |
+| T3, no-op, unchanged | 0.26 (0.23–0.33) | 0.24 (0.23–0.44) | The ranges overlap | 1.25 (1.19–1.28) |
+| T3, no-op, 1% changed | 0.26 (0.25–0.37) | 0.29 (0.25–0.39) | The ranges overlap | 1.10 (1.08–1.17) |
+| T3, 16 KiB, unchanged | 2.74 (2.22–3.74) | 1.09 (1.01–1.20) | 0.40 | 2.43 (2.41–2.74) |
+| T3, 16 KiB, 1% changed | 2.73 (2.39–4.06) | 1.26 (1.22–1.39) | 0.46 | 2.24 (2.14–2.39) |
+| T4, unchanged notebook | 0.32 (0.31–0.36) | 0.46 (0.42–0.46) | **1.42** | nbclient 1.03, 4.12 and 4.13 |
+| T5, checkpoint of 1 GB | 2.25 (2.12–4.09) | 0.71 (0.63–0.79) | 0.31 | dill 1.59 (1.11–2.85) |
+
+c39c261, `one_machine --suites state --repeats 1` and `edit_overhead --edits 5`. The state suite was repeated because its peers had
+varied so much. **The host was contended**: the virtual CPUs waited 254, 329 and 131 s in the baseline's runs, and 170, 72 and 13 s in
+main's, so the ratios may favour main.
+
+| Work | Baseline | Main | Ratio | Peer, in main's runs |
+| --- | --- | --- | --- | --- |
+| T4, unchanged notebook | 0.46 (0.38–0.48) | 0.46 (0.45–0.48) | The ranges overlap | nbclient 1.32 (1.22–1.35) |
+| T5, checkpoint of 1 GB | 3.47 (2.84–4.57) | 1.01 (0.34–1.05) | 0.29 | dill 1.42 (1.23–1.54) |
+| Heatwaves: cold, 84,000 tasks | 88.72 (81.08–93.92) | 33.61 (25.47–35.56) | 0.38 | |
+| Cell 9 edit, overhead, 15 edits | 5.80 (4.58–8.90) | 3.94 (2.72–5.09) | 0.68; the ranges overlap | |
+| The same without plain Python's import time | 4.41 (3.20–7.03) | 2.53 (1.31–3.14) | 0.57 | |
+| Two users make the same edit | 5.56 (5.48–6.63) | 3.94 (3.90–4.24) | 0.71 | |
+| 1% of the files rewritten | 10.88 (9.79–11.89) | 10.17 (8.40–10.29) | The ranges overlap | |
+| Unchanged | 0.91 (0.80–0.93) | 0.67 (0.65–0.90) | The ranges overlap | |
+| Revert | 0.64 (0.64–1.00) | 0.87 (0.53–0.95) | The ranges overlap | |
+| A comment in every cell | 0.63 (0.61–0.90) | 0.85 (0.55–0.88) | The ranges overlap | |
+
+- **T4 got worse.** It took 0.42 to 0.48 s in all six runs, against 0.32 s for the baseline in the first set and for a18fad8 below.
+  That was not profiled, nor were nbclient's two runs of 4.1 s.
+- T5 meets its target in the first set (0.44 of dill), but not in the second (0.71) or over all six runs (0.51). It is a difference of
+  times, and the run with 0.34 s subtracts a plain Python run whose computing took twice as long as usual.
+- In main's least contended run, the edit's overhead was 3.43 s (2.72–3.96) and the cold run took 25.5 s. These runs show no gain
+  over a18fad8 (3.09 s and 25.3 s).
+
+### Ordinary cells
+
+01c8489, `kernel_overhead --repeats 2` in each of main's three runs. Milliseconds, median (range) of 6. A miss is bold.
+
+| Cell | ipykernel | recell | Allowed |
+| --- | --- | --- | --- |
+| First cell of the kernel | 26 (24–42) | 44 (34–54) | 49 |
+| Imports | 799 (756–1,854) | **1,090 (944–1,240)** | 899 |
+| Assignment | 8 (6–11) | 21 (19–25) | 29 |
+| Top-level loop | 718 (649–1,160) | 756 (687–886) | 810 |
+| Loop over a function | 622 (590–1,212) | 678 (634–757) | 705 |
+| Building a 64 MB frame | 58 (53–78) | 238 (156–330) | 257 |
+| `groupby` | 229 (213–300) | 250 (236–259) | 291 |
+| `iterrows` | 601 (575–901) | **702 (625–957)** | 700 |
+| 100,000 dictionaries | 250 (234–274) | 258 (236–297) | 304 |
+| Writing 40 netCDF files | 680 (655–996) | **1,073 (1,016–1,190)** | 870 |
+| Reading them | 130 (113–154) | **288 (252–293)** | 174 |
+| Plot | 234 (221–314) | **392 (369–448)** | 296 |
+| All cells | 4,383 (4,225–7,269) | 5,758 (5,670–6,309) | |
+| Starting the kernel | 576 (551–840) | 924 (874–1,156) | |
+
+## The previous comparison (a18fad8)
 
 Seconds, median (range), from `one_machine --suites state fanout --repeats 1` and `edit_overhead --edits 5`:
 

@@ -9,7 +9,7 @@ At 2a00148, 8 of the 12 cells of `python -m benchmarks.kernel_overhead` missed t
 
 The target is still missed. Milliseconds in ipykernel and in recell, median of alternating runs on an otherwise idle 32-core EPYC
 virtual machine. A miss is bold. In the last two sets the host was overloaded: the virtual CPUs waited for it for 57 s in 132 s, and
-for 126 s in 198 s. The final code has not been measured on a quiet host.
+for 126 s in 198 s. On a quiet host, [01c8489 misses in 5 of the 12 cells](final-against-baseline.md#ordinary-cells).
 
 | Cell | Before: 2a00148, 5 runs | Halfway: 101e6ad, 4 runs | b62a91d, 7 runs, busy host | 1dbae1c, 9 runs, busier host |
 | --- | --- | --- | --- | --- |

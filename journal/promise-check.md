@@ -42,17 +42,17 @@ It must stay cut off from the controller while it reaches its peers. Random kill
 
 ## Runs
 
-| | One machine | Rehearsal | Full (4464707) | Second (d1b78ac) | Third (a18fad8) |
-| --- | --- | --- | --- | --- | --- |
-| Machines, users | 1, 9 | 9, 8 | 24, 60 | 24, 60 | 24, 60 |
-| Seconds under faults | 240 | 35 | 690 | 620 | 640 |
-| Operations | 2,064 | 317 | 23,723 | 25,613 | 31,446 |
-| Values read | 65,275 | 9,260 | 797,659 | 849,802 | 1,048,548 |
-| Computations, distinct values, executions | 14,050, 15,904, 15,951 | 1,347, 1,441, 1,451 | 46,215, 46,215, 47,457 | 46,980, 50,632, 51,583 | 52,309, 57,505, 58,786 |
-| Entries reclaimed under faults | 5,580 | 139 | 0 | 5,788 | 6,709 |
-| Exports with a deletion and a finished cycle meanwhile | 36 | 4 | 3 | 12 | 24 |
-| Replaced disks: store, etcd | 5, 5 | 1, 0 | 6, 0 | 5, 1 | 10, 1 |
-| Violations of P1 to P5 | 0 | 0 | 0 | 0 | 0 |
+| | One machine | Rehearsal | Full (4464707) | Second (d1b78ac) | Third (a18fad8) | Fourth (145debc) | Fifth (c39c261) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Machines, users | 1, 9 | 9, 8 | 24, 60 | 24, 60 | 24, 60 | 24, 60 | 24, 60 |
+| Seconds under faults | 240 | 35 | 690 | 620 | 640 | 670 | 660 |
+| Operations | 2,064 | 317 | 23,723 | 25,613 | 31,446 | 29,729 | 27,642 |
+| Values read | 65,275 | 9,260 | 797,659 | 849,802 | 1,048,548 | 988,637 | 1,094,994 |
+| Computations, distinct values, executions | 14,050, 15,904, 15,951 | 1,347, 1,441, 1,451 | 46,215, 46,215, 47,457 | 46,980, 50,632, 51,583 | 52,309, 57,505, 58,786 | 45,887, 48,807, 85,414 | 77,225, 88,865, 90,374 |
+| Entries reclaimed under faults | 5,580 | 139 | 0 | 5,788 | 6,709 | 14,019 | 11,934 |
+| Exports with a deletion and a finished cycle meanwhile | 36 | 4 | 3 | 12 | 24 | 12 | 5 |
+| Replaced disks: store, etcd | 5, 5 | 1, 0 | 6, 0 | 5, 1 | 10, 1 | 6, 1 | 5, 1 |
+| Violations of P1 to P5 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 
 The full run had 8 store machines (3 with etcd), 10 worker machines (3 with the partner cluster) and 6 user machines, 72 cores in all.
 Across both clusters it had 91 node kills and 80 pauses, of which 18 were aimed at the controller and 22 at etcd's leader; 8 two-way and
@@ -81,6 +81,35 @@ one machine and one of all store machines; and 111 kills and 394 pauses of clien
 each side. One of 11 planned store disk replacements was skipped. After power loss on all 24, all 4,696 checkpoints loaded and `fsck` of
 both clusters was clean. No node log has a traceback. `gc` is still mostly unavailable under these faults: 33 of 136 cycles on the main
 cluster succeeded, and 20 reclaimed entries.
+
+The fourth and fifth runs followed changes to resends, blob reads, GC's stamps and marks, leases, route watching and cell publication.
+The checker was unchanged, but the workload missed three of those paths, so it gained:
+
+- A 4.5 MB cell value for every seventh topic. Smaller values are not saved in the background.
+- Maps of 5,000 tasks: two alone under faults, then five that two machines raced on beside the users. They avoid the first 200 s of the
+  users, because an open session holds back GC. One of three local rehearsals, in which a map ran for most of that period, reclaimed nothing.
+- The loss of 0.2% of replication batches and of their receipts (`lose_write_batches`). Under kills and pauses alone, a rehearsal had
+  306 failed sends and no successful resend.
+
+Temporary counters in the store nodes, and the histories, show that the paths ran:
+
+| | Fourth | Fifth |
+| --- | --- | --- |
+| Batches delivered by a resend | 2,713 | 2,382 |
+| Blobs read from a backup | 9,906 | 9,870 |
+| Direct reads | 7,247 | 6,307 |
+| Leases of more than 1 s; preemption requests | 406; 568 | 403; 594 |
+| Claims that workers registered again | 445 | 725 |
+| Executions of a 4.5 MB cell; those that adopted a winner | 254; 160 | 224; 136 |
+
+The fourth run did not judge its 35,000 long-map results: the script tested an iterator for emptiness, and so logged no read. The excess
+of executions over values showed it. The fifth followed that correction and a fix to rebasing, with a new seed. Each ran once, and they
+cost about 40 core-hours together. The fifth had 58 node kills and 45 pauses; 9 two-way partitions, 2 of them between a store node and all users and
+workers; 4 one-way partitions; 26 clock steps; 10 power losses of one machine and one of all store machines; and 71 kills and 317 pauses
+of clients. Its first two long maps executed again in the final reading, as they may once GC has reclaimed them. No node log of either run
+has a traceback. `gc` finished less often than in the third run: 15 of 132 and 13 of 127 commands on the main cluster, of which 12 and 8
+reclaimed entries. The workload and the faults differ too, and the cause was not isolated. Both runs predate bbd10ff, which changes how the
+Jupyter kernel treats equal classes.
 
 ### Paths that the standard workload misses
 
@@ -126,3 +155,10 @@ A stopped `sleep` dies the same way under that launcher, so the cause is outside
    failed, but `one-result` was missing in 7 of 12 runs on Python 3.13 and 0 of 12 on 3.11. Commit 8457a8f replaces every disk in turn, which also
    exposed [an early return from the recovery wait](recovery-under-load.md). A separate check found the new test at least as strict: its
    assertions are the same, and the product must survive three replacements. It caught the defect in 12 of 12 runs on each version.
+6. **A kernel could hide a racing winner that read other variables.** This came from reading the code; the workload's cells always read the
+   same variables. Before it published, a kernel checked only the read sets of its own lookup. If its set was already indexed and the winner's
+   was new, it kept its result, and the winner's rerun returned that result too. The interval was the loser's whole execution. The kernel now
+   fetches the current sets first, at one lookup per executed cell. [An interval of one round trip remains](cell-races.md).
+7. **`test_power_loss[skip_fsync]` did not always trigger `one-result`.** Once, both topics kept an entry whose blob was lost, so their readers
+   raised `ResultDivergedError` before they saw a second value. The scenario now also saves a topic of inline results. Its assertions are the
+   same, and it caught the defect in 6 of 6 runs on each of two interpreters.

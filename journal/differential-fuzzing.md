@@ -58,3 +58,19 @@ set by a call, and lists shared through xarray's `attrs`. Wider statements found
   The fuzzer now parses JSON, and that seed's 20 edits were run separately.
 - No generated value exceeded 4 MiB before the last campaign, so a wrong answer in background saves was found by reading the
   code, not by fuzzing. The `b` arrays now take that path.
+
+## After rebasing cells that mutate
+
+The generator now also has Dask calls that mutate, library caches, cftime axes and arrays taken from frames.
+
+| Seeds | Edits | Wrong answers | Needless, of executed cells |
+| --- | --- | --- | --- |
+| 12000 to about 12215, stopped | Not totalled | 3, of one kind | Not totalled |
+| 13000–13499, commit c39c261 | 9,931 | 1 | 653 of 11,586 |
+| 15000–15499, commit bbd10ff | 9,980 | 0 | 607 of 11,610 (5.2%) |
+
+- The first kind: rebasing a cell that set a class attribute saved an instance again with the live class, which lacked it.
+  Groups that hold a notebook class are no longer rebased.
+- The second: the Jupyter kernel merged equal classes of two different cells.
+- Four other seeds of the second campaign stopped because IPython printed that its shared history database was locked. Seed 15024
+  stopped on extra output, probably the same message. Each notebook now has its own history, and all five passed their 20 edits.

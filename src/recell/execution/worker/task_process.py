@@ -5,7 +5,6 @@ import contextlib
 import os
 import signal
 import socket
-import tempfile
 from typing import Protocol
 
 import msgspec
@@ -16,6 +15,7 @@ from recell.execution.child.output import read_output
 from recell.execution.messages import Failure
 from recell.execution.protocol import MAX_LEASE_SIZE, GroupId, TaskFailure, TaskId
 from recell.execution.worker.fork_client import ForkClient
+from recell.formats.system_calls import create_anonymous_file
 from recell.rpc.background import BackgroundTasks
 
 _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
@@ -60,7 +60,7 @@ class TaskProcess:
         self.spool_offset = 0
         self._token_reader, self._token_writer = os.pipe()
         os.set_blocking(self._token_reader, False)
-        self._spool, self._stdout, self._stderr = (_create_anonymous_file() for _ in range(3))
+        self._spool, self._stdout, self._stderr = (create_anonymous_file("recell-task") for _ in range(3))
         connection, remote = socket.socketpair()
         updates, remote_updates = socket.socketpair()
         shared = map(os.dup, (self._token_reader, self._spool, self._stdout, self._stderr))
@@ -195,10 +195,3 @@ class TaskProcess:
 def _shut_down(connection: socket.socket) -> None:
     with contextlib.suppress(OSError):
         connection.shutdown(socket.SHUT_RD)
-
-
-def _create_anonymous_file() -> int:
-    if hasattr(os, "memfd_create"):
-        return os.memfd_create("recell-task")
-    with tempfile.TemporaryFile() as file:
-        return os.dup(file.fileno())

@@ -15,6 +15,7 @@ from types import FrameType
 import msgspec
 
 from recell.formats.errors import RecellError
+from recell.formats.system_calls import create_anonymous_file
 from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.paths import is_utf8
 from recell.tracing.policy import PathPolicy
@@ -105,7 +106,7 @@ class SeccompBackend:
 
 def _open_channel(supervisor: Supervisor, gate: UpdateGate | None) -> Channel:
     connection, remote_connection = socket.socketpair()
-    memory_descriptor = os.memfd_create("recell-tracing")
+    memory_descriptor = create_anonymous_file("recell-tracing")
     os.ftruncate(memory_descriptor, SHARED_MEMORY_SIZE)
     channel = Channel(connection, memory_descriptor)
     gate_descriptors = [os.dup(gate.descriptor)] if gate else []

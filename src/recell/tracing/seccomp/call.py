@@ -5,16 +5,10 @@ import itertools
 import os
 import socket
 
+from recell.formats.system_calls import MACHINE, duplicate_foreign_descriptor, invoke_syscall
 from recell.tracing.scope import Mode
-from recell.tracing.seccomp.kernel import ProcessMemory, invoke_syscall
-from recell.tracing.seccomp.syscalls import (
-    AT_FDCWD,
-    AUDIT_ARCHITECTURES,
-    MACHINE,
-    PIDFD_GETFD,
-    SYSCALLS,
-    Syscall,
-)
+from recell.tracing.seccomp.kernel import ProcessMemory
+from recell.tracing.seccomp.syscalls import AT_FDCWD, AUDIT_ARCHITECTURES, SYSCALLS, Syscall
 
 MAX_ARGUMENT_COUNT = 256
 
@@ -78,11 +72,7 @@ class Call:
 
     def duplicate_descriptor(self, descriptor: int) -> int:
         """Return a descriptor of this process that shares its offset with the caller's `descriptor`."""
-        process_descriptor = os.pidfd_open(self.get_process_id())
-        try:
-            return invoke_syscall(PIDFD_GETFD, process_descriptor, descriptor, 0)
-        finally:
-            os.close(process_descriptor)
+        return duplicate_foreign_descriptor(self.get_process_id(), descriptor)
 
     def redirect_to(self, path: str) -> int:
         """Make this call on the absolute `path` instead, and return its result."""

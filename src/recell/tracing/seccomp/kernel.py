@@ -10,6 +10,7 @@ import re
 import struct
 import sys
 
+from recell.formats.system_calls import MACHINE, check_result, invoke_syscall, libc
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.tracing.seccomp import syscalls
 
@@ -32,21 +33,12 @@ _NOTIFICATION = struct.Struct("<QI4xiI8x6q")  # id, thread id, number, architect
 _RESPONSE = struct.Struct("<QqiI")  # id, value, negative errno, flags
 _ADDFD = struct.Struct("<QIIII")  # id, flags, source descriptor, new descriptor, its flags
 
-_libc = ctypes.CDLL(None, use_errno=True)
-_libc.syscall.restype = ctypes.c_long
-
-
-def invoke_syscall(number: int, *arguments: object) -> int:
-    """Make a system call with integer or buffer `arguments`. Raises OSError if it fails."""
-    values = [ctypes.c_long(value) if isinstance(value, int) else value for value in (number, *arguments)]
-    return _check_result(_libc.syscall(*values))
-
 
 def check_support() -> None:
     """Raise OSError unless this platform has the seccomp features in use."""
     release = os.uname().release
-    if sys.platform != "linux" or syscalls.MACHINE not in syscalls.AUDIT_ARCHITECTURES:
-        raise OSError(f"seccomp tracing does not support {sys.platform} on {syscalls.MACHINE}")
+    if sys.platform != "linux" or MACHINE not in syscalls.AUDIT_ARCHITECTURES:
+        raise OSError(f"seccomp tracing does not support {sys.platform} on {MACHINE}")
     if tuple(map(int, re.findall(r"\d+", release)[:2])) < MIN_KERNEL_VERSION:
         raise OSError(f"seccomp tracing needs Linux 5.9 or later, not {release}")
 
@@ -61,7 +53,7 @@ def install_filter() -> int:
     program = build_program()
     buffer = ctypes.create_string_buffer(program)
     header = struct.pack("HP", len(program) // 8, ctypes.addressof(buffer))
-    _check_result(_set_process_option(_PR_SET_NO_NEW_PRIVS, 1))
+    check_result(_set_process_option(_PR_SET_NO_NEW_PRIVS, 1))
     flags = _FLAG_NEW_LISTENER | _FLAG_SPEC_ALLOW
     try:
         return invoke_syscall(syscalls.SECCOMP, _SET_MODE_FILTER, flags | _FLAG_WAIT_KILLABLE_RECV, header)
@@ -75,7 +67,7 @@ def install_filter() -> int:
 def build_program() -> bytes:
     """Return the BPF program. A stat of a descriptor is allowed, because its open was observed."""
     allow, notify = (_RETURN, 0, 0, _RETURN_ALLOW), (_RETURN, 0, 0, _RETURN_NOTIFY)
-    architecture = syscalls.AUDIT_ARCHITECTURES[syscalls.MACHINE]
+    architecture = syscalls.AUDIT_ARCHITECTURES[MACHINE]
     program = [(_LOAD, 0, 0, 4), (_JUMP_EQUAL, 1, 0, architecture), notify, (_LOAD, 0, 0, 0)]
     for number in syscalls.DISABLED_NUMBERS:
         program += [(_JUMP_EQUAL, 0, 1, number), (_RETURN, 0, 0, _RETURN_ERRNO | errno.ENOSYS)]
@@ -138,7 +130,7 @@ class ProcessMemory:
         """Return `size` bytes, or fewer if an unmapped page follows."""
         self._remote[0] = address
         self._remote[1] = self._local[1] = min(size, MAX_STRING_SIZE)
-        return self._view[: _check_result(_libc.process_vm_readv(thread_id, *self._vectors))].tobytes()
+        return self._view[: check_result(libc.process_vm_readv(thread_id, *self._vectors))].tobytes()
 
     def read_string(self, thread_id: int, address: int) -> str:
         text, terminator, _ = self.read_bytes(thread_id, address, 256).partition(b"\0")
@@ -150,14 +142,8 @@ class ProcessMemory:
         self._view[: len(data)] = data
         self._remote[0] = address
         self._remote[1] = self._local[1] = len(data)
-        _check_result(_libc.process_vm_writev(thread_id, *self._vectors))
+        check_result(libc.process_vm_writev(thread_id, *self._vectors))
 
 
 def _set_process_option(option: int, value: int) -> int:
-    return int(_libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0))))
-
-
-def _check_result(result: int) -> int:
-    if result < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return result
+    return int(libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0))))

@@ -1,23 +1,17 @@
 """The system calls that are intercepted, and the positions of their arguments."""
 
-import os
 from typing import NamedTuple
+
+from recell.formats.system_calls import select_by_machine as _select
 
 AT_FDCWD = -100
 AT_REMOVEDIR = 0x200
 AT_EMPTY_PATH = 0x1000
 RENAME_NOREPLACE = 1
 
-MACHINE = os.uname().machine
 AUDIT_ARCHITECTURES = {"x86_64": 0xC000003E, "aarch64": 0xC00000B7}
 
-
-def _select(x86_64: int, aarch64: int = -1) -> int:
-    return aarch64 if MACHINE == "aarch64" else x86_64
-
-
 SECCOMP = _select(317, 277)
-PIDFD_GETFD = 438
 # io_uring_setup and openat2 would bypass interception. They fail with ENOSYS, and callers fall back.
 DISABLED_NUMBERS = (425, 437)
 

@@ -4,10 +4,11 @@ import functools
 import os
 import re
 
+from recell.formats.system_calls import MACHINE
 from recell.tracing.policy import PathPolicy
 from recell.tracing.seccomp.call import memory
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
-from recell.tracing.seccomp.syscalls import AUDIT_ARCHITECTURES, MACHINE, SYSCALLS
+from recell.tracing.seccomp.syscalls import AUDIT_ARCHITECTURES, SYSCALLS
 
 _PATH_CACHE_LENGTH = 1024
 _MAX_PATH_SIZE = 256

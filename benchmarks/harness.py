@@ -62,3 +62,8 @@ def summarize_samples(samples: Sequence[float]) -> dict[str, float]:
 
 def print_record(benchmark: str, **fields: object) -> None:
     print(json.dumps({"benchmark": benchmark, **fields}), flush=True)
+
+
+def drop_inode_cache() -> None:
+    """Make this machine forget the attributes of all files. Requires root."""
+    Path("/proc/sys/vm/drop_caches").write_text("2")

@@ -1,13 +1,14 @@
 """Credentials, and the identities that they prove."""
 
 import functools
-import os
 import ssl
+import sys
 from typing import Any, Literal
 
 import msgspec
 
 from recell.formats.errors import AuthenticationError
+from recell.formats.system_calls import create_anonymous_file
 
 Role = Literal["admin", "user", "worker", "store"]
 
@@ -67,8 +68,8 @@ def parse_identity(certificate: dict[str, Any]) -> Identity:
 
 def _load_certificate(context: ssl.SSLContext, pem: bytes) -> None:
     # OpenSSL loads keys only by path. An anonymous file keeps the key off the disk where there is one.
-    if hasattr(os, "memfd_create"):
-        with open(os.memfd_create("credential"), "wb", buffering=0) as file:
+    if sys.platform == "linux":
+        with open(create_anonymous_file("credential"), "wb", buffering=0) as file:
             file.write(pem)
             context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     else:

@@ -24,6 +24,7 @@ from recell.fingerprint.task_patches import revert_patches
 from recell.fingerprint.values import hash_value, set_constant_classes
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer, Digest, hash_parts
+from recell.formats.system_calls import create_anonymous_file
 
 # Part of every function's identity. Increment it when equal encodings stop meaning equal behaviour.
 FINGERPRINT_VERSION = 1
@@ -133,9 +134,9 @@ def load_function(frames: Sequence[Buffer]) -> LoadedFunction:
 
 def _create_buffer_factory(frame: Buffer) -> Callable[[], Buffer]:
     """Return a function that gives private copies of `frame`. Large ones are copy-on-write mappings."""
-    if len(frame) < _MIN_MAPPED_SIZE or not hasattr(os, "memfd_create"):
+    if len(frame) < _MIN_MAPPED_SIZE:
         return functools.partial(bytearray, frame)
-    descriptor = os.memfd_create("recell-snapshot")
+    descriptor = create_anonymous_file("recell-snapshot")
     with open(descriptor, "wb", closefd=False) as file:
         file.write(frame)
 

@@ -28,6 +28,17 @@ def run_timed(
     return time.perf_counter() - start, process.stdout
 
 
+def run_with_empty_cache(
+    notebook_path: Path, python: str, environment: Mapping[str, object]
+) -> tuple[float, dict]:
+    """Return the wall time and the report of `recell run`, with a new RECELL_HOME."""
+    with tempfile.TemporaryDirectory() as home:
+        report_path = Path(home, "report.json")
+        command = [python, *RECELL_COMMAND[1:], "run", notebook_path, "--report", report_path]
+        seconds, _ = run_timed(command, {**environment, "RECELL_HOME": home}, notebook_path.parent)
+        return seconds, json.loads(report_path.read_text())
+
+
 @contextlib.contextmanager
 def start_cluster(store_count: int, worker_count: int) -> Iterator[Path]:
     """Yield a scratch directory whose `cluster` subdirectory holds a running cluster."""

@@ -74,9 +74,7 @@ class HeatwaveProject:
         self._log_path = root / "logs" / "executions.log"
         self._log_path.parent.mkdir()
         self._log_path.touch()
-        cells = json.loads(NOTEBOOK_PATH.read_text())["cells"]
-        self._sources = ["".join(cell["source"]) for cell in cells if cell["cell_type"] == "code"]
-        self._sources[10] += _ANSWER_STATEMENT
+        self._sources = load_sources()
         self._reference_namespace: dict[str, object] = {}
 
     def add_user(self, user: str) -> None:
@@ -105,7 +103,7 @@ class HeatwaveProject:
         seconds, output = run_timed(command, environment, directory)
         report = json.loads(report_path.read_text())
         statuses = [cell["status"] for cell in report["cells"]]
-        return Run(seconds, statuses, _read_answer(directory), report.get("import_s", 0.0), output)
+        return Run(seconds, statuses, read_answer(directory), report.get("import_s", 0.0), output)
 
     def take_executions(self) -> dict[str, list[float]]:
         """Return the CPU seconds of each execution since the last call, by function, from the tasks' log."""
@@ -126,7 +124,7 @@ class HeatwaveProject:
         """Return the expected `Run.answer`, from the reference."""
         with tempfile.TemporaryDirectory(dir=self.root) as directory:
             self._execute_reference([f"threshold = {threshold}", *self._sources[EDITED_CELL:-1]], directory)
-            return _read_answer(Path(directory))
+            return read_answer(Path(directory))
 
     def compute_answers(self, thresholds: list[float]) -> list[list[bytes]]:
         return _call_in_processes([functools.partial(self.compute_answer, item) for item in thresholds])
@@ -160,6 +158,14 @@ class HeatwaveProject:
                 exec(source.replace("import recell", ""), self._reference_namespace)
 
 
+def load_sources() -> list[str]:
+    """Return the example's code cells, which also write the files of `read_answer`."""
+    cells = json.loads(NOTEBOOK_PATH.read_text())["cells"]
+    sources = ["".join(cell["source"]) for cell in cells if cell["cell_type"] == "code"]
+    sources[10] += _ANSWER_STATEMENT
+    return sources
+
+
 class _Values(list):
     def result(self) -> list:
         return self
@@ -190,5 +196,5 @@ def _run_reference_call(index: int) -> object:
     return _reference_calls[index]()
 
 
-def _read_answer(directory: Path) -> list[bytes]:
+def read_answer(directory: Path) -> list[bytes]:
     return [hashlib.sha256((directory / name).read_bytes()).digest() for name in _ANSWER_FILES]

@@ -1,7 +1,8 @@
 """Times the first run and the threshold edit of an ensemble archive in DIRECTORY, and checks every answer.
 
 The archive is generated unless DIRECTORY holds one. Workers must see DIRECTORY at the same path. Without
---cluster and --scheduler, both clusters start on this machine. The systems alternate.
+--cluster and --scheduler, both clusters start on this machine. The systems alternate. A first run needs a
+cluster that has not seen the archive.
 """
 
 import argparse
@@ -27,7 +28,9 @@ def parse_options() -> argparse.Namespace:
     )
     interfaces = ("xarray", "tasks", "dask")
     parser.add_argument("--interfaces", nargs="+", choices=interfaces, default=interfaces)
-    parser.add_argument("--first-runs", type=int, default=1, help="0 continues from an earlier command")
+    parser.add_argument(
+        "--first-runs", type=int, choices=(0, 1), default=1, help="0 continues from an earlier command"
+    )
     parser.add_argument("--edits", type=int, default=3)
     parser.add_argument("--cluster", help="recell cluster file")
     parser.add_argument("--scheduler", help="URL of the peer's Dask scheduler")

@@ -7,7 +7,6 @@ is a script on dask.distributed that saves the filtered seasons to Zarr by hand 
 import json
 import shutil
 import sys
-import tempfile
 import uuid
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.archive.data import FIRST_YEAR, SEASON_DAYS, WINDOW_DAYS, Archive
-from benchmarks.harness import check_equal, run_timed, write_notebook
+from benchmarks.harness import check_equal, run_timed, run_with_empty_cache, write_notebook
 
 EDITED_CELL = 4
 
@@ -110,7 +109,7 @@ class Workload:
     python: str = sys.executable
 
     def run_first(self) -> Run:
-        """Run with nothing saved: the filter's code holds a new `_marker_path`."""
+        """Run the whole analysis, after which the filter must not execute again."""
         self._state_directory.mkdir(parents=True, exist_ok=True)
         (self._state_directory / "run-id").write_text(uuid.uuid4().hex)
         shutil.rmtree(self._state_directory / "seasons.zarr", ignore_errors=True)
@@ -181,12 +180,5 @@ class Workload:
     def _run_notebook(self, directory: Path, sources: list[str]) -> Run:
         notebook_path = directory / f"{directory.name}.ipynb"
         write_notebook(notebook_path, sources)
-        with tempfile.TemporaryDirectory() as home:
-            report_path = Path(home, "report.json")
-            environment = {
-                "RECELL_CLUSTER": self.cluster,
-                "RECELL_HOME": home,
-                "RECELL_IGNORE_PATHS": self._state_directory,
-            }
-            command = [self.python, "-P", "-m", "recell", "run", notebook_path, "--report", report_path]
-            return Run(run_timed(command, environment, directory)[0], json.loads(report_path.read_text()))
+        environment = {"RECELL_CLUSTER": self.cluster, "RECELL_IGNORE_PATHS": self._state_directory}
+        return Run(*run_with_empty_cache(notebook_path, self.python, environment))

@@ -4,7 +4,6 @@ The analysis filters a season of every file, counts the days above a threshold, 
 is a script on dask.distributed that saves the filtered seasons to Zarr by hand and checks no input.
 """
 
-import json
 import shutil
 import sys
 import uuid

@@ -12,6 +12,7 @@ from typing import Protocol
 from recell.formats.digest import Buffer
 from recell.formats.errors import InvalidInputError
 from recell.formats.memory import allocate_uninitialized
+from recell.formats.system_calls import read_page_cache
 from recell.storage.durability import create_directory, resize_file
 from recell.storage.pack_writer import PackWriter
 
@@ -86,12 +87,10 @@ class PackDirectory:
             # Some systems have no direct reads. The buffered read also handles every other error.
             with contextlib.suppress(AttributeError, OSError):
                 return self._read_directly(pack, extents)
-        return self._read_extents(pack, extents, 0)
+        return self._read_extents(pack, extents, is_cached_only=False)
 
     def read_cached(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
-        if not hasattr(os, "RWF_NOWAIT"):
-            return [b""] * len(extents)
-        return self._read_extents(pack, extents, os.RWF_NOWAIT)
+        return self._read_extents(pack, extents, is_cached_only=True)
 
     def truncate(self, pack: int, size: int) -> None:
         resize_file(self._get_path(pack), size)
@@ -118,17 +117,22 @@ class PackDirectory:
                 results.append(buffer[start:read_size][:size])
         return results
 
-    def _read_extents(self, pack: int, extents: Sequence[tuple[int, int]], flags: int) -> list[Buffer]:
+    def _read_extents(
+        self, pack: int, extents: Sequence[tuple[int, int]], is_cached_only: bool
+    ) -> list[Buffer]:
         results: list[Buffer] = [b""] * len(extents)
         with contextlib.suppress(FileNotFoundError), open(self._get_path(pack), "rb", buffering=0) as file:
             for index, (offset, size) in enumerate(extents):
                 buffer = memoryview(bytearray(size))
                 try:
-                    results[index] = buffer[: os.preadv(file.fileno(), [buffer], offset, flags)]
+                    if is_cached_only:
+                        results[index] = buffer[: read_page_cache(file.fileno(), buffer, offset)]
+                    else:
+                        results[index] = buffer[: os.preadv(file.fileno(), [buffer], offset)]
                 except OSError as error:
-                    if not flags and error.errno != errno.EIO:
+                    if not is_cached_only and error.errno != errno.EIO:
                         raise
-                if flags and len(results[index]) < size:
+                if is_cached_only and len(results[index]) < size:
                     break  # Each further attempt could start a readahead, which takes milliseconds.
         return results
 

@@ -1,4 +1,4 @@
-"""Microseconds per operation without a tracer, with seccomp and with the audit fallback.
+"""Microseconds per operation without a tracer, with seccomp notifications and with ptrace.
 
 python -m benchmarks.tracing_overhead
 """
@@ -45,7 +45,7 @@ def measure_operations(backend: str) -> dict[str, float]:
 
 def main() -> None:
     samples = collections.defaultdict(lambda: collections.defaultdict(list))
-    for backend in ["none", "seccomp", "audit"] * 5:
+    for backend in ["none", "seccomp", "ptrace"] * 5:
         _, output = run_timed([sys.executable, "-m", __spec__.name, backend], {"RECELL_TRACER": backend})
         for name, value in json.loads(output).items():
             samples[name][f"{backend}_us"].append(value)

@@ -42,9 +42,9 @@ class Execution:
 class TracedProcess:
     """A context manager. Successive executions share one namespace, as cells do."""
 
-    def __init__(self, directory: Path, **environment: str) -> None:
+    def __init__(self, directory: Path, *command_prefix: str, **environment: str) -> None:
         self.process = subprocess.Popen(
-            [sys.executable, "-P", __file__],
+            [*command_prefix, sys.executable, "-P", __file__],
             cwd=directory,
             env={**os.environ, **environment},
             stdin=subprocess.PIPE,

@@ -15,8 +15,8 @@ def process(directory):
         yield traced_process
 
 
-@pytest.fixture(params=["seccomp", "audit"])
+@pytest.fixture(params=["seccomp", "ptrace"])
 def any_process(directory, request):
-    """A traced process, once with each backend."""
+    """A traced process, once with each transport."""
     with TracedProcess(directory, RECELL_TRACER=request.param) as traced_process:
         yield traced_process

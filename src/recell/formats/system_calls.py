@@ -1,8 +1,8 @@
 """Linux system calls that `os` does not always expose.
 
 CPython includes a system call only if the C library that it was built against declares it. conda-forge
-builds against glibc 2.17, so its Python has no `os.memfd_create`, `os.pidfd_open` or `os.RWF_NOWAIT`
-even on a current kernel. This module makes those calls by number.
+builds against glibc 2.17, so its Python has no `os.memfd_create` or `os.RWF_NOWAIT` even on a current
+kernel. This module makes those calls by number.
 """
 
 import ctypes
@@ -22,8 +22,6 @@ def select_by_machine(x86_64: int, aarch64: int = -1) -> int:
 
 _MEMFD_CREATE = select_by_machine(319, 279)
 _PREADV2 = select_by_machine(327, 286)
-_PIDFD_OPEN = 434
-_PIDFD_GETFD = 438
 _MFD_CLOEXEC = 1
 _RWF_NOWAIT = 8
 
@@ -49,15 +47,6 @@ def create_anonymous_file(name: str) -> int:
 
     with tempfile.TemporaryFile(prefix=name) as file:
         return os.dup(file.fileno())
-
-
-def duplicate_foreign_descriptor(process_id: int, descriptor: int) -> int:
-    """Return a descriptor of this process that shares its offset with `descriptor` of `process_id`."""
-    process_descriptor = invoke_syscall(_PIDFD_OPEN, process_id, 0)
-    try:
-        return invoke_syscall(_PIDFD_GETFD, process_descriptor, descriptor, 0)
-    finally:
-        os.close(process_descriptor)
 
 
 def read_page_cache(descriptor: int, buffer: memoryview, offset: int) -> int:

@@ -44,12 +44,11 @@ def run_checks() -> Iterator[Finding]:
         yield Finding(
             "credential" if isinstance(error, AuthenticationError) else "cluster", "error", str(error)
         )
-    if reason := start_tracer().fallback_reason:
-        yield Finding(
-            "seccomp", "warning", f"unavailable ({reason}); work whose reads cannot be observed always reruns"
-        )
+    tracer = start_tracer()
+    if tracer.transport is None:
+        yield Finding("seccomp", "warning", f"unavailable ({tracer.fallback_reason}); no new work is reused")
     else:
-        yield Finding("seccomp", "ok", "file access is observed at the system call")
+        yield Finding("seccomp", "ok", f"file access is observed at the system call, by {tracer.transport}")
 
 
 def _check_cluster_file() -> Iterator[Finding]:

@@ -26,7 +26,9 @@ from recell.tracing.path_origins import apply_origins
 from recell.tracing.policy import PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
 from recell.tracing.seccomp.backend import SeccompBackend
+from recell.tracing.seccomp.kernel import check_support
 from recell.tracing.seccomp.launcher import Supervisor
+from recell.tracing.seccomp.transport import TransportKind
 from recell.tracing.update_gate import UpdateGate
 
 _EMPTY_LOG = AccessLog()
@@ -48,9 +50,12 @@ class Backend(Protocol):
 
 
 class Tracer:
-    """`fallback_reason` says why system calls are not observed, and is empty if they are."""
+    """`transport` is None if calls are not observed. `fallback_reason` says why it is not the default."""
 
-    def __init__(self, backend: Backend, staging_root: str, fallback_reason: str = "") -> None:
+    def __init__(
+        self, backend: Backend, staging_root: str, transport: TransportKind | None, fallback_reason: str
+    ) -> None:
+        self.transport = transport
         self.fallback_reason = fallback_reason
         self.log: AccessLog | None = None
         self._backend = backend
@@ -114,7 +119,7 @@ def start_tracer(supervisor: Supervisor | None = None, gate: UpdateGate | None =
 
     It observes the calling thread and the threads and processes that descend from it, for as long as
     they live. `supervisor` may have been started before a fork; by default a new one starts. Where
-    seccomp is unavailable, or RECELL_TRACER is "audit", the tracer uses Python's audit events.
+    system calls cannot be intercepted, all work is volatile.
     """
     global _tracer
     if _tracer is None:
@@ -142,21 +147,23 @@ def install_hooks() -> None:
 def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tracer:
     install_hooks()
     choice = os.environ.get("RECELL_TRACER") or "seccomp"
-    if choice not in ("seccomp", "audit"):
-        raise InvalidInputError(f"RECELL_TRACER is {choice!r}; expected 'seccomp' or 'audit'")
+    if choice not in ("seccomp", "ptrace", "audit"):  # "audit" is a synonym of "ptrace".
+        raise InvalidInputError(f"RECELL_TRACER is {choice!r}; expected 'seccomp' or 'ptrace'")
     backend: Backend
     try:
-        if choice == "audit":
-            raise OSError("RECELL_TRACER is 'audit'")
+        check_support()
         if supervisor is None or not supervisor.is_running():
             supervisor = Supervisor.start()
-        backend = SeccompBackend(supervisor, gate)
-        tracer = Tracer(backend, supervisor.staging_root)
+        backend = SeccompBackend(
+            supervisor, gate, "" if choice == "seccomp" else f"RECELL_TRACER is {choice!r}"
+        )
+        transport = TransportKind.PTRACE if backend.ptrace_reason else TransportKind.NOTIFICATION
+        tracer = Tracer(backend, supervisor.staging_root, transport, backend.ptrace_reason)
     except OSError as error:
-        from recell.tracing.audit import AuditBackend
+        from recell.tracing.unobserved import UnobservedBackend
 
-        backend = AuditBackend(gate)
-        tracer = Tracer(backend, os.devnull, str(error))
+        backend = UnobservedBackend(str(error), gate)
+        tracer = Tracer(backend, os.devnull, None, str(error))
     state.thread_modes = backend.thread_modes
     state.send_note = backend.send_note
     return tracer

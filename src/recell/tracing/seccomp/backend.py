@@ -27,10 +27,12 @@ from recell.tracing.seccomp.protocol import (
     SHARED_MEMORY_SIZE,
     SUCCESS,
     TOUCHED,
+    Attach,
     Channel,
     Collect,
     Configure,
 )
+from recell.tracing.seccomp.transport import TransportKind
 from recell.tracing.update_gate import UpdateGate
 
 _LOG_DECODER = msgspec.msgpack.Decoder(AccessLog)
@@ -41,30 +43,61 @@ class SupervisorExitedError(RecellError):
 
 
 class SeccompBackend:
-    """Filters the calling thread. Raises OSError, with no filter installed, if tracing cannot work."""
+    """Filters the calling thread. Raises OSError if no transport works, and the thread then runs as before.
 
-    def __init__(self, supervisor: Supervisor, gate: UpdateGate | None) -> None:
-        kernel.check_support()
-        kernel.allow_memory_access(supervisor.process.pid)
+    `ptrace_reason` says why notifications are not used, and is empty if they are. Passing one forces ptrace.
+    """
+
+    def __init__(self, supervisor: Supervisor, gate: UpdateGate | None, ptrace_reason: str = "") -> None:
         self._supervisor = supervisor
         self._channel = _open_channel(supervisor, gate)
-        # The supervisor proves that it can read this process's memory before the filter depends on it.
-        self._channel.send_message(msgspec.msgpack.encode([os.getpid(), id(self)]))
-        if (reply := self._channel.receive_message()) != SUCCESS:
-            raise OSError(f"the supervisor cannot read process memory: {reply.decode()}")
         self._poller = select.poll()
         self._poller.register(self._channel.connection, select.POLLIN)
         self._undelivered_notes: list[Note] = []
         self.thread_modes: ThreadModes = self._channel.thread_modes
+        self.ptrace_reason = ptrace_reason
+        if not ptrace_reason:
+            try:
+                self._start_notifications()
+                return
+            except OSError as error:
+                self.ptrace_reason = str(error)
+        try:
+            self._start_ptrace()
+        except OSError as error:
+            self._channel.connection.close()
+            raise OSError(f"{self.ptrace_reason}, and ptrace failed: {error}") from error
+
+    def _start_notifications(self) -> None:
+        if not kernel.supports_notification():
+            raise OSError("the seccomp notifications of Linux 5.19 are unavailable")
+        # The supervisor has no exemption from Yama yet, because subprocesses would not inherit one.
+        if reason := self._request_attachment(TransportKind.NOTIFICATION):
+            raise OSError(f"only a tracer may read the memory of a process, as under Yama: {reason}")
         # Until the listener is sent, an intercepted call blocks forever; a finalizer could make one.
         is_collecting = gc.isenabled()
         gc.disable()
         try:
-            listener = kernel.install_filter()
-            _send_descriptors(self._channel.connection, [listener])
+            _send_descriptors(self._channel.connection, [kernel.install_filter(TransportKind.NOTIFICATION)])
+        except OSError as error:
+            raise OSError(f"a seccomp listener cannot be installed: {error}") from error
         finally:
             if is_collecting:
                 gc.enable()
+
+    def _start_ptrace(self) -> None:
+        kernel.allow_memory_access(self._supervisor.process.pid)
+        if reason := self._request_attachment(TransportKind.PTRACE):
+            raise OSError(reason)
+        kernel.install_filter(TransportKind.PTRACE)
+        os.close(os.open("/", os.O_PATH))
+        if not self._channel.has_intercepted[0]:
+            raise OSError("another seccomp filter intercepts file operations first")
+
+    def _request_attachment(self, kind: TransportKind) -> str:
+        """Return why the supervisor cannot serve this thread through `kind`, or "" if it can."""
+        reply = self._send_request(Attach(kind, os.getpid(), threading.get_native_id(), id(self)))
+        return "" if reply == SUCCESS else reply.decode()
 
     def configure(self, policy: PathPolicy, staging_prefix: str) -> None:
         self._send_request(Configure(policy, staging_prefix))
@@ -89,7 +122,7 @@ class SeccompBackend:
         if not os.access(NOTE_PREFIX + msgspec.msgpack.encode(note).hex(), os.F_OK):
             self._undelivered_notes.append(note)
 
-    def _send_request(self, request: Configure | Collect) -> bytes:
+    def _send_request(self, request: Attach | Configure | Collect) -> bytes:
         # KeyboardInterrupt between a request and its reply would desynchronize the channel.
         with _defer_interrupt():
             try:

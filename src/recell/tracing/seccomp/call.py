@@ -5,9 +5,9 @@ import itertools
 import os
 import socket
 
-from recell.formats.system_calls import MACHINE, duplicate_foreign_descriptor, invoke_syscall
+from recell.formats.system_calls import MACHINE, invoke_syscall
 from recell.tracing.scope import Mode
-from recell.tracing.seccomp.kernel import ProcessMemory
+from recell.tracing.seccomp.kernel import ProcessMemory, read_process_fields
 from recell.tracing.seccomp.syscalls import AT_FDCWD, AUDIT_ARCHITECTURES, SYSCALLS, Syscall
 
 MAX_ARGUMENT_COUNT = 256
@@ -63,16 +63,11 @@ class Call:
         return name.partition(b"\0")[0].decode(errors="replace") if family == socket.AF_UNIX else "", 0
 
     def get_process_id(self) -> int:
-        with open(f"/proc/{self.thread_id}/status", "rb") as stream:
-            return int(stream.read().partition(b"\nTgid:")[2].split(maxsplit=1)[0])
+        return int(read_process_fields(self.thread_id, "status")["Tgid"])
 
     def is_removing_tree(self) -> bool:
         """Return whether the caller is `shutil.rmtree` or rm."""
         return self.mode == Mode.REMOVE_TREE or os.readlink(f"/proc/{self.thread_id}/exe").endswith("/bin/rm")
-
-    def duplicate_descriptor(self, descriptor: int) -> int:
-        """Return a descriptor of this process that shares its offset with the caller's `descriptor`."""
-        return duplicate_foreign_descriptor(self.get_process_id(), descriptor)
 
     def redirect_to(self, path: str) -> int:
         """Make this call on the absolute `path` instead, and return its result."""

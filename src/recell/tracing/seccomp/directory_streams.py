@@ -6,7 +6,8 @@ import struct
 
 from recell.tracing.overlay import Overlay
 from recell.tracing.seccomp.call import Call, memory
-from recell.tracing.seccomp.kernel import MAX_STRING_SIZE
+from recell.tracing.seccomp.kernel import MAX_STRING_SIZE, read_process_fields
+from recell.tracing.seccomp.transport import Transport
 
 _ENTRY_HEADER = struct.Struct("<QqHB")  # inode, offset, record size, type
 _DT_UNKNOWN, _DT_DIR = 0, 4
@@ -15,24 +16,22 @@ _DT_UNKNOWN, _DT_DIR = 0, 4
 class DirectoryStreams:
     """The unread entries of each open directory. A descriptor at offset 0 starts a new listing."""
 
-    def __init__(self, overlay: Overlay) -> None:
+    def __init__(self, overlay: Overlay, transport: Transport) -> None:
+        self._transport = transport
         self._overlay = overlay
         self._records: dict[tuple[int, int, str], collections.deque[bytes]] = {}
 
     def read_entries(self, call: Call, directory: str) -> int | None:
         """Fill the caller's buffer and return its size, or None if the kernel began this listing."""
-        key = (call.get_process_id(), call.arguments[0], directory)
-        descriptor = call.duplicate_descriptor(call.arguments[0])
-        try:
-            offset = os.lseek(descriptor, 0, os.SEEK_CUR)
-            if offset == 0:
-                entries = {".": True, "..": True, **self._overlay.list_directory(directory)}
-                self._records[key] = collections.deque(map(_pack_entry, entries, entries.values()))
-                os.lseek(descriptor, 1, os.SEEK_SET)
-            elif offset != 1 or key not in self._records:
-                return None
-        finally:
-            os.close(descriptor)
+        descriptor = call.arguments[0] & 0xFFFFFFFF
+        key = (call.get_process_id(), descriptor, directory)
+        offset = int(read_process_fields(call.thread_id, f"fdinfo/{descriptor}")["pos"])
+        if offset == 0:
+            entries = {".": True, "..": True, **self._overlay.list_directory(directory)}
+            self._records[key] = collections.deque(map(_pack_entry, entries, entries.values()))
+            self._transport.seek_directory(call.notification_id, call.thread_id, descriptor, 1)
+        elif offset != 1 or key not in self._records:
+            return None
         records, data = self._records[key], bytearray()
         capacity = min(call.arguments[2] & 0xFFFFFFFF, MAX_STRING_SIZE)
         while records and len(data) + len(records[0]) <= capacity:

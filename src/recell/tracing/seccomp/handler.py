@@ -13,10 +13,10 @@ from recell.tracing.recorder import Recorder
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
-from recell.tracing.seccomp.kernel import Listener
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
 from recell.tracing.seccomp.syscalls import AT_REMOVEDIR, RENAME_NOREPLACE
 from recell.tracing.seccomp.tentative_opens import TentativeOpens
+from recell.tracing.seccomp.transport import Transport
 
 # The processes of a pool are idle between the observations that give them work.
 _POOL_PROCESS = re.compile(r"\b(multiprocessing|loky)\.")
@@ -25,14 +25,14 @@ _POOL_PROCESS = re.compile(r"\b(multiprocessing|loky)\.")
 class SyscallHandler:
     """Handles the calls of one observation. `_handle_<operation>` serves each `Syscall.operation`."""
 
-    def __init__(self, recorder: Recorder, listener: Listener, thread_modes: ThreadModes) -> None:
+    def __init__(self, recorder: Recorder, transport: Transport, thread_modes: ThreadModes) -> None:
         self.recorder = recorder
         self._overlay = recorder.overlay
         self._resolve_parents = recorder.outputs.resolve_parents
-        self._listener = listener
+        self._transport = transport
         self._thread_modes = thread_modes
         self._is_staging = bool(recorder.overlay.directory)
-        self._streams = DirectoryStreams(recorder.overlay)
+        self._streams = DirectoryStreams(recorder.overlay, transport)
         self._tentative_opens = TentativeOpens(recorder.inputs)
         self._programs: dict[int, str] = {}
         self._overwriting_programs: set[int] = set()
@@ -56,9 +56,14 @@ class SyscallHandler:
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
         except Exception as error:
             if not (isinstance(error, OSError) and error.errno == errno.EFAULT):
-                self.recorder.log.mark_volatile(f"made a system call that could not be observed ({error!a})")
+                return self._release_unobserved(f"made a system call that could not be observed ({error!a})")
             return None
         return result
+
+    def _release_unobserved(self, reason: str) -> int | None:
+        """The kernel runs a call that cannot be decoded, so it must find the staged files in place."""
+        self.recorder.log.mark_volatile(reason)
+        return self._stage_change(lambda: self._stop_staging(reason)) or None
 
     def _redirect_unrecorded(self, call: Call) -> int | None:
         """Let a suspended thread read what the work has staged."""
@@ -71,8 +76,8 @@ class SyscallHandler:
             return self._open_staged(call, path, *call.options[:2])
         return None
 
-    def _handle_foreign(self, call: Call) -> None:
-        self.recorder.log.mark_volatile("ran a program of another architecture, which cannot be observed")
+    def _handle_foreign(self, call: Call) -> int | None:
+        return self._release_unobserved("ran a program of another architecture, which cannot be observed")
 
     def _handle_probe(self, call: Call) -> int | None:
         raw_path, directory = call.read_path(0)
@@ -248,7 +253,7 @@ class SyscallHandler:
             descriptor = self._overlay.open_file(
                 self._resolve_parents(path), flags & 0x7FFFFFFF, mode & 0o7777
             )
-            return self._listener.transfer_descriptor(call.notification_id, descriptor, flags)
+            return self._transport.transfer_descriptor(call.notification_id, descriptor, flags)
 
         return self._stage_change(open_file)
 

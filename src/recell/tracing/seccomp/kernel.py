@@ -1,46 +1,44 @@
-"""ctypes bindings for seccomp filters, their notifications and the memory of a notifying thread."""
+"""ctypes bindings for seccomp filters, and access to the memory and status of a traced thread."""
 
 import contextlib
 import ctypes
 import errno
-import fcntl
-import functools
 import os
 import re
 import struct
 import sys
+from collections.abc import Iterator
 
 from recell.formats.system_calls import MACHINE, check_result, invoke_syscall, libc
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.tracing.seccomp import syscalls
+from recell.tracing.seccomp.transport import TransportKind
 
-MIN_KERNEL_VERSION = (5, 9)
+MIN_KERNEL_VERSION = (4, 8)
 MAX_STRING_SIZE = 128 * 1024
+# The data of the filter's verdict on a call of another architecture.
+FOREIGN_CALL = 1
 
 _PR_SET_NO_NEW_PRIVS = 38
 _PR_SET_PTRACER = 0x59616D61
+_DENIAL_ERRORS = (errno.EPERM, errno.ENOSYS)
 _SET_MODE_FILTER = 1
 _FLAG_SPEC_ALLOW = 1 << 2
 _FLAG_NEW_LISTENER = 1 << 3
 _FLAG_WAIT_KILLABLE_RECV = 1 << 5
-_RETURN_ALLOW, _RETURN_NOTIFY, _RETURN_ERRNO = 0x7FFF0000, 0x7FC00000, 0x00050000
+_NOTIFICATION_FLAGS = _FLAG_NEW_LISTENER | _FLAG_WAIT_KILLABLE_RECV
+_RETURN_ALLOW, _RETURN_ERRNO = 0x7FFF0000, 0x00050000
+_INTERCEPTIONS = {TransportKind.NOTIFICATION: 0x7FC00000, TransportKind.PTRACE: 0x7FF00000}
 _LOAD, _JUMP_EQUAL, _JUMP_SET, _RETURN = 0x20, 0x15, 0x45, 0x06
-_IOCTL_RECEIVE, _IOCTL_SEND, _IOCTL_ADDFD, _IOCTL_SET_FLAGS = 0xC0502100, 0xC0182101, 0x40182103, 0x40082104
-_SYNC_WAKE_UP = 1
-_CONTINUE = 1
-
-_NOTIFICATION = struct.Struct("<QI4xiI8x6q")  # id, thread id, number, architecture, arguments
-_RESPONSE = struct.Struct("<QqiI")  # id, value, negative errno, flags
-_ADDFD = struct.Struct("<QIIII")  # id, flags, source descriptor, new descriptor, its flags
 
 
 def check_support() -> None:
     """Raise OSError unless this platform has the seccomp features in use."""
     release = os.uname().release
     if sys.platform != "linux" or MACHINE not in syscalls.AUDIT_ARCHITECTURES:
-        raise OSError(f"seccomp tracing does not support {sys.platform} on {MACHINE}")
+        raise OSError(f"tracing does not support {sys.platform} on {MACHINE}")
     if tuple(map(int, re.findall(r"\d+", release)[:2])) < MIN_KERNEL_VERSION:
-        raise OSError(f"seccomp tracing needs Linux 5.9 or later, not {release}")
+        raise OSError(f"tracing needs Linux 4.8 or later, not {release}")
 
 
 def allow_memory_access(process_id: int) -> None:
@@ -48,27 +46,33 @@ def allow_memory_access(process_id: int) -> None:
     _set_process_option(_PR_SET_PTRACER, process_id)
 
 
-def install_filter() -> int:
-    """Filter the calling thread and its future descendants, and return the listener's descriptor."""
-    program = build_program()
+def supports_notification() -> bool:
+    """Return whether the kernel has notifications that no signal cancels once they are received."""
+    return _supports_flags(_NOTIFICATION_FLAGS)
+
+
+def install_filter(kind: TransportKind) -> int:
+    """Filter the calling thread and its future descendants. Return the listener's descriptor, if any."""
+    program = build_program(kind)
     buffer = ctypes.create_string_buffer(program)
     header = struct.pack("HP", len(program) // 8, ctypes.addressof(buffer))
     check_result(_set_process_option(_PR_SET_NO_NEW_PRIVS, 1))
-    flags = _FLAG_NEW_LISTENER | _FLAG_SPEC_ALLOW
-    try:
-        return invoke_syscall(syscalls.SECCOMP, _SET_MODE_FILTER, flags | _FLAG_WAIT_KILLABLE_RECV, header)
-    except OSError as error:
-        if error.errno != errno.EINVAL:
-            raise
+    flags = _NOTIFICATION_FLAGS if kind == TransportKind.NOTIFICATION else 0
+    if _supports_flags(_FLAG_SPEC_ALLOW):
+        flags |= _FLAG_SPEC_ALLOW
     return invoke_syscall(syscalls.SECCOMP, _SET_MODE_FILTER, flags, header)
 
 
-@functools.cache
-def build_program() -> bytes:
+def build_program(kind: TransportKind) -> bytes:
     """Return the BPF program. A stat of a descriptor is allowed, because its open was observed."""
-    allow, notify = (_RETURN, 0, 0, _RETURN_ALLOW), (_RETURN, 0, 0, _RETURN_NOTIFY)
+    allow, notify = (_RETURN, 0, 0, _RETURN_ALLOW), (_RETURN, 0, 0, _INTERCEPTIONS[kind])
+    notify_foreign = (_RETURN, 0, 0, _INTERCEPTIONS[kind] | FOREIGN_CALL)
     architecture = syscalls.AUDIT_ARCHITECTURES[MACHINE]
-    program = [(_LOAD, 0, 0, 4), (_JUMP_EQUAL, 1, 0, architecture), notify, (_LOAD, 0, 0, 0)]
+    program = [(_LOAD, 0, 0, 4), (_JUMP_EQUAL, 1, 0, architecture), notify_foreign, (_LOAD, 0, 0, 0)]
+    # A later filter's notifications would take precedence over ptrace, and so hide calls.
+    refuse = (_RETURN, 0, 0, _RETURN_ERRNO | errno.EBUSY)
+    body = [(_LOAD, 0, 0, 24), (_JUMP_SET, 0, 1, _FLAG_NEW_LISTENER), refuse, allow]
+    program += [(_JUMP_EQUAL, 0, len(body), syscalls.SECCOMP), *body]
     for number in syscalls.DISABLED_NUMBERS:
         program += [(_JUMP_EQUAL, 0, 1, number), (_RETURN, 0, 0, _RETURN_ERRNO | errno.ENOSYS)]
     for number, syscall in syscalls.SYSCALLS.items():
@@ -84,40 +88,18 @@ def build_program() -> bytes:
     return b"".join(struct.pack("<HBBI", *instruction) for instruction in [*program, allow])
 
 
-class Listener:
-    """Receives and answers notifications. FileNotFoundError means that the caller was interrupted."""
-
-    def __init__(self, descriptor: int) -> None:
-        self.descriptor = descriptor
-        # Linux 6.6 and later switch directly between the two processes, on one core.
-        with contextlib.suppress(OSError):
-            fcntl.ioctl(descriptor, _IOCTL_SET_FLAGS, _SYNC_WAKE_UP)
-
-    def receive_notification(self) -> tuple[int, ...]:
-        """Return the notification id, thread id, system call number, architecture and six arguments."""
-        buffer = bytearray(_NOTIFICATION.size)
-        fcntl.ioctl(self.descriptor, _IOCTL_RECEIVE, buffer)
-        return _NOTIFICATION.unpack(buffer)
-
-    def send_response(self, notification_id: int, result: int | None) -> None:
-        """Return `result`, a negative errno on failure, or let the kernel run the call if it is None."""
-        if result is None:
-            response = _RESPONSE.pack(notification_id, 0, 0, _CONTINUE)
-        else:
-            response = _RESPONSE.pack(notification_id, max(result, 0), min(result, 0), 0)
-        fcntl.ioctl(self.descriptor, _IOCTL_SEND, response)
-
-    def transfer_descriptor(self, notification_id: int, descriptor: int, flags: int) -> int:
-        """Move `descriptor` into the notifying process, and return its number there."""
-        try:
-            request = bytearray(_ADDFD.pack(notification_id, 0, descriptor, 0, flags & os.O_CLOEXEC))
-            return int(fcntl.ioctl(self.descriptor, _IOCTL_ADDFD, request))
-        finally:
-            os.close(descriptor)
+def read_process_fields(thread_id: int, name: str) -> dict[str, str]:
+    """Parse /proc/`thread_id`/`name`, whose lines have the form "key: value"."""
+    with open(f"/proc/{thread_id}/{name}", "rb", buffering=0) as stream:
+        return dict(line.partition(":")[::2] for line in stream.readall().decode("latin-1").split("\n"))
 
 
 class ProcessMemory:
-    """Reads and writes the memory of other processes. Not thread-safe."""
+    """Reads and writes the memory of other processes. Not thread-safe.
+
+    Some container profiles deny `process_vm_readv` and `process_vm_writev`. The memory file in /proc
+    needs the same permission from the kernel, and takes three system calls instead of one.
+    """
 
     def __init__(self) -> None:
         self._buffer = ctypes.create_string_buffer(MAX_STRING_SIZE)
@@ -130,7 +112,11 @@ class ProcessMemory:
         """Return `size` bytes, or fewer if an unmapped page follows."""
         self._remote[0] = address
         self._remote[1] = self._local[1] = min(size, MAX_STRING_SIZE)
-        return self._view[: check_result(libc.process_vm_readv(thread_id, *self._vectors))].tobytes()
+        read_size = libc.process_vm_readv(thread_id, *self._vectors)
+        if read_size < 0 and ctypes.get_errno() in _DENIAL_ERRORS:
+            with _open_memory(thread_id, os.O_RDONLY) as descriptor:
+                return os.pread(descriptor, self._local[1], address)
+        return self._view[: check_result(read_size)].tobytes()
 
     def read_string(self, thread_id: int, address: int) -> str:
         text, terminator, _ = self.read_bytes(thread_id, address, 256).partition(b"\0")
@@ -142,7 +128,33 @@ class ProcessMemory:
         self._view[: len(data)] = data
         self._remote[0] = address
         self._remote[1] = self._local[1] = len(data)
-        check_result(libc.process_vm_writev(thread_id, *self._vectors))
+        written_size = libc.process_vm_writev(thread_id, *self._vectors)
+        if written_size < 0 and ctypes.get_errno() in _DENIAL_ERRORS:
+            with _open_memory(thread_id, os.O_WRONLY) as descriptor:
+                written_size = os.pwrite(descriptor, data, address)
+        check_result(written_size)
+
+
+@contextlib.contextmanager
+def _open_memory(thread_id: int, flags: int) -> Iterator[int]:
+    descriptor = os.open(f"/proc/{thread_id}/mem", flags)
+    try:
+        yield descriptor
+    except OSError as error:
+        if error.errno != errno.EIO:  # The file's error for an unmapped address.
+            raise
+        raise OSError(errno.EFAULT, os.strerror(errno.EFAULT)) from error
+    finally:
+        os.close(descriptor)
+
+
+def _supports_flags(flags: int) -> bool:
+    """The kernel validates the flags before it reads the program, so a null program installs nothing."""
+    try:
+        invoke_syscall(syscalls.SECCOMP, _SET_MODE_FILTER, flags, 0)
+    except OSError as error:
+        return error.errno == errno.EFAULT
+    return False
 
 
 def _set_process_option(option: int, value: int) -> int:

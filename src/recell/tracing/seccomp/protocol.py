@@ -4,13 +4,16 @@ The traced process writes the number of the observation in progress to shared me
 sends TOUCHED when it first records something, and only then is there a log to collect.
 """
 
+import contextlib
 import mmap
+import select
 import socket
 
 import msgspec
 
 from recell.tracing.access_log import Note
 from recell.tracing.policy import PathPolicy
+from recell.tracing.seccomp.transport import TransportKind
 
 # A probe of this prefix, followed by a hex-encoded Note, delivers the note in order with the other
 # system calls, from forked children too.
@@ -19,7 +22,21 @@ TOUCHED = b"touched"
 SUCCESS = b"success"
 
 _MAX_THREAD_ID = 1 << 22
-SHARED_MEMORY_SIZE = _MAX_THREAD_ID + 8
+SHARED_MEMORY_SIZE = _MAX_THREAD_ID + 16
+_HEADER_SIZE = 8
+_RECEIVE_SIZE = 1 << 16
+
+
+class Attach(msgspec.Struct, tag=True):
+    """Asks whether `kind` can serve a thread. The reply is SUCCESS or the reason why it cannot.
+
+    The supervisor proves that it can read `address` before a filter depends on that.
+    """
+
+    kind: TransportKind
+    process_id: int
+    thread_id: int
+    address: int
 
 
 class Configure(msgspec.Struct, tag=True):
@@ -34,22 +51,65 @@ class Collect(msgspec.Struct, tag=True):
     notes: list[Note]
 
 
-class Channel:
-    """`thread_modes` is a sparse table by thread id. `observation_number[0]` is 0 between observations."""
+class _Endpoint:
+    """`thread_modes` is a sparse table by thread id. `observation_number[0]` is 0 between observations.
+
+    The supervisor sets `has_intercepted[0]` when it receives a call between observations.
+    """
 
     def __init__(self, connection: socket.socket, memory_descriptor: int) -> None:
         connection.setblocking(True)
         self.connection = connection
         memory = memoryview(mmap.mmap(memory_descriptor, SHARED_MEMORY_SIZE))
         self.thread_modes = memory[:_MAX_THREAD_ID]
-        self.observation_number = memory[_MAX_THREAD_ID:].cast("Q")
+        self.observation_number = memory[_MAX_THREAD_ID:-8].cast("Q")
+        self.has_intercepted = memory[-8:]
+
+
+class SupervisorChannel(_Endpoint):
+    """Never blocks: the peer may be paused, or stopped by a signal until the supervisor passes it on."""
+
+    def __init__(self, connection: socket.socket, memory_descriptor: int, poller: "select.poll") -> None:
+        super().__init__(connection, memory_descriptor)
+        connection.setblocking(False)
+        self._poller = poller
+        self._input = bytearray()
+        self._output = bytearray()
+        poller.register(connection, select.POLLIN)
 
     def send_message(self, message: bytes) -> None:
-        self.connection.sendall(len(message).to_bytes(8, "little") + message)
+        self._output += _frame_message(message)
+        self.flush_output()
+
+    def flush_output(self) -> None:
+        """Send what fits, and poll for POLLOUT while more remains."""
+        with contextlib.suppress(BlockingIOError):
+            del self._output[: self.connection.send(self._output)]
+        self._poller.modify(self.connection, select.POLLIN | (select.POLLOUT if self._output else 0))
+
+    def receive_message(self) -> tuple[bytes, list[int]]:
+        """Return the pending request, or b"" if it is incomplete, and the descriptors that arrived."""
+        data, descriptors, _, _ = socket.recv_fds(self.connection, _RECEIVE_SIZE, 1)
+        if not data:
+            raise ConnectionResetError("the traced process closed the tracing channel")
+        if not descriptors:  # Their one byte is no part of a message.
+            self._input += data
+        if len(self._input) < _HEADER_SIZE + int.from_bytes(self._input[:_HEADER_SIZE], "little"):
+            return b"", descriptors
+        message = bytes(self._input[_HEADER_SIZE:])
+        self._input.clear()
+        return message, descriptors
+
+
+class Channel(_Endpoint):
+    """The traced process's end. It sends a request only after the reply to the previous one."""
+
+    def send_message(self, message: bytes) -> None:
+        self.connection.sendall(_frame_message(message))
 
     def receive_message(self) -> bytes:
         """Return the next message. Raises ConnectionError if the peer has exited."""
-        return self._receive_bytes(int.from_bytes(self._receive_bytes(8), "little"))
+        return self._receive_bytes(int.from_bytes(self._receive_bytes(_HEADER_SIZE), "little"))
 
     def _receive_bytes(self, size: int) -> bytes:
         data = b""
@@ -59,3 +119,7 @@ class Channel:
                 raise ConnectionResetError("the peer closed the tracing channel")
             data += part
         return data
+
+
+def _frame_message(message: bytes) -> bytes:
+    return len(message).to_bytes(_HEADER_SIZE, "little") + message

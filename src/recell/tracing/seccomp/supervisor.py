@@ -1,6 +1,7 @@
 """The supervisor process's event loop."""
 
 import contextlib
+import errno
 import os
 import select
 import shutil
@@ -15,57 +16,59 @@ from recell.tracing.recorder import Recorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
-from recell.tracing.seccomp.kernel import Listener
-from recell.tracing.seccomp.protocol import SUCCESS, TOUCHED, Channel, Collect, Configure
+from recell.tracing.seccomp.listener import Listener
+from recell.tracing.seccomp.protocol import SUCCESS, TOUCHED, Attach, Collect, Configure, SupervisorChannel
+from recell.tracing.seccomp.ptrace import PtraceTransport
+from recell.tracing.seccomp.transport import Notification, Transport, TransportKind
 from recell.tracing.seccomp.untracked_calls import UntrackedCalls
 from recell.tracing.seccomp.update_journal import UpdateJournal
 from recell.tracing.update_gate import UpdateGate
 
-_REQUEST_DECODER = msgspec.msgpack.Decoder(Configure | Collect)
+_REQUEST_DECODER = msgspec.msgpack.Decoder(Attach | Configure | Collect)
 
 
 class _Tracee:
-    """One traced process and its descendants. Raises OSError if the handshake fails."""
+    """One traced process and its descendants. `listener` is None if they are traced by ptrace."""
 
-    def __init__(self, descriptors: list[int], staging_root: str) -> None:
-        connection_descriptor, memory_descriptor, *gate_descriptors = descriptors
-        for descriptor in gate_descriptors:
+    def __init__(
+        self, descriptors: list[int], staging_root: str, poller: "select.poll", ptrace: PtraceTransport
+    ) -> None:
+        connection_descriptor, memory_descriptor, *self._gate_descriptors = descriptors
+        for descriptor in self._gate_descriptors:
             weakref.finalize(self, os.close, descriptor)
-        self.channel = Channel(socket.socket(fileno=connection_descriptor), memory_descriptor)
+        self.channel = SupervisorChannel(
+            socket.socket(fileno=connection_descriptor), memory_descriptor, poller
+        )
         os.close(memory_descriptor)
-        process_id, address = msgspec.msgpack.decode(self.channel.receive_message())
-        try:
-            memory.read_bytes(process_id, address, 1)
-            self._memory_descriptor = os.open(f"/proc/{process_id}/mem", os.O_RDONLY)
-        except OSError as error:
-            self.channel.send_message(str(error).encode())
-            raise
-        weakref.finalize(self, os.close, self._memory_descriptor)
-        self._process_id = process_id
-        self.channel.send_message(SUCCESS)
-        descriptors = socket.recv_fds(self.channel.connection, 1, 1)[1]
-        if not descriptors:
-            raise ConnectionResetError(f"process {process_id} installed no filter")
-        self.listener = Listener(descriptors[0])
+        self.listener: Listener | None = None
+        self._ptrace = ptrace
+        self._staging_root = staging_root
         self._handler: SyscallHandler | None = None
         self._handler_number = 0
-        self._gate = UpdateGate(gate_descriptors[0], process_id) if gate_descriptors else None
-        self._update_journal = UpdateJournal(staging_root, process_id)
 
-    def answer_notification(self) -> None:
-        notification = self.listener.receive_notification()
-        result = None
-        if number := self.channel.observation_number[0]:
-            mode = self.channel.thread_modes[notification[1]]
-            if self._needs_handler(notification, mode):
-                handler = self._get_handler(number)
-                result = handler.handle_call(Call(notification, mode))
-                if handler.recorder.signatures_before_update and self._configuration.staging_prefix:
-                    self._update_journal.save_signatures(handler.recorder.signatures_before_update)
-        self.listener.send_response(notification[0], result)
+    def observe_call(self, notification: Notification) -> int | None:
+        """Return the call's result or negative errno, or None if the kernel is to run it."""
+        if not (number := self.channel.observation_number[0]):
+            self.channel.has_intercepted[0] = True
+            return None
+        mode = self.channel.thread_modes[notification[1]]
+        if not self._needs_handler(notification, mode):
+            return None
+        handler = self._get_handler(number)
+        result = handler.handle_call(Call(notification, mode))
+        if handler.recorder.signatures_before_update and self._configuration.staging_prefix:
+            try:
+                self._update_journal.save_signatures(handler.recorder.signatures_before_update)
+            except OSError as error:
+                handler.recorder.log.mark_volatile(f"could not record an update of a file ({error!a})")
+                return -(error.errno or errno.EIO)
+        return result
 
-    def answer_request(self) -> None:
-        request = _REQUEST_DECODER.decode(self.channel.receive_message())
+    def answer_request(self, message: bytes) -> None:
+        request = _REQUEST_DECODER.decode(message)
+        if isinstance(request, Attach):
+            self.channel.send_message(self._attach_thread(request))
+            return
         if isinstance(request, Configure):
             self._configuration = request
             self._untracked_calls = UntrackedCalls(request.policy, self._process_id, self._memory_descriptor)
@@ -92,7 +95,21 @@ class _Tracee:
             shutil.rmtree(self._handler.recorder.overlay.directory, ignore_errors=True)
         self._handler = None
 
-    def _needs_handler(self, notification: tuple[int, ...], mode: int) -> bool:
+    def _attach_thread(self, request: Attach) -> bytes:
+        self._process_id = process_id = request.process_id
+        try:
+            memory.read_bytes(process_id, request.address, 1)
+            self._memory_descriptor = os.open(f"/proc/{process_id}/mem", os.O_RDONLY)
+            weakref.finalize(self, os.close, self._memory_descriptor)
+            if request.kind == TransportKind.PTRACE:
+                self._ptrace.attach_thread(request.thread_id, self.observe_call)
+        except OSError as error:
+            return str(error).encode()
+        self._gate = UpdateGate(self._gate_descriptors[0], process_id) if self._gate_descriptors else None
+        self._update_journal = UpdateJournal(self._staging_root, process_id)
+        return SUCCESS
+
+    def _needs_handler(self, notification: Notification, mode: int) -> bool:
         """Work that only uses untracked paths needs no recorder, and no round trip to collect a log."""
         if self._handler is None:
             return mode != Mode.SUSPENDED and notification not in self._untracked_calls
@@ -106,7 +123,8 @@ class _Tracee:
             recorder = Recorder(
                 self._configuration.policy, prefix and f"{prefix}{observation_number}", self._gate
             )
-            self._handler = SyscallHandler(recorder, self.listener, self.channel.thread_modes)
+            transport: Transport = self.listener or self._ptrace
+            self._handler = SyscallHandler(recorder, transport, self.channel.thread_modes)
             with contextlib.suppress(ConnectionError):
                 self.channel.send_message(TOUCHED)
         return self._handler
@@ -119,22 +137,27 @@ class _EventLoop:
         self._poller = select.poll()
         self._poller.register(attach_socket, select.POLLIN)
         self._tracees: dict[int, _Tracee] = {}
+        self._ptrace = PtraceTransport()
+        self._poller.register(self._ptrace.descriptor, select.POLLIN)
 
     def serve_tracees(self) -> None:
-        while self._tracees or self._attach_socket.fileno() >= 0:
+        while self._tracees or self._attach_socket.fileno() >= 0 or self._ptrace.has_threads():
             for descriptor, events in self._poller.poll():
                 tracee = self._tracees.get(descriptor)
                 try:
-                    if tracee is None:
+                    if descriptor == self._ptrace.descriptor:
+                        self._ptrace.handle_events()
+                    elif tracee is None:
                         self._attach_tracee()
-                    elif descriptor != tracee.listener.descriptor:
-                        self._serve_channel(tracee)
+                    elif not (listener := tracee.listener) or descriptor != listener.descriptor:
+                        self._serve_channel(tracee, events)
                     elif events & select.POLLIN:
-                        tracee.answer_notification()
+                        notification = listener.receive_notification()
+                        listener.send_response(notification[0], tracee.observe_call(notification))
                     elif events & select.POLLHUP:
                         self._close_descriptor(descriptor)
                 except OSError:
-                    # The traced process was interrupted or exited, or its handshake failed.
+                    # The traced process was interrupted or exited.
                     continue
 
     def _attach_tracee(self) -> None:
@@ -142,14 +165,20 @@ class _EventLoop:
         if not descriptors:
             self._close_descriptor(self._attach_socket.detach())
             return
-        tracee = _Tracee(descriptors, self._staging_root)
-        for descriptor in (tracee.listener.descriptor, tracee.channel.connection.fileno()):
-            self._tracees[descriptor] = tracee
-            self._poller.register(descriptor, select.POLLIN)
+        self._tracees[descriptors[0]] = _Tracee(descriptors, self._staging_root, self._poller, self._ptrace)
 
-    def _serve_channel(self, tracee: _Tracee) -> None:
+    def _serve_channel(self, tracee: _Tracee, events: int) -> None:
         try:
-            tracee.answer_request()
+            if events == select.POLLOUT:
+                tracee.channel.flush_output()
+                return
+            message, descriptors = tracee.channel.receive_message()
+            for descriptor in descriptors:
+                tracee.listener = Listener(descriptor)
+                self._tracees[descriptor] = tracee
+                self._poller.register(descriptor, select.POLLIN)
+            if message:
+                tracee.answer_request(message)
         except ConnectionError:
             tracee.abandon_observation()
             self._close_descriptor(tracee.channel.connection.detach())

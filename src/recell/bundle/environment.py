@@ -1,11 +1,13 @@
 """How this site differs from a bundle's author's, and the requirements that rebuild the author's packages."""
 
+import re
 from collections.abc import Mapping
 
 import msgspec
 
 from recell.bundle.errors import InvalidBundleError
 from recell.cluster.imports import ImportDetails
+from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.environment import PYTHON, find_differences
 from recell.formats.trace import ObservationKind, View
 from recell.tracing.file_digests import FileDigests
@@ -41,12 +43,24 @@ def describe_other_differences(details: ImportDetails, view: View) -> list[str]:
 
 
 def format_lock_file(environment: Mapping[str, str]) -> str:
-    """Return pip requirements that rebuild `environment`."""
-    lines = [
-        "# Install these and recell in a new environment:",
-        f"#   python{environment.get(PYTHON)} -m venv venv && venv/bin/pip install -r {LOCK_FILE_NAME}",
-    ]
-    for name, version in sorted(environment.items()):
+    """Return pip requirements that rebuild `environment`. Its conda packages are in comments of their own."""
+    conda_names = sorted(name for name in environment if name.startswith(CONDA_PREFIX))
+    lines = ["# Install these and recell in a new environment:"]
+    if conda_names:
+        lines += [
+            f"#   sed -n 's/^# {CONDA_PREFIX}//p' {LOCK_FILE_NAME} > conda-packages.txt",
+            "#   conda create --prefix ./env --channel conda-forge --file conda-packages.txt",
+            f"#   env/bin/pip install -r {LOCK_FILE_NAME}",
+            f"# {CONDA_PREFIX}python={environment.get(PYTHON)}",
+            f"# {CONDA_PREFIX}pip",
+            *(f"# {name}={environment[name]}" for name in conda_names),
+        ]
+    else:
+        lines.append(
+            f"#   python{environment.get(PYTHON)} -m venv venv && venv/bin/pip install -r {LOCK_FILE_NAME}"
+        )
+    for name in sorted(environment.keys() - conda_names):
+        version = re.sub(r" \(conda \w+\)$", "", environment[name])
         if " " in version or not version[0].isdigit():
             # A package index may have an unrelated distribution of that name.
             lines.append(f"# {name} {version} is not from a package index; ask the author for it")

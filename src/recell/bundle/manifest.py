@@ -24,7 +24,7 @@ MAX_READ_SIZE = 256 * 1024 * 1024
 
 _FileName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A(packs|index)/[0-9a-f-]+\.[a-z]+\Z")]
 _Digest: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
-_Word: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.+!() -]*\Z")]
+_Word: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A(conda:)?\w[\w.+!()= -]*\Z")]
 
 
 class Extent(msgspec.Struct, array_like=True, frozen=True):

@@ -1,6 +1,7 @@
 """Environment identity: the installed distributions behind a set of modules.
 
 Versions come from the names of metadata directories, because importlib.metadata takes over 100 ms.
+The native packages of a conda environment count as distributions whose names start with "conda:".
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import sys
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from recell.fingerprint.conda import CONDA_PREFIX, STANDARD_LIBRARY_PACKAGES, CondaPackages
 from recell.fingerprint.requirements import evaluate_marker, parse_requirements
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
@@ -21,6 +23,13 @@ PYTHON = "python"
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
 _SITE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
+_UNVERSIONED_PACKAGES = {
+    *sys.stdlib_module_names,
+    "recell",
+    "__main__",
+    "__mp_main__",
+    "",
+} - STANDARD_LIBRARY_PACKAGES.keys()
 _METADATA_SUFFIXES = (".dist-info", ".egg-info")
 
 
@@ -63,7 +72,7 @@ def get_environment(module_names: Iterable[str]) -> dict[str, str]:
     recell is left out: its format version, not its release, is part of a fingerprint.
     """
     packages = frozenset(get_package(name) for name in module_names)
-    return dict(_compute_environment(packages - sys.stdlib_module_names - {"recell", "__main__"}))
+    return dict(_compute_environment(packages - _UNVERSIONED_PACKAGES))
 
 
 @functools.cache
@@ -93,12 +102,20 @@ def get_packages(distribution_name: str) -> set[str]:
 
 @functools.cache
 def get_version(distribution_name: str) -> str | None:
-    """Return the installed version, or None. A build from a URL or directory has a content suffix."""
+    """Return the installed version, or None.
+
+    A build from a URL or directory has a suffix for its content, and conda's one for its native libraries.
+    """
     if distribution_name == PYTHON:
         return PYTHON_VERSION
+    if distribution_name.startswith(CONDA_PREFIX):
+        return scan_conda_packages().get_version(distribution_name.removeprefix(CONDA_PREFIX))
     distribution = _scan_distributions().get(distribution_name)
     if distribution is None:
         return None
+    if native_packages := find_native_packages(distribution_name):
+        builds = (f"{name}={get_version(name)}".encode() for name in native_packages)
+        return f"{distribution.version} (conda {hash_parts(*builds).hex()[:12]})"
     if not _read_metadata(distribution, "direct_url.json") or "conda" in _read_metadata(
         distribution, "INSTALLER"
     ):
@@ -133,7 +150,23 @@ def hash_module(package: str) -> bytes:
 
 
 def get_installed_versions() -> dict[str, str]:
-    return {name: str(get_version(name)) for name in [PYTHON, *sorted(_scan_distributions())]}
+    conda_names = [CONDA_PREFIX + name for name in scan_conda_packages().list_names()]
+    return {name: str(get_version(name)) for name in [PYTHON, *sorted(_scan_distributions()), *conda_names]}
+
+
+@functools.cache
+def get_conda_prefixes() -> tuple[str, ...]:
+    """Return the conda environments that hold the library directories. A venv can be based on one."""
+    matches = (
+        re.fullmatch(r"(.*)/lib/python[^/]*(/site-packages)?", path) for path in get_library_directories()
+    )
+    prefixes = dict.fromkeys(match[1] for match in matches if match)
+    return tuple(prefix for prefix in prefixes if _read_modification_times([f"{prefix}/conda-meta"]))
+
+
+@functools.cache
+def scan_conda_packages() -> CondaPackages:
+    return CondaPackages(_list_conda_directories())
 
 
 def find_differences(environment: Mapping[str, str]) -> dict[str, tuple[str, str | None]]:
@@ -161,8 +194,16 @@ def preload_metadata() -> None:
 
 def read_modification_times() -> list[int]:
     """Return the times of the library directories, which change when a package is installed or removed."""
+    return _read_modification_times([*get_library_directories(), *_list_conda_directories()])
+
+
+def _list_conda_directories() -> list[str]:
+    return [f"{prefix}/conda-meta" for prefix in get_conda_prefixes()]
+
+
+def _read_modification_times(directories: Iterable[str]) -> list[int]:
     times = []
-    for directory in get_library_directories():
+    for directory in directories:
         with contextlib.suppress(OSError):
             times.append(stat_untraced(directory).st_mtime_ns)
     return times
@@ -192,6 +233,9 @@ def refresh_environment() -> None:
     """Discard what is cached, after packages were installed or `sys.path` changed."""
     get_library_directories.cache_clear()
     get_version.cache_clear()
+    get_conda_prefixes.cache_clear()
+    scan_conda_packages.cache_clear()
+    find_native_packages.cache_clear()
     _scan_distributions.cache_clear()
     get_providers.cache_clear()
     get_packages.cache_clear()
@@ -202,12 +246,14 @@ def refresh_environment() -> None:
 
 @functools.cache
 def _compute_environment(packages: frozenset[str]) -> dict[str, str]:
-    pending = [name for package in packages for name in get_providers(package)]
-    names = {PYTHON}
+    pending = [name for package in packages - sys.stdlib_module_names for name in get_providers(package)]
+    roots = [name for package, name in STANDARD_LIBRARY_PACKAGES.items() if package in packages]
+    names = {PYTHON, *(CONDA_PREFIX + name for name in scan_conda_packages().find_native_closure(roots))}
     while pending:
         name = pending.pop()
         if name not in names:
             names.add(name)
+            names.update(find_native_packages(name))
             pending += _read_requirements(name)
     return {name: str(get_version(name)) for name in sorted(names)}
 
@@ -216,6 +262,7 @@ def _compute_environment(packages: frozenset[str]) -> dict[str, str]:
 def _scan_distributions() -> dict[str, _Distribution]:
     distributions: dict[str, _Distribution] = {}
     _scanned_modification_times[:] = read_modification_times()
+    scan_conda_packages()
     for directory in get_library_directories()[:-1]:
         for entry in sorted(_list_directory(directory)):
             if entry.endswith(_METADATA_SUFFIXES):
@@ -223,6 +270,19 @@ def _scan_distributions() -> dict[str, _Distribution]:
                 distribution = _Distribution(version, os.path.join(directory, entry))
                 distributions.setdefault(normalize_name(name), distribution)
     return distributions | _replaced_distributions
+
+
+@functools.cache
+def find_native_packages(distribution_name: str) -> list[str]:
+    """Return the conda packages that are part of a distribution's identity."""
+    if not get_conda_prefixes() or not (distribution := _scan_distributions().get(distribution_name)):
+        return []
+    names = scan_conda_packages().find_distribution_packages(
+        os.path.basename(distribution.metadata_directory),
+        distribution.version,
+        _read_metadata(distribution, "INSTALLER"),
+    )
+    return [CONDA_PREFIX + name for name in names]
 
 
 @functools.cache

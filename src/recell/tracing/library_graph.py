@@ -157,7 +157,7 @@ def _compute_usage(module_names: frozenset[str]) -> Usage:
     while True:
         named_units = set(map(_get_unit, names))
         packages = {*map(get_package, named_units)} - VERSIONLESS_PACKAGES
-        environment = get_environment(packages)
+        environment = get_environment(named_units)
         required = {package for name in environment for package in get_packages(name)} & sys.modules.keys()
         units = {*packages, *required, *named_units} - VERSIONLESS_PACKAGES - visited
         if not units:

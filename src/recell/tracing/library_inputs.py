@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from recell.fingerprint import environment
+from recell.fingerprint.conda import CONDA_PREFIX
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.binaries import find_library, list_shared_libraries, select_variables
@@ -15,6 +16,7 @@ from recell.tracing.library_state.packages import is_audited
 from recell.tracing.package_variables import NATIVE_VARIABLES, select_source_variables
 from recell.tracing.paths import PathMapper
 from recell.tracing.programs import find_program
+from recell.tracing.scope import suspend_tracing
 
 # A binary is named by a path subject, or by one of these and a name.
 PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX = "package ", "program ", "library "
@@ -129,6 +131,26 @@ def find_binaries(subject: str, view: View) -> list[str]:
     else:
         path = PathMapper(view).to_path(subject)
     return [path] if path else []
+
+
+def find_conda_dependencies(binary: str) -> list[str]:
+    """Return the conda packages that `binary`, a path or a library's name, is part of or links to.
+
+    conda's metadata does not cover a library that ctypes loads, or an extension that pip compiled.
+    """
+    prefixes = tuple(f"{prefix}/lib" for prefix in environment.get_conda_prefixes())
+    if not prefixes:
+        return []
+    with suspend_tracing():
+        paths = [binary if "/" in binary else find_library(binary, os.environ, prefixes) or ""]
+        paths += list_shared_libraries(paths, os.environ)
+        file_names = [
+            name for parent, name in map(os.path.split, paths) if os.path.normpath(parent) in prefixes
+        ]
+        packages = environment.scan_conda_packages()
+        return sorted(
+            {CONDA_PREFIX + name for item in file_names for name in packages.find_library_packages(item)}
+        )
 
 
 def pack_observations(observations: list[Observation]) -> Observation:

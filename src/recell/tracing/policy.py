@@ -27,7 +27,10 @@ _SYSTEM_PATHS = (
     ),
 )
 _SYSTEM_DATA_PREFIXES = ("/etc/", "/usr/share/", "/usr/local/share/", "/usr/local/etc/", "/var/cache/")
-_INSTALLATION_NAMES = ("bin", "sbin", "lib", "lib64", "libexec", "share", "etc", "ssl", "var", "pyvenv.cfg")
+_INSTALLATION_NAMES = (
+    *("bin", "sbin", "lib", "lib64", "libexec", "share", "etc", "ssl", "var"),
+    *("pyvenv.cfg", "conda-meta"),
+)
 _HOME_NAMES = (
     *(
         ".local/bin",

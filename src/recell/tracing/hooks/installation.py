@@ -7,7 +7,14 @@ from collections.abc import Sequence
 from types import ModuleType
 from typing import Any
 
-from recell.fingerprint.environment import ALL_MODULES, follow_installations, normalize_name
+from recell.fingerprint.environment import (
+    ALL_MODULES,
+    find_native_packages,
+    follow_installations,
+    get_conda_prefixes,
+    get_providers,
+    normalize_name,
+)
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import NoteKind
@@ -21,7 +28,7 @@ from recell.tracing.library_graph import (
     add_module,
     pending_imports,
 )
-from recell.tracing.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX
+from recell.tracing.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX, find_conda_dependencies
 from recell.tracing.package_variables import NATIVE_VARIABLES
 from recell.tracing.path_literals import source_paths
 from recell.tracing.scope import add_note, is_recording
@@ -147,6 +154,10 @@ def _execute_extension(original: Function, loader: Any, module: ModuleType) -> N
         add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)
     for pattern in NATIVE_VARIABLES.get(package, "").split():
         add_library_input(package, ObservationKind.LIBRARY_VARIABLES, pattern)
+    if get_conda_prefixes() and package not in VERSIONLESS_PACKAGES:
+        is_described = any(map(find_native_packages, get_providers(package)))
+        for name in () if is_described else find_conda_dependencies(loader.path):
+            add_library_input(package, ObservationKind.DISTRIBUTION, name)
 
 
 def _list_modules(original: Function, path: Any = None, prefix: str = "") -> Any:
@@ -177,6 +188,8 @@ def _select_plugins(original: Function, entry_points: Any, *args: Any, **kwargs:
 def _load_library(original: Function, loader: Any, name: Any, *args: Any, **kwargs: Any) -> Any:
     if isinstance(name, str | os.PathLike) and not is_platform_library(file_name := os.path.basename(name)):
         _add_input(ObservationKind.BINARY_VARIABLES, LIBRARY_PREFIX + file_name)
+        for conda_name in find_conda_dependencies(os.fspath(name)):
+            _add_input(ObservationKind.DISTRIBUTION, conda_name)
         caller, is_library = find_caller()
         if is_library and (package := get_package(caller)) not in NATIVE_VARIABLES:
             add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from recell.client.dask.costs import Kind, estimate_profile
+from recell.client.dask.graph.costs import Kind, estimate_profile
 
 
 def classify_body(body):

@@ -8,11 +8,11 @@ import pytest
 import xarray as xr
 import zarr
 
-from recell.client.dask import costs
-from recell.client.dask.grouping import group_saved_nodes
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.translation import translate_graph
 from recell.client.dask.internals import optimize_collection
-from recell.client.dask.planning import plan_graph
-from recell.client.dask.translation import translate_graph
+from recell.client.dask.planning.grouping import group_saved_nodes
+from recell.client.dask.planning.saved_nodes import plan_graph
 from recell.client.failures import InputMismatchError
 from recell.client.refs import Ref, RefList
 from recell.formats.content import get_size

@@ -13,7 +13,7 @@ import xarray as xr
 from dask.highlevelgraph import HighLevelGraph
 
 import recell
-from recell.client.dask import costs
+from recell.client.dask.graph import costs
 from tests.support.dask_workloads import write_netcdf_files, write_zarr_store
 
 pytestmark = pytest.mark.usefixtures("session")

@@ -1,1 +1,4 @@
-"""Runs Dask graphs and `distributed` calls as memoized tasks."""
+"""Runs Dask graphs as memoized tasks. Start at evaluation.py.
+
+Saved values and task fingerprints name the modules at this level, so they cannot move.
+"""

@@ -9,7 +9,7 @@ from dask.delayed import delayed
 from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster, ClusterHandle
 from recell.client.dask.evaluation import submit_keys
 from recell.client.dask.futures import Future, gather_futures, replace_futures
-from recell.client.dask.local_semantics import set_has_client
+from recell.client.dask.local.semantics import set_has_client
 from recell.client.dask.scheduler import dask_get
 from recell.client.dask.waiting import find_futures
 from recell.client.executor import Executor

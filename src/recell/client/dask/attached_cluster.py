@@ -1,13 +1,11 @@
 """What `distributed.LocalCluster()` returns in a recell kernel."""
 
-from typing import TYPE_CHECKING, Any, Self
+import importlib
+from typing import Any, Self
 
 from recell.client.session import get_session
 from recell.execution.protocol import GET_QUEUE_STATUS
 from recell.tracing.scope import mark_volatile
-
-if TYPE_CHECKING:
-    from recell.client.dask.attached_client import AttachedClient
 
 SCHEDULER_ADDRESS = "recell://"
 
@@ -49,10 +47,8 @@ class AttachedCluster(ClusterHandle):
 
     adapt = scale
 
-    def get_client(self) -> "AttachedClient":
-        from recell.client.dask.attached_client import AttachedClient
-
-        return AttachedClient()
+    def get_client(self) -> Any:
+        return importlib.import_module("distributed").Client(self)
 
     def __repr__(self) -> str:
         return "<LocalCluster: attached to recell>"

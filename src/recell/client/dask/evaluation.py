@@ -5,13 +5,13 @@ from typing import Any
 
 from dask.core import flatten
 
-from recell.client.dask.costs import Kind
 from recell.client.dask.futures import Future, load_persisted_block
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.translation import translate_graph
 from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key
-from recell.client.dask.local_semantics import has_client
-from recell.client.dask.local_steps import evaluate_nodes
+from recell.client.dask.local.semantics import has_client
+from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.submission import Submission
-from recell.client.dask.translation import translate_graph
 from recell.client.refs import Ref
 
 

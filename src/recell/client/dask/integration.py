@@ -31,12 +31,12 @@ def _expose_random_state(random_module: Any) -> None:
 
 
 def _hook_distributed(distributed: Any) -> None:
-    from recell.client.dask.distributed_hooks import hook_distributed
+    from recell.client.dask.hooks.distributed import hook_distributed
 
     hook_distributed(distributed)
 
 
 def _guard_zarr_writes(writers: Any) -> None:
-    from recell.client.dask.zarr_overwrite import guard_to_zarr
+    from recell.client.dask.hooks.zarr_overwrite import guard_to_zarr
 
     writers.to_zarr = guard_to_zarr(writers.to_zarr)

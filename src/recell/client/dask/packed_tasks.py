@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from recell.client.dask.costs import is_opaque_function
+from recell.client.dask.graph.costs import is_opaque_function
 from recell.client.dask.internals import GRAPH_NODE_REDUCERS, rebuild_task
 
 MAX_PACKED_ARRAY_SIZE = 4096

@@ -11,10 +11,10 @@ from typing import Any, TypeAlias
 
 import msgspec
 
-from recell.client.dask.costs import get_defining_package
-from recell.client.dask.expressions import Evaluator, compile_code
-from recell.client.dask.mutation import Watch, call_watched
-from recell.client.dask.read_windows import ReadWindow, read_window
+from recell.client.dask.graph.costs import get_defining_package
+from recell.client.dask.graph.expressions import Evaluator, compile_code
+from recell.client.dask.local.mutation import Watch, call_watched
+from recell.client.dask.planning.read_windows import ReadWindow, read_window
 from recell.client.failures import InputMismatchError
 from recell.client.task_records import forward_warnings
 from recell.fingerprint.values import hash_value

@@ -4,6 +4,7 @@ import weakref
 from collections.abc import Mapping
 from typing import Any
 
+from recell.client.dask.graph.portable_paths import is_local_file_system
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.registry import Reduction, Shared, Sharing, reduce_with_state, register_reducer
@@ -22,10 +23,6 @@ def register_dask_reducers() -> None:
     register_reducer("dask.utils.SerializableLock")(_reduce_lock)
     register_reducer("fsspec.core.OpenFile")(_reduce_open_file)
     register_reducer("pyarrow._dataset_parquet.ParquetFileFragment")(_reduce_parquet_fragment)
-
-
-def is_local_file_system(file_system: object) -> bool:
-    return type(file_system).__module__ == "fsspec.implementations.local"
 
 
 def _reduce_open_file(file: Any, encoder: Encoder) -> Reduction:

@@ -8,18 +8,18 @@ from dask.utils import key_split
 
 from recell.client.batch import Batch
 from recell.client.capture import Unhashed
-from recell.client.dask.constants import CapturedConstant, ConstantTable
-from recell.client.dask.costs import Kind
-from recell.client.dask.fallback import report_local_fallback, wait_for_failure, withdraw_tasks
-from recell.client.dask.graph import Graph, Node
-from recell.client.dask.grouping import group_saved_nodes
-from recell.client.dask.local_blocks import replace_cheap_blocks
-from recell.client.dask.local_semantics import has_client
-from recell.client.dask.planning import plan_graph, propagate_local_nodes
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.hooks.progress import report_progress
+from recell.client.dask.local.fallback import report_local_fallback, wait_for_failure, withdraw_tasks
+from recell.client.dask.local.semantics import has_client
+from recell.client.dask.planning.constants import CapturedConstant, ConstantTable
+from recell.client.dask.planning.grouping import group_saved_nodes
+from recell.client.dask.planning.local_blocks import replace_cheap_blocks
+from recell.client.dask.planning.saved_nodes import plan_graph, propagate_local_nodes
+from recell.client.dask.planning.stages import Part, Source, Stage, StageBuilder, identify_functions
 from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
-from recell.client.dask.progress import report_progress
 from recell.client.dask.sample_counts import sample_counts
-from recell.client.dask.stages import Part, Source, Stage, StageBuilder, identify_functions
 from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from dask.base import is_dask_collection
 
 from recell.client.dask.futures import Future, parse_timeout
-from recell.client.dask.translation import list_constants
+from recell.client.dask.graph.translation import list_constants
 from recell.client.refs import RefList
 
 

@@ -13,10 +13,17 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from recell.client.dask.array_files import is_local_zarr_array, locate_array
-from recell.client.dask.costs import Kind, Profile
-from recell.client.dask.expressions import CALL, OPERAND, compile_code, encode_literal
-from recell.client.dask.graph import Constant, Graph, Node, Operation, evaluate_node, list_read_constants
+from recell.client.dask.graph.array_files import is_local_zarr_array, locate_array
+from recell.client.dask.graph.costs import Kind, Profile
+from recell.client.dask.graph.expressions import CALL, OPERAND, compile_code, encode_literal
+from recell.client.dask.graph.nodes import (
+    Constant,
+    Graph,
+    Node,
+    Operation,
+    evaluate_node,
+    list_read_constants,
+)
 from recell.tracing.scope import ignore_reads, suspend_tracing
 
 _RETURN_OPERAND = Operation(msgspec.msgpack.encode([OPERAND, 0]), (), Profile(Kind.LOCAL), is_data=False)

@@ -2,9 +2,9 @@
 
 from typing import Any
 
-from recell.client.dask import costs
-from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Node, Operation
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Node, Operation
 
 
 def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size: int) -> Node:

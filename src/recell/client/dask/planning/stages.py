@@ -7,13 +7,13 @@ from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 
-from recell.client.dask import costs
-from recell.client.dask.constants import CapturedConstant
-from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Constant, Node, Operation, collect_unsaved_nodes
-from recell.client.dask.mutation import Watch
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Constant, Node, Operation, collect_unsaved_nodes
+from recell.client.dask.local.mutation import Watch
+from recell.client.dask.planning.constants import CapturedConstant
+from recell.client.dask.planning.read_windows import find_read_windows
 from recell.client.dask.program import Program, ResultMode
-from recell.client.dask.read_windows import find_read_windows
 from recell.client.dask.sample_counts import sample_counts
 from recell.formats.digest import Digest, hash_parts
 

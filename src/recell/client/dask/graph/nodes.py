@@ -6,8 +6,8 @@ from typing import Any
 
 import msgspec
 
-from recell.client.dask.costs import Kind, Profile
-from recell.client.dask.expressions import compile_code
+from recell.client.dask.graph.costs import Kind, Profile
+from recell.client.dask.graph.expressions import compile_code
 
 
 @dataclass(slots=True, eq=False)

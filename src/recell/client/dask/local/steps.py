@@ -7,9 +7,9 @@ unserializable object. Running them in one thread gives each file and each Zarr 
 from collections import Counter, deque
 from typing import Any
 
-from recell.client.dask.expressions import compile_code
 from recell.client.dask.futures import gather_futures
-from recell.client.dask.graph import Graph, Node
+from recell.client.dask.graph.expressions import compile_code
+from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.refs import Ref, RefList
 from recell.formats.batches import split_by_size
 from recell.formats.content import get_size

@@ -10,9 +10,9 @@ from typing import Any
 
 import msgspec
 
-from recell.client.dask import costs
-from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Node, evaluate_node
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Node, evaluate_node
 
 
 class ReadWindow(msgspec.Struct, array_like=True):

@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 from typing import Any
 
-from recell.client.dask.costs import get_defining_package
+from recell.client.dask.graph.costs import get_defining_package
 from recell.tracing.scope import suspend_tracing
 
 _SLOW_CODECS = re.compile("bz2|bzip2|gzip|lzma|szip|zlib", re.IGNORECASE)

@@ -46,7 +46,7 @@ def _iterate_source_paths(dataset: Any) -> Iterator[Path]:
     """Yield the path of each local array that the Dask graph of `dataset` reads."""
     if not any(variable.chunks is not None for variable in dataset.variables.values()):
         return
-    from recell.client.dask.array_files import locate_array
-    from recell.client.dask.translation import list_constants
+    from recell.client.dask.graph.array_files import locate_array
+    from recell.client.dask.graph.translation import list_constants
 
     yield from filter(None, map(locate_array, list_constants(dataset)))

@@ -4,14 +4,14 @@ import contextlib
 from collections.abc import Iterable
 
 from recell.client.batch import Batch
-from recell.client.dask.costs import Kind
 from recell.client.dask.futures import has_failed
-from recell.client.dask.graph import Graph, Node
-from recell.client.dask.local_semantics import has_client
-from recell.client.dask.local_steps import evaluate_nodes
-from recell.client.dask.mutation import MUTATION_REASON, MutationError, read_report
-from recell.client.dask.planning import propagate_local_nodes
-from recell.client.dask.shared_operands import find_visible_mutations
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.local.mutation import MUTATION_REASON, MutationError, read_report
+from recell.client.dask.local.semantics import has_client
+from recell.client.dask.local.shared_operands import find_visible_mutations
+from recell.client.dask.local.steps import evaluate_nodes
+from recell.client.dask.planning.saved_nodes import propagate_local_nodes
 from recell.client.failures import DeferredFailure, TaskError
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session

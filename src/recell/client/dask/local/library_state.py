@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Set
 
-from recell.client.dask.local_semantics import has_client
+from recell.client.dask.local.semantics import has_client
 from recell.fingerprint.library_objects import find_changed_packages
 from recell.formats.errors import SerializationError
 

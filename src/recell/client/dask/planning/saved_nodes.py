@@ -7,9 +7,9 @@ literals. Editing a threshold therefore leaves the tasks upstream of it unchange
 import math
 from collections import Counter, defaultdict
 
-from recell.client.dask import costs
-from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Graph, Node
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Graph, Node
 
 
 def propagate_local_nodes(graph: Graph) -> None:

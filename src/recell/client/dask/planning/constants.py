@@ -5,12 +5,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-from recell.client.dask.code_hints import CodeHints, find_hints, mutates_variable_and_file
-from recell.client.dask.costs import Kind, is_opaque_function
 from recell.client.dask.futures import Future, replace_futures
-from recell.client.dask.graph import Constant, Graph, Operation
-from recell.client.dask.library_state import check_library_state, check_log_handlers
-from recell.client.dask.mutation import MUTATION_REASON
+from recell.client.dask.graph.costs import Kind, is_opaque_function
+from recell.client.dask.graph.nodes import Constant, Graph, Operation
+from recell.client.dask.local.library_state import check_library_state, check_log_handlers
+from recell.client.dask.local.mutation import MUTATION_REASON
+from recell.client.dask.planning.code_hints import CodeHints, find_hints, mutates_variable_and_file
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext

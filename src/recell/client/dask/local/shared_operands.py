@@ -5,8 +5,8 @@ Most such mutations are not, as when each step of a pipeline modifies the table 
 
 from collections import defaultdict
 
-from recell.client.dask.graph import Graph, Node
-from recell.client.dask.mutation import OperandReport
+from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.local.mutation import OperandReport
 
 
 def find_visible_mutations(graph: Graph, reports: dict[Node, OperandReport]) -> set[Node]:

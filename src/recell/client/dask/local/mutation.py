@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from recell.client.dask.object_digests import ObjectInspector
+from recell.client.dask.local.object_digests import ObjectInspector
 from recell.client.task_records import list_records, write_record
 from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.formats.digest import Digest

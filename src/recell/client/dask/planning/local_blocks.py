@@ -4,9 +4,9 @@
 steps qualify, so the choice changes no value. See journal/dask-data-movement.md.
 """
 
-from recell.client.dask import costs
-from recell.client.dask.array_files import is_fast_to_decode, locate_array
-from recell.client.dask.graph import Node, collect_unsaved_nodes, list_read_constants
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.array_files import is_fast_to_decode, locate_array
+from recell.client.dask.graph.nodes import Node, collect_unsaved_nodes, list_read_constants
 
 
 def replace_cheap_blocks(needed: list[Node], is_streamed: bool) -> list[Node]:

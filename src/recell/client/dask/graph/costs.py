@@ -12,7 +12,7 @@ import types
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
-from recell.client.dask.array_formulas import list_formula_steps
+from recell.client.dask.graph.array_formulas import list_formula_steps
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 

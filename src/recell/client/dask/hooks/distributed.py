@@ -11,7 +11,7 @@ from typing import Any
 
 from recell.client.dask.attached_client import AttachedClient
 from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster
-from recell.client.dask.local_semantics import set_has_client
+from recell.client.dask.local.semantics import set_has_client
 from recell.client.dask.waiting import AsCompleted, find_futures, wait_for_futures
 from recell.client.session import get_session
 from recell.tracing.scope import mark_volatile

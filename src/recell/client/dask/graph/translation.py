@@ -3,11 +3,12 @@
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from recell.client.dask import costs
-from recell.client.dask.classification import create_node
-from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Graph, Node, Operation
-from recell.client.dask.internals import DaskKey, GraphSource, optimize_collection
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.classification import create_node
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Graph, Node, Operation
+from recell.client.dask.graph.source import GraphSource
+from recell.client.dask.internals import DaskKey, optimize_collection
 from recell.formats.cyclic_gc import pause_cyclic_gc
 
 _UNFINISHED: Any = object()

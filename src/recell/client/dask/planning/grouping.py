@@ -9,10 +9,10 @@ import operator
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from recell.client.dask import costs
-from recell.client.dask.costs import Kind
-from recell.client.dask.graph import Graph, Node
-from recell.client.dask.planning import estimate_save_cost, mark_saved
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.planning.saved_nodes import estimate_save_cost, mark_saved
 
 
 def group_saved_nodes(graph: Graph, slices: dict[Node, list[Node]]) -> list[list[Node]]:

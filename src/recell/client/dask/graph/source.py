@@ -1,0 +1,295 @@
+"""Reads the tasks of Dask graphs as operations.
+
+High-level graphs are read before optimization, and fused subgraphs are expanded, because fusion would join
+an edited step to the costly steps upstream of it. Blockwise layers are translated once per layer, and never
+materialized.
+"""
+
+import math
+import operator
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeAlias
+
+import msgspec
+from dask._expr import HLGExpr, _HLGExprSequence
+from dask._task_spec import (
+    Alias,
+    DataNode,
+    GraphNode,
+    List,
+    Task,
+    TaskRef,
+    Tuple,
+    _execute_subgraph,
+    convert_legacy_task,
+    parse_input,
+)
+from dask.blockwise import Blockwise, blockwise_token
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.expressions import (
+    CALL,
+    LIST,
+    OPERAND,
+    TUPLE,
+    Expression,
+    encode_literal,
+    is_mutable_literal,
+)
+from recell.client.dask.graph.nodes import Constant, Operation
+from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
+from recell.client.dask.internals import DaskKey
+
+# An operation and the keys of its operands. An alias has no operation and one key.
+Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
+
+_ABSENT = object()
+_SLICING_MODULES = ("dask.array._shuffle", "dask.array.chunk")
+_get_bounds = operator.attrgetter("start", "stop", "step")
+
+
+def _encode_task(
+    task: Any, constants: list[Any], keys: dict[DaskKey, int], add_container: Callable[[Any], DaskKey] | None
+) -> Expression:
+    """Return the expression of a task or argument, adding to `constants` and to the operand `keys`.
+
+    With `add_container`, each list or dict becomes an operand, whose key that function returns.
+    """
+    task_type = type(task)
+    if task_type is Alias:
+        return [OPERAND, keys.setdefault(task.target, len(keys))]
+    if isinstance(task, TaskRef):
+        return [OPERAND, keys.setdefault(task.key, len(keys))]
+    if not isinstance(task, Task):
+        value = task({}) if isinstance(task, GraphNode) else task
+        if add_container and is_mutable_literal(value):
+            return [OPERAND, keys.setdefault(add_container(value), len(keys))]
+        return encode_literal(value, constants)
+    function: Any = task.func
+    is_local_read = type(function).__name__ == "ParquetFunctionWrapper" and is_local_file_system(function.fs)
+    task_arguments = map(make_part_portable, task.args) if is_local_read else task.args
+    arguments = [_encode_task(argument, constants, keys, add_container) for argument in task_arguments]
+    if task_type is List or task_type is Tuple:
+        return [LIST if task_type is List else TUPLE, *arguments]
+    keywords = {
+        name: _encode_task(argument, constants, keys, add_container) for name, argument in task.kwargs.items()
+    }
+    return [CALL, encode_literal(task.func, constants), arguments, keywords]
+
+
+def _summarize_slice(task: Any) -> tuple[Any, ...] | None:
+    """Return a value that determines the operation of `task`, if it only slices a block.
+
+    Such tasks are most of the graph of a `groupby`, and this is faster than encoding them.
+    """
+    if getattr(task.func, "__module__", None) not in _SLICING_MODULES or len(task.args) != 2 or task.kwargs:
+        return None
+    block, index = task.args
+    if type(block) is not TaskRef:
+        return None
+    if type(index) is TaskRef:
+        return (task.func, None) if index.key != block.key else None
+    if type(index) is not tuple or set(map(type, index)) != {slice}:
+        return None
+    return task.func, *map(_get_bounds, index)
+
+
+def _reads_files(expression: Any) -> bool:
+    steps = [
+        inner
+        for step in expression.walk()
+        for inner in (step.exprs if type(step).__name__ == "Fused" else [step])
+    ]
+    return any(step._name.startswith(("read_parquet", "read-csv")) for step in steps)
+
+
+def _estimate_block_size(layer: Any) -> int:
+    """Return the size in bytes of the largest block of `layer`, or 0 if it is not an array's layer."""
+    annotations = layer.collection_annotations or {}
+    if "chunksize" not in annotations:
+        return 0
+    shape = annotations["chunksize"]
+    if isinstance(layer, Blockwise) and layer.task.kwargs.get("keepdims") is True:
+        # The first layer of a reduction is annotated with the shape of its input.
+        axes = layer.task.kwargs.get("axis")
+        if isinstance(axes, tuple):
+            shape = [length for axis, length in enumerate(shape) if axis not in axes]
+    size = math.prod(shape) * annotations["dtype"].itemsize
+    return costs.UNKNOWN_SIZE if math.isnan(size) else max(int(size), 1)
+
+
+class GraphSource:
+    """The definitions of a Dask graph's keys, translated on demand."""
+
+    def __init__(self) -> None:
+        self.is_threaded = True
+        self.containers: dict[DaskKey, Any] = {}
+        self._tasks: dict[DaskKey, Any] = {}
+        self._blockwise_layers: dict[str, Blockwise] = {}
+        self._blockwise_definers: dict[str, Callable[[DaskKey], Definition]] = {}
+        self._block_sizes: dict[str, int] = {}
+        self._default_size = 0
+        self._constants: dict[int, Constant] = {}
+        self._slice_operations: dict[tuple[Any, ...], Operation] = {}
+        self._operations: dict[tuple[Any, ...], Operation] = {}
+
+    def add_graph(self, graph: Any) -> None:
+        if isinstance(graph, _HLGExprSequence):
+            for operand in graph.operands:
+                self.add_graph(operand)
+        elif isinstance(graph, HLGExpr):
+            self.is_threaded &= getattr(graph.low_level_optimizer, "__module__", "") != "dask.bag.core"
+            self.add_graph(graph.hlg)
+        elif isinstance(graph, HighLevelGraph):
+            for name, layer in graph.layers.items():
+                self._add_layer(name, layer)
+        elif isinstance(graph, Mapping):
+            self._tasks.update(graph)
+        else:
+            self._tasks.update(graph.__dask_graph__())
+            self._default_size = costs.UNKNOWN_SIZE
+            self._reseed_quantile_samples(graph)
+
+    def _reseed_quantile_samples(self, expression: Any) -> None:
+        """Dask seeds the sampling for `set_index` from a token of the input files' paths and times."""
+        for step in expression.walk():
+            if type(step).__name__ == "RepartitionQuantiles" and _reads_files(step):
+                for index in range(step.frame.npartitions):
+                    if type(task := self._tasks.get((step._name, 1, index))) is tuple:
+                        self._tasks[step._name, 1, index] = (*task[:-1], index)
+
+    def _add_layer(self, name: str, layer: Any) -> None:
+        self._block_sizes[name] = _estimate_block_size(layer)
+        if type(layer) is Blockwise and all(
+            indices is None or set(indices) <= set(layer.output_indices) for _, indices in layer.indices
+        ):
+            self._blockwise_layers[layer.output] = layer
+        else:
+            self._tasks.update(layer.mapping.items() if type(layer) is MaterializedLayer else layer)
+
+    def __contains__(self, key: object) -> bool:
+        if key in self._tasks:
+            return True
+        layer = self._blockwise_layers.get(key[0]) if type(key) is tuple and key else None
+        if layer is None or not isinstance(key, tuple) or len(key) != len(layer.output_indices) + 1:
+            return False
+        return all(map(range.__contains__, map(range, map(layer.dims.get, layer.output_indices)), key[1:]))
+
+    def define_key(self, key: DaskKey) -> Definition:
+        task = self._tasks.get(key, _ABSENT)
+        if type(task) is Task and (signature := _summarize_slice(task)):
+            if signature not in self._slice_operations:
+                self._slice_operations[signature] = self._translate_task(task)[0]
+            return self._slice_operations[signature], [
+                item.key for item in task.args if type(item) is TaskRef
+            ]
+        if task is not _ABSENT:
+            is_modern = isinstance(task, GraphNode)
+            return self._define_task(key, task if is_modern else convert_legacy_task(key, task, self))
+        name = key[0] if type(key) is tuple and key else None
+        if name not in self._blockwise_definers:
+            if name not in self._blockwise_layers:
+                raise KeyError(f"{key!r} is not a key in the Dask graph")
+            self._blockwise_definers[name] = self._translate_blockwise(self._blockwise_layers[name])
+        return self._blockwise_definers[name](key)
+
+    def _define_task(self, key: DaskKey, task: Any) -> Definition:
+        if isinstance(task, Alias):
+            if task.target != key:
+                return None, [task.target]
+            task = DataNode(key, key)
+        if isinstance(task, Task) and task.func is _execute_subgraph:
+            return None, [self._expand_subgraph(*task.args)]
+        if isinstance(task, DataNode) and is_mutable_literal(task.value):
+            self.containers[key] = task.value
+        return self._translate_task(task)
+
+    def _translate_task(self, task: Any) -> tuple[Operation, list[DaskKey]]:
+        """An opaque function may mutate its arguments, so its lists and dicts keep their identity.
+
+        A LITERAL operation may be given such a function as an operand.
+        """
+        operation, keys = self._create_operation(task, None)
+        if operation.profile.kind in (Kind.LITERAL, Kind.OPAQUE) and not operation.is_data:
+            return self._create_operation(task, self._add_container)
+        return operation, keys
+
+    def _add_container(self, container: Any) -> DaskKey:
+        return self._add_argument(f"recell-container-{id(container)}", container)
+
+    def _create_operation(
+        self, task: Any, add_container: Callable[[Any], DaskKey] | None
+    ) -> tuple[Operation, list[DaskKey]]:
+        values: list[Any] = []
+        keys: dict[DaskKey, int] = {}
+        code = msgspec.msgpack.encode(_encode_task(task, values, keys, add_container))
+        identity = (code, *map(id, values))
+        operation = self._operations.get(identity)
+        if operation is None:
+            constants = tuple(self._constants.setdefault(id(value), Constant(value)) for value in values)
+            profile = costs.estimate_profile(values)
+            if (
+                isinstance(task, Task)
+                and "subscripts" in task.kwargs
+                and costs.get_defining_package(task.func) == "dask"
+            ):
+                profile = costs.estimate_einsum_profile(task.kwargs["subscripts"])
+            operation = self._operations[identity] = Operation(
+                code, constants, profile, is_data=not isinstance(task, Task)
+            )
+        return operation, list(keys)
+
+    def _add_argument(self, key: DaskKey, argument: Any) -> DaskKey:
+        """Define `key` as a task's `argument`, and return it."""
+        if isinstance(argument, TaskRef):
+            argument = Alias(key, argument.key)
+        self._tasks[key] = argument if isinstance(argument, GraphNode) else DataNode(key, argument)
+        return key
+
+    def _expand_subgraph(self, tasks: Any, output_key: DaskKey, input_keys: Any, *inputs: Any) -> DaskKey:
+        scope = object()
+        for key, task in tasks.items():
+            self._tasks[key, scope] = task.substitute({name: (name, scope) for name in task.dependencies})
+        for key, argument in zip(input_keys, inputs, strict=True):
+            self._add_argument((key, scope), argument)
+        return output_key, scope
+
+    def _translate_blockwise(self, layer: Any) -> Callable[[DaskKey], Definition]:
+        """Return a function that defines the keys of `layer`, which contracts no index."""
+        operation, placeholders = self._translate_task(layer.task)
+        arguments = {blockwise_token(index): pair for index, pair in enumerate(layer.indices)}
+        key_builders = [
+            self._create_key_builder(layer, *arguments.get(placeholder, (TaskRef(placeholder), None)))
+            for placeholder in placeholders
+        ]
+        return lambda key: (operation, [build_key(key) for build_key in key_builders])
+
+    def _create_key_builder(self, layer: Any, argument: Any, indices: Any) -> Callable[[DaskKey], DaskKey]:
+        """Return a function from an output key of `layer` to the key of its `argument`."""
+        if indices is None:
+            shared_key = self._add_argument(object(), argument)
+            return lambda key: shared_key
+        key_positions = {index: position for position, index in enumerate(layer.output_indices, 1)}
+        positions = [
+            0 if block_count == 1 < layer.dims[index] else key_positions[index]
+            for index, block_count in zip(indices, layer.numblocks[argument], strict=False)
+        ]
+        if argument not in layer.io_deps:
+            if positions == list(range(1, len(layer.output_indices) + 1)):
+                return lambda key: (argument, *key[1:])
+            return lambda key: (argument, *[position and key[position] for position in positions])
+
+        def build_generated_key(key: DaskKey) -> DaskKey:
+            coordinates = tuple([position and key[position] for position in positions])
+            generated_key = (argument, coordinates)
+            if generated_key not in self._tasks:
+                value = layer.io_deps[argument].get(coordinates, coordinates)
+                self._add_argument(generated_key, parse_input(value))
+            return generated_key
+
+        return build_generated_key
+
+    def get_block_size(self, key: DaskKey) -> int:
+        return self._block_sizes.get(key[0], self._default_size) if type(key) is tuple and key else 0

@@ -1,0 +1,1 @@
+"""Adapts the interfaces of Dask, distributed and xarray that do not go through a scheduler."""

@@ -1,0 +1,1 @@
+"""Finds and runs the steps of a graph that need the client process."""

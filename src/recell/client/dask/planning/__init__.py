@@ -1,0 +1,1 @@
+"""Cuts a translated graph into tasks."""

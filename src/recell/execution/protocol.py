@@ -45,7 +45,10 @@ def get_unique_task_id(call: Call) -> TaskId:
 
 
 class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
-    """A TaskGroup as opaque `data`, with the fields that a queue reads."""
+    """A TaskGroup as opaque `data`, with the fields that a queue reads.
+
+    If `worker_owner` is set, only a worker with exactly that `WorkerInfo.owner` runs the group.
+    """
 
     id: GroupId
     name: str
@@ -53,6 +56,7 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
     retries: int
     cache: bool
     data: bytes
+    worker_owner: str = ""
 
 
 class CallBatch(msgspec.Struct, array_like=True):

@@ -109,8 +109,10 @@ class WorkerRecord(msgspec.Struct, eq=False):
     def count_claims(self) -> int:
         return sum(len(tasks.ids) for tasks in self.claims)
 
-    def accepts_user(self, user: str) -> bool:
-        return self.info.owner in (None, user)
+    def accepts_submitter(self, lane: Lane) -> bool:
+        if lane.group.worker_owner:
+            return self.info.owner == lane.group.worker_owner
+        return self.info.owner in (None, lane.user)
 
     def find_mismatches(self, lane: Lane) -> dict[str, str]:
         """Return this worker's version of each distribution that differs. "" means not installed."""
@@ -125,4 +127,4 @@ class WorkerRecord(msgspec.Struct, eq=False):
         matches = lane.environment_matches.get(self.environment)
         if matches is None:
             matches = lane.environment_matches[self.environment] = not self.find_mismatches(lane)
-        return matches and self.accepts_user(lane.user)
+        return matches and self.accepts_submitter(lane)

@@ -84,7 +84,7 @@ class WorkerRegistry:
         """If no worker can run `lane`, return the reason and whether it is an environment mismatch."""
         if any(worker.can_run(lane) for worker in self):
             return None
-        candidates = [worker for worker in self if worker.accepts_user(lane.user)]
+        candidates = [worker for worker in self if worker.accepts_submitter(lane)]
         if not candidates:
             return f"{lane.group.name} is waiting: no connected worker accepts tasks of {lane.user}", False
         distinct_workers = {worker.environment: worker for worker in reversed(candidates)}.values()

@@ -25,6 +25,7 @@ from recell.tracing.library_inputs import (
     VARIABLE_KINDS,
     LibraryInputs,
     find_binaries,
+    pack_observations,
     unpack_observations,
 )
 from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
@@ -80,6 +81,18 @@ class Validator:
         if len(frames[0]) >= MIN_PARALLEL_RECORD_SIZE:
             self._digests.add_record(frames)
         return self.find_changes(decode_unproven_observations(frames, self._mapper.root_directories, on_wait))
+
+    def observe_again(self, changes: list[Observation]) -> list[Observation]:
+        """Return, for each of `changes`, the observation of the same input that holds in this view."""
+        files = [item for item in changes if item.kind in _CONTENT_KINDS]
+        others = [item for item in changes if item.kind not in _CONTENT_KINDS]
+        with suspend_tracing():
+            states = self._get_content_states(files) + map_file_operation(self._get_state, others)
+        present = {}
+        for item, state in zip(files + others, states, strict=True):
+            assumed = state in (ABSENT, _UNAVAILABLE) and self._assumed_states.get((item.kind, item.subject))
+            present[item] = Observation(item.kind, item.subject, assumed[0] if assumed else state)
+        return [present[item] for item in changes]
 
     def describe_change(self, observation: Observation) -> str:
         """Return a short phrase for a changed observation, such as "data/1998.nc content"."""
@@ -165,7 +178,10 @@ class Validator:
                 case ObservationKind.SHARED_LIBRARIES:
                     return self.hash_shared_libraries(subject)
                 case ObservationKind.LIBRARIES:
-                    return _UNAVAILABLE if self._find_member_changes(observation) else observation.state
+                    members = unpack_observations(observation)
+                    return pack_observations(
+                        [Observation(item.kind, item.subject, self._get_state(item)) for item in members]
+                    ).state
                 case _ if kind in VARIABLE_KINDS and observation.signature == self._libraries.signature:
                     return observation.state
                 case _ if kind in LIBRARY_KINDS:

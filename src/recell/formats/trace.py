@@ -24,12 +24,21 @@ class ErrorModes(msgspec.Struct, array_like=True, frozen=True):
     warning_filters: list[tuple[str, str, str, str]]
 
 
+class Account(msgspec.Struct, array_like=True, frozen=True):
+    """The Unix credentials and the umask of a client's process."""
+
+    user_id: int
+    group_ids: frozenset[int]
+    umask: int
+
+
 class View(msgspec.Struct, frozen=True):
     """How one client sees files and the environment. It is sent to workers and never stored.
 
     `directory` is the notebook's directory, `roots` maps data root names to absolute paths.
     `replaced_variables` has the previous value of each variable that a library set while it was imported.
     `options` has the changed options of libraries, by package.
+    `staging_directory`, if set, is where tasks stage their files instead of the worker's TMPDIR.
     """
 
     directory: str
@@ -41,6 +50,8 @@ class View(msgspec.Struct, frozen=True):
     replaced_variables: dict[str, str | None] = {}
     options: dict[str, PackedOptions] = {}
     error_modes: ErrorModes | None = None
+    account: Account | None = None
+    staging_directory: str = ""
 
 
 class ObservationKind(enum.IntEnum):

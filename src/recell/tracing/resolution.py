@@ -125,7 +125,7 @@ class _Resolver:
                     f"wrote {format_subject(subject)}, which was removed before it was saved"
                 )
             else:
-                writes.append(Write(write.kind, subject, write.source))
+                writes.append(msgspec.structs.replace(write, path=subject))
         can_install_early = not self._has_observed_outputs()
         return Trace(
             sorted(observations),

@@ -132,13 +132,9 @@ def skip_fence() -> None:
 
 def let_last_write_win() -> None:
     """Publishing replaces the entry of the same variant."""
-    from recell.cluster.replication import primary
+    from recell.cluster.replication import entry_lists
 
-    def replace_entry(entries, entry):
-        entries[:] = [*(stored for stored in entries if stored.variant != entry.variant), entry]
-        return True
-
-    primary._add_entry = replace_entry
+    entry_lists._supersedes = lambda entry, stored: True
 
 
 def ignore_pins() -> None:

@@ -12,6 +12,7 @@ from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.store_client import StoreClient
+from recell.cluster.variants import lookup_variants
 from recell.formats.content import Content, get_digest
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
@@ -49,14 +50,12 @@ async def find_entries(client: StoreClient, tasks: TaskResults, namespace: str) 
     """Return the entries in `namespace` that still have the results of `tasks`."""
     if tasks:
         await wait_for_task_entries(client, namespace)
-    keys = [make_key(EntryKind.TASK, fingerprint, namespace) for fingerprint, _ in tasks]
+    names = [(make_key(EntryKind.TASK, fingerprint, namespace), variant) for fingerprint, variant in tasks]
+    entries = await lookup_variants(client, names)
     return [
         (key, entry)
-        for key, entries, ((_, variant), result) in zip(
-            keys, await client.lookup(keys), tasks.items(), strict=True
-        )
-        for entry in entries
-        if entry.variant == variant and entry.result == result
+        for (key, _), entry, result in zip(names, entries, tasks.values(), strict=True)
+        if entry and entry.result == result
     ]
 
 

@@ -1,39 +1,47 @@
 """The second phase of a lookup: finding the oldest entry whose observations hold for this client."""
 
-from collections.abc import Iterable
-from typing import TYPE_CHECKING, TypeVar
+import itertools
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from recell.client.batch import Batch
-from recell.formats.content import Content, ContentStore, get_digest
-from recell.formats.entry import Entry
+from recell.client.history import archive_histories, expand_histories, replace_changes
+from recell.formats.content import NO_CONTENT, Content, ContentStore
+from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
-from recell.formats.records import decode_record
+from recell.formats.history import has_selectors
+from recell.formats.records import load_available_records
 from recell.formats.trace import Effects, Observation, ObservationKind, View
 from recell.tracing.paths import iterate_ancestors, split_listing_subject
 
 if TYPE_CHECKING:
     from recell.client.session import Session
 
-T = TypeVar("T")
+_TASK_PREFIX = make_key(EntryKind.TASK, b"")
 
 
-class Candidate(msgspec.Struct):
-    """The entries that may answer task `index` of `batch`. `match_candidates` sets the later fields.
+class Selection(msgspec.Struct, kw_only=True):
+    """The outcome of checking the entries of one key.
 
     `lost_entry` is an entry that cannot be used because its observations or written files are missing.
     """
 
-    batch: Batch
-    index: int
-    entries: list[Entry]
-    is_executed: bool = False
     match: Entry | None = None
     lost_entry: Entry | None = None
     observations: list[Observation] = []
     changes: list[Observation] = []
     rejected_variants: list[bytes] = []
+
+
+class Candidate(Selection):
+    """The entries that may answer task `index` of `batch`. `match_candidates` sets the other fields."""
+
+    batch: Batch
+    index: int
+    entries: list[Entry]
+    is_executed: bool = False
     effects: Effects | None = None
 
 
@@ -48,27 +56,66 @@ def match_candidates(candidates: list[Candidate], session: "Session") -> None:
         _install_effects([item for item in group if item.match and item.match.effects], view, session)
 
 
+def find_matches(
+    session: "Session", view: View, keys: Sequence[Key]
+) -> list[tuple[Entry, list[Observation]] | None]:
+    """Look up `keys`, and return the oldest entry of each that holds in `view`. This blocks."""
+    selections = [Selection() for _ in keys]
+    _fill_selections(selections, keys, session.store.lookup(keys), view, session)
+    return [(item.match, item.observations) if item.match else None for item in selections]
+
+
 def _select_entries(candidates: list[Candidate], view: View, session: "Session") -> None:
-    contents = (entry.observations for candidate in candidates for entry in candidate.entries)
-    observation_sets = _load_records(filter(None, contents), list[Observation], session.store)
-    distinct = dict.fromkeys(item for observations in observation_sets.values() for item in observations)
-    changed = set(session.create_validator(view).find_changes(distinct))
-    observation_sets[b""] = []
-    for candidate in candidates:
-        for entry in candidate.entries:
-            observations = observation_sets.get(entry.observations)
+    keys = [_TASK_PREFIX + item.batch.fingerprints[item.index] for item in candidates]
+    records = _fill_selections(candidates, keys, [item.entries for item in candidates], view, session)
+    for item in candidates:
+        is_rejected = item.is_executed and not (item.match or item.lost_entry)
+        if is_rejected and _lists_own_output_directory(item, session.store):
+            item.match = item.entries[-1]
+            item.observations = records[item.match.observations]
+
+
+def _fill_selections(
+    selections: Sequence[Selection],
+    keys: Sequence[Key],
+    entry_lists: list[list[Entry]],
+    view: View,
+    session: "Session",
+) -> dict[Content, list[Observation]]:
+    """Return the records of observations that were checked."""
+    store, validator = session.store, session.create_validator(view)
+    records: dict[Content, list[Observation]] = {NO_CONTENT: []}
+    changed: set[Observation] = set()
+
+    def check_new_records() -> None:
+        contents = {entry.observations: None for entries in entry_lists for entry in entries}
+        new_contents = itertools.filterfalse(records.__contains__, contents)
+        if loaded := load_available_records(store, new_contents, list[Observation]):
+            records.update(loaded)
+            changed.update(validator.find_changes(dict.fromkeys(itertools.chain(*loaded.values()))))
+
+    def observe_examples(contents: list[Content]) -> dict[Content, list[Observation] | None]:
+        return replace_changes(
+            {item: records[item] for item in contents if item in records}, changed, validator
+        )
+
+    check_new_records()
+    if any(len(entries) > 1 or has_selectors(entries) for entries in entry_lists):
+        archive_histories(store, keys, entry_lists)
+        entry_lists = expand_histories(store, keys, entry_lists, observe_examples)
+        check_new_records()
+    for selection, entries in zip(selections, entry_lists, strict=True):
+        for entry in entries:
+            observations = records.get(entry.observations)
             if observations is None:
-                candidate.lost_entry = entry
+                selection.lost_entry = entry
                 break
             if not changed or changed.isdisjoint(observations):
-                candidate.match, candidate.observations = entry, observations
+                selection.match, selection.observations = entry, observations
                 break
-            candidate.changes = sorted(changed.intersection(observations))
-            candidate.rejected_variants.append(entry.variant)
-        else:
-            if candidate.is_executed and _lists_own_output_directory(candidate, session.store):
-                candidate.match = candidate.entries[-1]
-                candidate.observations = observation_sets[candidate.match.observations]
+            selection.changes = sorted(changed.intersection(observations))
+            selection.rejected_variants.append(entry.variant)
+    return records
 
 
 def _lists_own_output_directory(candidate: Candidate, store: ContentStore) -> bool:
@@ -78,7 +125,7 @@ def _lists_own_output_directory(candidate: Candidate, store: ContentStore) -> bo
     """
     if any(item.kind is not ObservationKind.LISTING for item in candidate.changes):
         return False
-    records = _load_records(filter(None, [candidate.entries[-1].effects]), Effects, store).values()
+    records = load_available_records(store, filter(None, [candidate.entries[-1].effects]), Effects).values()
     parents = {
         parent for record in records for file in record.files for parent in iterate_ancestors(file.path)
     }
@@ -86,7 +133,9 @@ def _lists_own_output_directory(candidate: Candidate, store: ContentStore) -> bo
 
 
 def _install_effects(candidates: list[Candidate], view: View, session: "Session") -> None:
-    records = _load_records((item.match.effects for item in candidates if item.match), Effects, session.store)
+    records = load_available_records(
+        session.store, (item.match.effects for item in candidates if item.match), Effects
+    )
 
     def install_files(group: list[Candidate]) -> None:
         try:
@@ -104,16 +153,3 @@ def _install_effects(candidates: list[Candidate], view: View, session: "Session"
             item.effects = record
 
     install_files(candidates)
-
-
-def _load_records(contents: Iterable[Content], record_type: type[T], store: ContentStore) -> dict[Content, T]:
-    """Return the records of those `contents` that the store holds."""
-    distinct = list(dict.fromkeys(contents))
-    try:
-        payloads = store.get(distinct)
-    except ContentMissingError as error:
-        missing = set(error.digests)
-        return _load_records(
-            (item for item in distinct if get_digest(item) not in missing), record_type, store
-        )
-    return {item: decode_record(frames, record_type) for item, frames in zip(distinct, payloads, strict=True)}

@@ -14,6 +14,7 @@ from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import SessionExpiredError
+from recell.formats.history import Archival
 from recell.rpc.method import Method, Request
 
 # Bounds the time for which one request occupies a store node's event loop.
@@ -74,6 +75,16 @@ class StoreClient(StoreRouter):
     async def discard(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
         """Remove each entry if its key still holds it. Return the remaining entries of each key."""
         return await self.replace([(key, entry, None) for key, entry in items])
+
+    async def archive(self, archivals: Sequence[Archival]) -> None:
+        """Move entries to their variant keys. `publish`, `replace` and `discard` still find them there."""
+
+        async def send_batch(address: str, batch: list[Archival]) -> list[None]:
+            parts = list(split_by_size(batch, lambda item: 1 + len(item.link_keys), MAX_BATCH_SIZE))
+            await self._call_pipelined(address, messages.ARCHIVE, messages.ArchiveRequest, parts)
+            return [None] * len(batch)
+
+        await self.route_items([item.key for item in archivals], archivals, send_batch)
 
     async def confirm_blobs(self, digests: Sequence[Digest]) -> list[Digest]:
         """Return the missing `digests`. The others are durable on every replica and stamped for GC."""
@@ -142,6 +153,10 @@ class StoreClient(StoreRouter):
         async def send_batch(address: str, batch: list[Item]) -> list[Result]:
             parts = split_by_length(batch, MAX_BATCH_SIZE)
             responses = await self._call_pipelined(address, method, create_request, parts)
+            for part, response in zip(parts, responses, strict=True):
+                while len(response) < len(part):
+                    remainder = [part[len(response) :]]
+                    response.extend(*await self._call_pipelined(address, method, create_request, remainder))
             return [result for response in responses for result in response]
 
         return await self.route_items(names, items, send_batch)

@@ -9,10 +9,12 @@ from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError
+from recell.formats.history import Archival
 from recell.rpc.method import Method
 
 # The blob data in one message stops at the first blob that reaches this size.
 BLOB_BATCH_BYTES = 4 << 20
+LOOKUP_BATCH_BYTES = 16 << 20
 
 # A key, the entry that it must hold, and the entry that replaces it or None to remove it.
 Swap: TypeAlias = tuple[Key, Entry, Entry | None]
@@ -38,6 +40,11 @@ class SwapRequest(msgspec.Struct, array_like=True):
     swaps: list[Swap]
 
 
+class ArchiveRequest(msgspec.Struct, array_like=True):
+    gc_epoch: int
+    archivals: list[Archival]
+
+
 class PutBlobsRequest(msgspec.Struct, array_like=True):
     gc_epoch: int
     blobs: list[Blob]
@@ -55,9 +62,11 @@ class MemberRequest(msgspec.Struct, array_like=True):
     action: MemberAction
 
 
+# Answers a non-empty prefix of the keys, of about LOOKUP_BATCH_BYTES.
 LOOKUP = Method("store.lookup", NamesRequest, list[list[Entry]])
 PUBLISH = Method("store.publish", PublishRequest, list[list[Entry]])
 SWAP = Method("store.swap", SwapRequest, list[list[Entry]])
+ARCHIVE = Method("store.archive", ArchiveRequest, None)
 # Returns whether each blob is saved.
 CONFIRM_BLOBS = Method("store.confirm_blobs", NamesRequest, list[bool])
 GET_CHILDREN = Method("store.get_children", NamesRequest, list[bytes | None])

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import cast
 
 import msgspec
@@ -92,6 +92,9 @@ class StoreService:
             messages.SWAP, lambda request, _: primary.swap_entries(request.swaps, request.gc_epoch)
         )
         server.register(
+            messages.ARCHIVE, lambda request, _: primary.archive_entries(request.archivals, request.gc_epoch)
+        )
+        server.register(
             messages.CONFIRM_BLOBS, lambda request, _: primary.confirm_blobs(request.names, request.gc_epoch)
         )
         server.register(
@@ -171,6 +174,10 @@ class StoreService:
         """
         await self._primary.delete(keys, digests)
 
+    def trim_entries(self, remaining: Mapping[Key, list[Entry]]) -> None:
+        """Replace the list of each key with its `remaining` entries. The next `delete` commits that."""
+        self._primary.trim_entries(remaining)
+
     async def touch_records(self, keys: Sequence[Key]) -> None:
         """Set the last-use time on every replica, for the `keys` in this node's clean primary partitions."""
         await self._primary.touch_records(keys)
@@ -194,8 +201,8 @@ class StoreService:
 
     async def _serve_lookup(self, request: messages.NamesRequest, peer: Connection) -> list[list[Entry]]:
         self._lookup_count += len(request.names)
-        encoded_response = msgspec.Raw(await self._primary.lookup(request.names, request.gc_epoch))
-        return cast(list[list[Entry]], encoded_response)
+        response = await self._primary.lookup(request.names, request.gc_epoch, messages.LOOKUP_BATCH_BYTES)
+        return cast(list[list[Entry]], msgspec.Raw(response))
 
     async def _put_blobs(self, request: messages.PutBlobsRequest, peer: Connection) -> None:
         self._received_blob_bytes += sum(map(messages.measure_blob, request.blobs))

@@ -1,7 +1,8 @@
 """Index keys and entries.
 
 A key holds an ordered list of entries with distinct variants. Publishing appends an entry unless its
-variant is present, and a reader uses the oldest entry whose observations match its own view.
+variant is present, and a reader uses the oldest entry whose observations match its own view. Readers move
+older entries out of the list (history.py).
 """
 
 import enum
@@ -22,6 +23,9 @@ SHARED_NAMESPACE = ""
 DIGEST_ONLY = 1
 # `Entry.flags`: the work drew from an unseeded random generator.
 NONDETERMINISTIC = 2
+# `Entry.flags`: the item is not an outcome, but leads to archived entries (history.py).
+SELECTOR = 64
+LINK = 32
 
 
 class EntryKind(enum.IntEnum):

@@ -6,9 +6,9 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from recell.formats.content import Content, ContentStore, Payload, pack_links
+from recell.formats.content import Content, ContentStore, Payload, get_digest, pack_links
 from recell.formats.digest import Buffer
-from recell.formats.errors import CorruptDataError, FormatVersionError
+from recell.formats.errors import ContentMissingError, CorruptDataError, FormatVersionError
 
 RECORD_VERSION = 1
 
@@ -39,6 +39,21 @@ def decode_record(frames: Sequence[Buffer], record_type: type[T]) -> T:
 
 def load_records(store: ContentStore, contents: Sequence[Content], record_type: type[T]) -> list[T]:
     return [decode_record(frames, record_type) for frames in store.get(contents)]
+
+
+def load_available_records(
+    store: ContentStore, contents: Iterable[Content], record_type: type[T]
+) -> dict[Content, T]:
+    """Return the records of those `contents` that the store holds."""
+    distinct = list(dict.fromkeys(contents))
+    try:
+        return (
+            dict(zip(distinct, load_records(store, distinct, record_type), strict=True)) if distinct else {}
+        )
+    except ContentMissingError as error:
+        missing = set(error.digests)
+        available = [item for item in distinct if get_digest(item) not in missing]
+        return load_available_records(store, available, record_type)
 
 
 def load_record(store: ContentStore, content: Content, record_type: type[T]) -> T:

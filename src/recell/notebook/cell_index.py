@@ -5,17 +5,28 @@ set against the present state gives a CELL key, whose entries differ only in the
 The cost of a lookup is therefore independent of how many values an upstream variable has had.
 """
 
+import contextlib
+import functools
+import itertools
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from recell.client.history import (
+    Observer,
+    archive_histories,
+    expand_histories,
+    identify_input,
+    replace_changes,
+)
 from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
+from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
-from recell.formats.records import encode_record, load_record, load_records
+from recell.formats.records import encode_record, load_available_records, load_record, load_records
 from recell.formats.trace import Observation
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import (
@@ -28,6 +39,8 @@ from recell.notebook.state import State
 
 # A CELL_READS entry, with the dependencies of the execution that published it.
 Example = tuple[Entry, list[Dependency]]
+# Returns those observations of a record that no longer hold.
+ChangeFinder = Callable[[Content], list[Observation]]
 
 
 class ReadSet(NamedTuple):
@@ -124,13 +137,17 @@ class CellIndex:
     def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
         """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""
         examples = self._prefetched.pop(code, [])
+        find_changes = functools.cache(self._find_changes)
+        observe = functools.partial(self._observe_present, find_changes)
         while True:
             lookup = Lookup(state, [_resolve_example(code, state, example) for example in examples], set())
-            reads_entries, candidates = self._lookup_both_phases(code, lookup.read_sets)
+            reads_entries, candidates = self._lookup_both_phases(code, lookup.read_sets, observe)
             # Another kernel may have executed the cell since the prefetch.
             if reads_entries == [entry for entry, _ in examples]:
                 self.lookups[code] = lookup
-                return self._match_candidates(lookup, candidates, Miss([item for _, item in examples]))
+                return self._match_candidates(
+                    lookup, candidates, Miss([item for _, item in examples]), find_changes
+                )
             examples = self._load_examples([code], [reads_entries])[0]
 
     def fetch_reads_variants(self, code: Digest) -> set[bytes]:
@@ -141,20 +158,31 @@ class CellIndex:
 
     def list_candidates(self, code: Digest, read_sets: list[ReadSet]) -> list[Candidate]:
         """Return the executions that `read_sets` find without rebasing, in their order of precedence."""
-        candidates = self._lookup_both_phases(code, read_sets)[1] if read_sets else []
+        observe = functools.partial(self._observe_during, NO_CONTENT)
+        candidates = self._lookup_both_phases(code, read_sets, observe)[1] if read_sets else []
         return [item for item in candidates if _is_exact(item, read_sets)]
 
     def publish_entries(self, entries: list[IndexedEntry]) -> list[list[Entry]]:
-        """Return the entries that each key has afterwards, oldest first."""
-        namespace = self._session.namespace
-        return self._session.store.publish(
-            [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries]
-        )
+        """Return the entries that each key has afterwards, oldest first.
+
+        Of the archived ones, these are only those that can have held together with the published entry.
+        """
+        store, namespace = self._session.store, self._session.namespace
+        pairs = [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries]
+        return [
+            expand_histories(
+                store, [key], [stored], functools.partial(self._observe_during, entry.observations)
+            )[0]
+            for (key, entry), stored in zip(pairs, store.publish(pairs), strict=True)
+        ]
 
     def discard_cell(self, cell: SavedCell) -> None:
         fingerprint = compute_rebase_fingerprint(cell.record.code, cell.record.dependencies)
-        (candidates,) = self._lookup_entries([(EntryKind.CELL, fingerprint)])
-        self.discard_entries(IndexedEntry(EntryKind.CELL, fingerprint, entry) for entry in candidates)
+        observe = functools.partial(self._observe_during, NO_CONTENT)
+        (candidates,) = self._lookup_entries([(EntryKind.CELL, fingerprint)], observe)
+        self.discard_entries(
+            IndexedEntry(EntryKind.CELL, fingerprint, entry) for entry in [cell.entry, *candidates]
+        )
         self.discard_entries(item for item in cell.index_entries if item.kind is EntryKind.CELL)
 
     def discard_entries(self, entries: Iterable[IndexedEntry]) -> None:
@@ -181,24 +209,55 @@ class CellIndex:
         return load_record(self._session.store, entry.observations, list[Observation])
 
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
-        if not entry.observations:
+        return self._find_changes(entry.observations)
+
+    def _find_changes(self, observations: Content) -> list[Observation]:
+        if not observations:
             return []
         validator = self._session.create_validator()
-        changes = validator.find_record_changes(
-            self._session.store.get([entry.observations])[0], self.on_wait
-        )
+        changes = validator.find_record_changes(self._session.store.get([observations])[0], self.on_wait)
         if not changes:
             self.used_assumptions |= validator.used_assumptions
         return [item for item in changes if item.subject not in self.pending_paths]
 
+    def _observe_present(
+        self, find_changes: ChangeFinder, examples: list[Content]
+    ) -> dict[Content, list[Observation] | None]:
+        """An Observer of the present state."""
+        changes = {}
+        for example in examples:
+            with contextlib.suppress(ContentMissingError):
+                changes[example] = find_changes(example)
+        records = load_available_records(self._session.store, filter(changes.get, changes), list[Observation])
+        all_changes = list(itertools.chain.from_iterable(changes.values()))
+        present = replace_changes(records, all_changes, self._session.create_validator()) if records else {}
+        return dict.fromkeys(itertools.filterfalse(changes.get, changes)) | present
+
+    def _observe_during(
+        self, own_record: Content, examples: list[Content]
+    ) -> dict[Content, list[Observation]]:
+        """An Observer of the state in which a cell observed `own_record`. Any thread may call it.
+
+        The cell may have changed its own inputs since, so only the others are observed now.
+        """
+        store, validator = self._session.store, self._session.create_validator()
+        own = {identify_input(item): item for item in load_record(store, own_record, list[Observation])}
+        states = {}
+        for example, record in load_available_records(store, examples, list[Observation]).items():
+            changes = validator.find_changes([item for item in record if identify_input(item) not in own])
+            present = dict(zip(changes, validator.observe_again(changes), strict=True))
+            states[example] = [own.get(identify_input(item)) or present.get(item, item) for item in record]
+        return states
+
     def _lookup_both_phases(
-        self, code: Digest, read_sets: list[ReadSet]
+        self, code: Digest, read_sets: list[ReadSet], observe: Observer
     ) -> tuple[list[Entry], list[Candidate]]:
         """Return the present CELL_READS entries of `code`, and the executions that `read_sets` find."""
         pairs = [(item.entry, item.fingerprint) for item in read_sets]
         pairs += [(item.entry, item.rebase_fingerprint) for item in read_sets]
         reads_entries, *entry_lists = self._lookup_entries(
-            [(EntryKind.CELL_READS, code), *((EntryKind.CELL, fingerprint) for _, fingerprint in pairs)]
+            [(EntryKind.CELL_READS, code), *((EntryKind.CELL, fingerprint) for _, fingerprint in pairs)],
+            observe,
         )
         return reads_entries, [
             create_candidate(code, *pair, entry)
@@ -206,10 +265,12 @@ class CellIndex:
             for entry in entries
         ]
 
-    def _match_candidates(self, lookup: Lookup, candidates: list[Candidate], miss: Miss) -> SavedCell | Miss:
+    def _match_candidates(
+        self, lookup: Lookup, candidates: list[Candidate], miss: Miss, find_changes: ChangeFinder
+    ) -> SavedCell | Miss:
         for candidate in candidates:
             try:
-                if changes := self.find_changed_inputs(candidate.cell.entry):
+                if changes := find_changes(candidate.cell.entry.observations):
                     lookup.rejected_entries.add(candidate.cell.entry)
                     miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
                     continue
@@ -244,9 +305,14 @@ class CellIndex:
             return self._fetch_examples(codes)
         return [[(entry, next(examples)) for entry in entries] for entries in entry_lists]
 
-    def _lookup_entries(self, names: list[tuple[EntryKind, Digest]]) -> list[list[Entry]]:
+    def _lookup_entries(
+        self, names: list[tuple[EntryKind, Digest]], observe: Observer | None = None
+    ) -> list[list[Entry]]:
         keys = [make_key(*name, namespace) for namespace in self._list_namespaces() for name in names]
         lists, count = self._session.store.lookup(keys) if keys else [], len(names)
+        if observe:
+            archive_histories(self._session.store, keys, lists)
+            lists = expand_histories(self._session.store, keys, lists, observe)
         return [[entry for entries in lists[index::count] for entry in entries] for index in range(count)]
 
     def _list_namespaces(self) -> list[str]:

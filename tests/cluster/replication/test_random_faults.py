@@ -2,7 +2,7 @@
 
 import pytest
 
-from recell.cluster.replication import planner, primary
+from recell.cluster.replication import entry_lists, planner
 from recell.cluster.replication.backup import Backup
 from recell.cluster.replication.holdings import Holdings
 from recell.cluster.replication.replicator import Replicator
@@ -15,16 +15,11 @@ async def skip_step(*arguments):
     pass
 
 
-def overwrite_entries(entries, entry):
-    entries[:] = [entry]
-    return True
-
-
 DEFECTS = {
     "one copy acknowledged": (Replicator, "_open_batches", lambda *arguments: []),
     "no fsync": (AsyncStorage, "sync", skip_step),
     "no fence": (Backup, "_select_unfenced", lambda self, changes, version: changes),
-    "last write wins": (primary, "_add_entry", overwrite_entries),
+    "last write wins": (entry_lists, "_supersedes", lambda entry, stored: True),
     "uncommitted reads": (Replicator, "is_committed", lambda *arguments: True),
     "no epoch check on reads": (Replicator, "verify_epochs", skip_step),
     "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),

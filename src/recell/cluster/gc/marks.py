@@ -11,11 +11,15 @@ import msgspec
 
 from recell.formats.content import Content, get_digest, get_roots
 from recell.formats.digest import DIGEST_SIZE
-from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry
+from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, SHARED_NAMESPACE, Entry, Key
 
 Mark: TypeAlias = bytes
 
 ENTRY = b"e"
+# One variant of a key, with the selectors that lead to it.
+VARIANT = b"v"
+# A key that has a marked variant, and other entries besides.
+PARTLY_USED = b"p"
 BLOB = b"b"
 CHECKPOINT = b"c"
 TASK_TREE = b"t"
@@ -37,6 +41,15 @@ def make_content_mark(tag: bytes, content: Content, namespace: str = SHARED_NAME
 
 def parse_content_mark(mark: Mark) -> tuple[Content, str]:
     return msgspec.msgpack.decode(mark[1:-DIGEST_SIZE], type=tuple[Content, str])
+
+
+def make_variant_mark(key: Key, variant: bytes) -> Mark:
+    """An entry without a variant holds in every view, so nothing is published after it."""
+    return VARIANT + variant + key if variant else ENTRY + key
+
+
+def parse_variant_mark(mark: Mark) -> tuple[Key, bytes]:
+    return mark[-KEY_SIZE:], mark[1:-KEY_SIZE]
 
 
 def make_blob_marks(tag: bytes, contents: Iterable[Content]) -> list[Mark]:

@@ -7,7 +7,8 @@ from recell.cluster.gc import marks
 from recell.cluster.gc.traversal import Traversal
 from recell.cluster.gc.use_times import UseTimes
 from recell.cluster.placement import ObjectName
-from recell.formats.entry import EntryKind
+from recell.cluster.replication.records import Record, decode_records
+from recell.formats.entry import SELECTOR, EntryKind, Key
 from recell.storage.compaction import compact_packs
 from recell.storage.scans import iterate_locations, iterate_records
 
@@ -29,8 +30,12 @@ class Sweeper:
                 sizes = {key: len(key) + len(record) for key, record in records}
                 marked = traversal.marks.select_marked(list(sizes), marks.ENTRY)
                 marked.update(key for key in sizes if key[0] == EntryKind.SUPERSEDED)
-                garbage = self._select_garbage(traversal, sizes, marked, "entries")
-                traversal.marks.add([marks.ENTRY + key for key in sizes if key not in garbage])
+                unused = self._select_garbage(traversal, sizes, marked)
+                traversal.marks.add([marks.ENTRY + key for key in sizes if key not in unused])
+                partly_used = traversal.marks.select_marked(list(unused), marks.PARTLY_USED)
+                _trim_variants(traversal, {key: record for key, record in records if key in partly_used})
+                garbage = unused - partly_used
+                _count_garbage(traversal, sizes, garbage, "entries")
                 if garbage and not traversal.plan.request.is_dry_run:
                     await traversal.store.delete(sorted(garbage), [])
         # The scan did not see what an aborted cycle deleted here, and a backup may still hold that.
@@ -41,7 +46,8 @@ class Sweeper:
             async for locations in iterate_locations(traversal.store.storage, prefixes):
                 sizes = {digest: location.size for digest, location in locations.items()}
                 marked = traversal.marks.select_marked(list(sizes), marks.OPTIONAL_BLOB, marks.BLOB)
-                garbage = self._select_garbage(traversal, sizes, marked, "blobs")
+                garbage = self._select_garbage(traversal, sizes, marked)
+                _count_garbage(traversal, sizes, garbage, "blobs")
                 if garbage and not traversal.plan.request.is_dry_run:
                     await traversal.store.delete([], sorted(garbage))
 
@@ -50,13 +56,29 @@ class Sweeper:
             traversal.counts["freed_disk_bytes"] = await compact_packs(traversal.store.storage)
 
     def _select_garbage(
-        self, traversal: Traversal, sizes: Mapping[ObjectName, int], marked: set[ObjectName], unit: str
+        self, traversal: Traversal, sizes: Mapping[ObjectName, int], marked: set[ObjectName]
     ) -> set[ObjectName]:
         """The caller deletes the result before it yields, so that no confirmation can intervene."""
         traversal.check_placement()
         unstamped = traversal.store.guard.select_unstamped(sizes.keys() - marked, traversal.plan.horizon)
-        garbage = self._use_times.select_unused(unstamped, traversal.plan.request.keep_unused)
-        for state, names in (("reclaimed", garbage), ("live", sizes.keys() - garbage)):
-            traversal.counts[f"{state}_{unit}"] += len(names)
-            traversal.counts[f"{state}_bytes"] += sum(map(sizes.__getitem__, names))
-        return garbage
+        return self._use_times.select_unused(unstamped, traversal.plan.request.keep_unused)
+
+
+def _trim_variants(traversal: Traversal, records: Mapping[Key, Record]) -> None:
+    """Remove the unmarked variants from `records`. The marked ones and the selectors are already traced."""
+    remaining = {}
+    for key, entries in zip(records, decode_records(list(records.values())), strict=True):
+        marked = traversal.marks.select_marked([entry.variant + key for entry in entries], marks.VARIANT)
+        kept = [entry for entry in entries if entry.flags & SELECTOR or entry.variant + key in marked]
+        if kept != entries:
+            remaining[key] = kept
+    if remaining and not traversal.plan.request.is_dry_run:
+        traversal.store.trim_entries(remaining)
+
+
+def _count_garbage(
+    traversal: Traversal, sizes: Mapping[ObjectName, int], garbage: set[ObjectName], unit: str
+) -> None:
+    for state, names in (("reclaimed", garbage), ("live", sizes.keys() - garbage)):
+        traversal.counts[f"{state}_{unit}"] += len(names)
+        traversal.counts[f"{state}_bytes"] += sum(map(sizes.__getitem__, names))

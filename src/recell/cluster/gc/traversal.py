@@ -22,8 +22,9 @@ from recell.formats.batches import split_by_size
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import get_digest, get_size, is_stored
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
-from recell.formats.entry import EntryKind, Key, make_key
+from recell.formats.entry import LINK, SELECTOR, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
+from recell.formats.history import get_link_key, has_selectors, make_variant_key
 from recell.formats.records import decode_record
 from recell.formats.task_tree import iterate_column_items
 from recell.storage.scans import BATCH_BYTES, BATCH_SIZE
@@ -100,6 +101,7 @@ class Traversal:
         while new_marks := self.marks.take_new(BATCH_SIZE):
             self.counts["traced_marks"] += len(new_marks)
             await self._trace_entries([mark[1:] for mark in new_marks if mark[:1] == marks.ENTRY])
+            await self._trace_variants([mark for mark in new_marks if mark[:1] == marks.VARIANT])
             for tag in (marks.BLOB, marks.OPTIONAL_BLOB):
                 await self._trace_blobs([mark[1:] for mark in new_marks if mark[:1] == tag], tag)
             record_sizes = {
@@ -116,16 +118,32 @@ class Traversal:
             await self.store.storage.pacer.pause()
 
     async def _trace_entries(self, keys: list[Key]) -> None:
-        new_marks = []
-        for key, entries in zip(
-            keys, decode_records(self.store.storage.engine.get_records(keys)), strict=True
-        ):
-            is_optional = self.plan.has_attached_imports or key[0] == EntryKind.RETIRED
-            for entry in entries:
-                new_marks += make_reference_marks(
-                    entry, marks.OPTIONAL_BLOB if is_optional else self._blob_tag
-                )
+        entry_lists = decode_records(self.store.storage.engine.get_records(keys))
+        await self.send_marks(itertools.chain.from_iterable(map(self._expand_entries, keys, entry_lists)))
+
+    async def _trace_variants(self, variant_marks: list[Mark]) -> None:
+        names = list(map(marks.parse_variant_mark, variant_marks))
+        entry_lists = decode_records(self.store.storage.engine.get_records([key for key, _ in names]))
+        whole_keys, new_marks = [], []
+        for (key, variant), entries in zip(names, entry_lists, strict=True):
+            if has_selectors(entries):
+                whole_keys.append(make_variant_key(key, variant))
+            used = [entry for entry in entries if entry.variant == variant or entry.flags & SELECTOR]
+            if len(used) == len(entries):
+                whole_keys.append(key)
+            else:
+                new_marks += [marks.PARTLY_USED + key, *self._expand_entries(key, used)]
+        self.marks.add([marks.ENTRY + key for key in whole_keys])
         await self.send_marks(new_marks)
+
+    def _expand_entries(self, key: Key, entries: list[Entry]) -> list[Mark]:
+        is_optional = self.plan.has_attached_imports or key[0] == EntryKind.RETIRED
+        new_marks = []
+        for entry in entries:
+            new_marks += make_reference_marks(entry, marks.OPTIONAL_BLOB if is_optional else self._blob_tag)
+            if entry.flags & LINK and get_link_key(entry) != key:
+                new_marks.append(marks.ENTRY + get_link_key(entry))
+        return new_marks
 
     async def _trace_blobs(self, digests: list[Digest], tag: bytes) -> None:
         storage = self.store.storage
@@ -163,12 +181,13 @@ class Traversal:
         content, namespace = marks.parse_content_mark(mark)
         with contextlib.suppress(ContentMissingError), tempfile.NamedTemporaryFile() as file:
             await self._contents.get_file(content, file.name)
-            await self.send_marks(_expand_task_tree(file.file, namespace))
+            with open(file.name, "rb") as second_stream:
+                await self.send_marks(_expand_task_tree(file.file, second_stream, namespace))
 
     def _expand_record(self, mark: Mark, frames: list[Buffer]) -> Iterator[Mark]:
         content, namespace = marks.parse_content_mark(mark)
         if mark[:1] == marks.TASK_TREE:
-            yield from _expand_task_tree(io.BytesIO(frames[0]), namespace)
+            yield from _expand_task_tree(io.BytesIO(frames[0]), io.BytesIO(frames[0]), namespace)
             return
         checkpoint = decode_record(frames, Checkpoint)
         tag = self._blob_tag if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
@@ -178,13 +197,16 @@ class Traversal:
         for entry in dict.fromkeys([*checkpoint.cells, *(item.entry for item in checkpoint.index_entries)]):
             yield from make_reference_marks(entry, tag, namespace)
         for indexed in checkpoint.index_entries:
-            yield marks.ENTRY + make_key(indexed.kind, indexed.fingerprint, namespace)
+            key = make_key(indexed.kind, indexed.fingerprint, namespace)
+            yield marks.make_variant_mark(key, indexed.entry.variant)
 
 
-def _expand_task_tree(stream: IO[bytes], namespace: str) -> Iterator[Mark]:
+def _expand_task_tree(stream: IO[bytes], second_stream: IO[bytes], namespace: str) -> Iterator[Mark]:
+    """Two streams of the same tree read two of its columns in constant memory."""
+    fingerprints = (item for name, item in iterate_column_items(second_stream) if name == "fingerprints")
     for column_name, item in iterate_column_items(stream):
-        if column_name == "fingerprints":
-            yield marks.ENTRY + make_key(EntryKind.TASK, item, namespace)
+        if column_name == "variants":
+            yield marks.make_variant_mark(make_key(EntryKind.TASK, next(fingerprints), namespace), item)
         elif column_name == "results" and is_stored(item):
             # An entry may since have been discarded or replaced, so the results are marked directly too.
             yield marks.OPTIONAL_BLOB + get_digest(item)

@@ -5,11 +5,13 @@ state is durable on every replica and that no later epoch has begun. No operatio
 """
 
 import itertools
-from collections.abc import Sequence
+import math
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.placement import ObjectName
+from recell.cluster.replication.entry_lists import EntryLists, make_retired_key
 from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.reconciler import Reconciler
 from recell.cluster.replication.records import decode_records, encode_entries, join_records
@@ -19,8 +21,9 @@ from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_messages import BLOB_BATCH_BYTES, Swap
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
-from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry, EntryKind, Key
+from recell.formats.entry import KEY_SIZE, Entry, EntryKind, Key
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, SessionExpiredError
+from recell.formats.history import Archival, has_selectors, make_variant_key
 from recell.storage.node_storage import AsyncStorage
 from recell.storage.pacing import IterationBudget
 
@@ -54,57 +57,66 @@ class Primary:
         self._replicator = replicator
         self._reconciler = reconciler
 
-    async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> bytes:
-        """Return the entry lists in the encoding of `join_records`."""
+    async def lookup(self, keys: Sequence[Key], gc_epoch: int, max_size: float = math.inf) -> bytes:
+        """Return the entry lists in the encoding of `join_records`, or a prefix of up to `max_size` bytes."""
         operation = await self._reconcile_names(StreamKind.RECORDS, keys, gc_epoch)
         records = self._engine.get_records(keys)
         found_keys = list(itertools.compress(keys, records))
         self._tracker.guard.stamp(found_keys, gc_epoch)
         self._tracker.guard.record_uses(found_keys)
+        while len(records) > 1 and sum(map(len, filter(None, records))) > max_size:
+            del records[len(records) // 2 :]
         joined_records = join_records(records)
         await self._confirm_operation(operation)
         return joined_records
 
     async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]:
         keys = [key for key, _ in items]
-        operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
-        entries_by_key = self._read_entries(keys)
-        changed = {}
+        archived: dict[Key, Key] = {}
+        while True:
+            operation, index = await self._read_entries([*keys, *archived], gc_epoch)
+            required = {
+                make_variant_key(key, entry.variant): key
+                for key, entry in items
+                if index.lists[key] and has_selectors(index.lists[key])
+            }
+            if required.keys() <= archived.keys():
+                break
+            archived |= required
         for key, entry in items:
-            entries = entries_by_key[key]
-            if _add_entry(entries, entry):
-                changed[key] = entries
-        self._tracker.guard.record_uses(itertools.filterfalse(changed.__contains__, keys))
-        if changed:
+            index.add_entry(key, entry)
+        self._tracker.guard.record_uses(itertools.filterfalse(index.changed.__contains__, keys))
+        if index.changed:
             self._replicator.check_free_space(operation.indexes)
-            self._write_entries(changed)
-        await self._confirm_operation(operation)
-        return [entries_by_key[key] for key in keys]
+        await self._write_entries(operation, index, archived.values())
+        return [index.lists[key] for key in keys]
 
     async def swap_entries(self, swaps: Sequence[Swap], gc_epoch: int) -> list[list[Entry]]:
         if any(new is not None and new.variant != expected.variant for _, expected, new in swaps):
             raise InvalidInputError("A replacement entry must have the variant of the entry that it replaces")
         keys = [key for key, _, _ in swaps]
-        # A session may have hit an entry that is now discarded. Under a RETIRED key in the same partition,
-        # the entry keeps its blobs from GC until every such session has ended.
-        retired_keys = {key: bytes([EntryKind.RETIRED]) + key[1:] for key, _, new in swaps if new is None}
-        names = [*keys, *retired_keys.values()]
-        operation = await self._prepare_operation(StreamKind.RECORDS, names, gc_epoch)
-        entries_by_key = self._read_entries(names)
-        changed = {}
-        for key, expected, new in swaps:
-            entries = entries_by_key[key]
-            if expected in entries:
-                index = entries.index(expected)
-                entries[index : index + 1] = [] if new is None else [new]
-                changed[key] = entries
-                if new is None and expected not in (retired := entries_by_key[retired_keys[key]]):
-                    retired.append(expected)
-                    changed[retired_keys[key]] = retired
-        self._tracker.guard.stamp(retired_keys.values(), self._tracker.guard.state.epoch)
-        self._write_entries(changed)
-        await self._confirm_operation(operation)
-        return [entries_by_key[key] for key in keys]
+        variant_keys = [make_variant_key(key, expected.variant) for key, expected, _ in swaps]
+        retired_keys = [make_retired_key(key) for key, _, new in swaps if new is None]
+        operation, index = await self._read_entries([*keys, *variant_keys, *retired_keys], gc_epoch)
+        for swap in swaps:
+            index.swap_entry(*swap)
+        await self._write_entries(operation, index, retired_keys)
+        return [index.lists[key] for key in keys]
+
+    async def archive_entries(self, archivals: Sequence[Archival], gc_epoch: int) -> None:
+        keys = {archival.key: None for archival in archivals}
+        for archival in archivals:
+            for variant, link_key in archival.link_keys.items():
+                keys[link_key] = keys[make_variant_key(archival.key, variant)] = None
+        operation, index = await self._read_entries(list(keys), gc_epoch)
+        self._replicator.check_free_space(operation.indexes)
+        for archival in archivals:
+            index.copy_to_archive(archival, self._replicator.create_version())
+        await self._write_entries(operation, index, index.changed)
+        operation, index = await self._read_entries(list(keys), gc_epoch)
+        for archival in archivals:
+            index.remove_archived(archival)
+        await self._write_entries(operation, index, keys)
 
     async def confirm_blobs(self, digests: Sequence[Digest], gc_epoch: int) -> list[bool]:
         operation = await self._prepare_operation(StreamKind.BLOBS, digests, gc_epoch)
@@ -158,6 +170,11 @@ class Primary:
         """Replace the copies that a replica has dropped as corrupt."""
         await self._reconciler.reconcile_blobs(digests)
         self._engine.corrupt_digests.difference_update(digests)
+
+    def trim_entries(self, remaining: Mapping[Key, list[Entry]]) -> None:
+        """Replace the list of each key with its `remaining` entries. The next `delete` commits that."""
+        self._check_clean(list(remaining))
+        self._write_lists(remaining)
 
     async def delete(self, keys: Sequence[Key], digests: Sequence[Digest]) -> None:
         """Delete without tombstones, before the first suspension, then commit all writes so far."""
@@ -234,14 +251,26 @@ class Primary:
         else:
             await self._replicator.verify_epochs(operation.indexes)
 
-    def _read_entries(self, keys: list[Key]) -> dict[Key, list[Entry]]:
-        return dict(zip(keys, decode_records(self._engine.get_records(keys)), strict=True))
+    async def _read_entries(self, keys: list[Key], gc_epoch: int) -> tuple[_Operation, EntryLists]:
+        """The caller passes the result to `_write_entries` before it yields."""
+        operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
+        entry_lists = decode_records(self._engine.get_records(keys))
+        return operation, EntryLists(dict(zip(keys, entry_lists, strict=True)))
 
-    def _write_entries(self, changed: dict[Key, list[Entry]]) -> None:
-        version = self._replicator.create_version()
-        self._replicator.write_records(
-            {key: encode_entries(version, entries) for key, entries in changed.items()}
-        )
+    async def _write_entries(
+        self, operation: _Operation, index: EntryLists, receiving_keys: Collection[Key]
+    ) -> None:
+        """Any open session may have used, under another key, an entry that `receiving_keys` now hold."""
+        self._tracker.guard.stamp(receiving_keys, self._tracker.guard.state.epoch)
+        self._write_lists(index.changed)
+        await self._confirm_operation(operation)
+
+    def _write_lists(self, changed: Mapping[Key, list[Entry]]) -> None:
+        if changed:
+            version = self._replicator.create_version()
+            self._replicator.write_records(
+                {key: encode_entries(version, entries) for key, entries in changed.items()}
+            )
 
     def _check_clean(self, names: Sequence[ObjectName]) -> None:
         """During a recovery, a deleted object would be copied back from a former holder."""
@@ -251,18 +280,6 @@ class Primary:
         for index in indexes:
             if not placement.partitions[index].is_clean:
                 raise ClusterUnavailableError(f"Cannot delete from partition {index} while it is recovering")
-
-
-def _add_entry(entries: list[Entry], entry: Entry) -> bool:
-    """Append `entry`, or let it replace a digest-only entry of its variant. Return False if it lost."""
-    for index, stored in enumerate(entries):
-        if stored.variant == entry.variant:
-            if not stored.flags & DIGEST_ONLY or entry.flags & DIGEST_ONLY:
-                return False
-            entries[index] = entry
-            return True
-    entries.append(entry)
-    return True
 
 
 def _validate_names(kind: StreamKind, names: Sequence[ObjectName]) -> None:

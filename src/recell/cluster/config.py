@@ -32,8 +32,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     slots: Annotated[int, msgspec.Meta(ge=1)] = 1
     """Number of tasks that a worker runs concurrently."""
     memory_limit: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    cache_size: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """Bytes of memory for all of a worker's tasks together."""
+    cache_size: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """Bytes of local disk for a worker's cache of results."""
     owner: str | None = None
     """If set, a worker runs only this user's tasks."""
 

@@ -33,11 +33,20 @@ class CheckpointWriter:
         # This runs before the session's own exit handler disconnects.
         threading._register_atexit(self._finish_commits)  # type: ignore[attr-defined]
 
-    def commit_steps(self, steps: Sequence[Step], file_name: str, notebook: bytes) -> Future[Content]:
+    def commit_steps(
+        self,
+        steps: Sequence[Step],
+        file_name: str,
+        notebook: bytes,
+        cell_positions: list[int] | None = None,
+        location: bytes = b"",
+    ) -> Future[Content]:
         """Start committing `steps`, with the `notebook` file and the local modules that they imported."""
         cells = [step.cell for step in steps]
         modules = _collect_local_modules(cells, self._session.directory)
-        source = NotebookSource(file_name, notebook, [step.origin.source for step in steps], modules)
+        source = NotebookSource(
+            file_name, notebook, [step.origin.source for step in steps], modules, cell_positions, location
+        )
         outcomes = tuple(
             ("executed" if step.reason else "restored", step.reason[:MAX_REASON_LENGTH]) for step in steps
         )

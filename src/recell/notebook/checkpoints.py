@@ -52,24 +52,38 @@ class StoredCheckpoint:
         ]
 
     @functools.cached_property
-    def sources(self) -> list[str]:
+    def notebook(self) -> NotebookSource:
         if not self.manifest.source:
-            return [""] * len(self.manifest.cells)
-        return load_record(self._store, self.manifest.source, NotebookSource).cells
+            return NotebookSource("", b"", [""] * len(self.manifest.cells))
+        return load_record(self._store, self.manifest.source, NotebookSource)
+
+    @property
+    def sources(self) -> list[str]:
+        return self.notebook.cells
+
+    def list_cells(self, last_index: int | None = None) -> list[tuple[str, SavedCell]]:
+        """Return the notebook's code cells 1 to `last_index`, or else all executions, with their sources."""
+        cells, positions = list(zip(self.sources, self.cells, strict=True)), self.notebook.cell_positions
+        if last_index is None:
+            return cells
+        cells = cells if positions is None else [cells[position] for position in positions]
+        if not 1 <= last_index <= len(cells):
+            detail = f"its checkpoint has {len(cells)} code cells"
+            if positions is not None:
+                detail += (
+                    f". Cell {len(cells) + 1} had not run or was out of date in the kernel that committed it;"
+                    " %recell update in that kernel commits all cells"
+                )
+            raise InvalidInputError(f"{self.run.name} has no cell {last_index}; {detail}")
+        return cells[:last_index]
 
     def check_cell_index(self, index: int) -> None:
-        if not 1 <= index <= len(self.manifest.cells):
-            count = len(self.manifest.cells)
-            raise InvalidInputError(
-                f"{self.run.name} has no cell {index}; its checkpoint has {count} code cells"
-            )
+        self.list_cells(index)
 
     def build_state(self, last_index: int | None = None) -> State:
         """Return the state after the cell at `last_index`, by default the last one."""
-        if last_index is not None:
-            self.check_cell_index(last_index)
         state = State()
-        for index, cell in enumerate(self.cells[:last_index], 1):
+        for index, (_, cell) in enumerate(self.list_cells(last_index), 1):
             state = state.apply_record(cell.record, Origin(index, "", state))
         return state
 

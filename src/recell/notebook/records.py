@@ -166,12 +166,18 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
 
     `notebook` is the file without outputs. `cells` has the source of each code cell, injected parameters
     included. `modules` maps paths, relative to the notebook's directory, to file contents.
+
+    A Jupyter kernel lists its cells in order of execution. `cell_positions` then has the position in that
+    list of the notebook's first, second and following code cells, up to the first that is not current.
+    `location` is the digest of the path of the kernel's notebook.
     """
 
     file_name: str
     notebook: bytes
     cells: list[str] = []
     modules: dict[str, bytes] = {}
+    cell_positions: list[int] | None = None
+    location: bytes = b""
 
 
 def compute_cell_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -> Digest:

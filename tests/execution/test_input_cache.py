@@ -1,33 +1,129 @@
-"""A worker's fetch of small and large task inputs."""
+"""A worker's cache of task inputs: its bounds, and its verification."""
 
 import asyncio
+import os
 import random
+import shutil
+from collections import Counter
 
 import pytest
 
 from recell.cluster.content_client import ContentClient
-from recell.execution.child.worker_store import load_frames
-from recell.execution.worker.input_cache import InputCache
-from recell.formats.content import Payload, get_digest
+from recell.execution.child.content_files import read_frames
+from recell.execution.worker.disk_cache import DiskCache
+from recell.execution.worker.input_cache import InputCache, describe_input
+from recell.formats.content import Payload, get_digest, get_size
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import CHUNK_SIZE
 from tests.formats.test_content_round_trip import MemoryBlobStore
 
 
-def test_one_error_names_every_missing_input(tmp_path):
-    client = ContentClient(store := MemoryBlobStore())
-    create_frame = random.Random(0).randbytes
-    payloads = [
-        Payload([create_frame(7), create_frame(size)]) for size in [999, CHUNK_SIZE, 2 * CHUNK_SIZE + 1] * 2
-    ]
-    contents = asyncio.run(client.put(payloads))
-    lost_digests = set(map(get_digest, contents[3:]))
-    for digest in lost_digests:
-        del store[digest]
-    cache = InputCache(client, client, str(tmp_path))
+class CacheDriver:
+    def __init__(self, directory, sizes, capacity=2**30):
+        self.store = MemoryBlobStore()
+        client = ContentClient(self.store)
+        create_frame = random.Random(0).randbytes
+        payloads = [Payload([create_frame(7), create_frame(size - 7)]) for size in sizes]
+        self.contents = asyncio.run(client.put(payloads))
+        self.expected_frames = dict(zip(self.contents, [item.frames for item in payloads], strict=True))
+        self.counters = Counter()
+        self.disk = DiskCache(str(directory), capacity)
+        self.cache = InputCache(client, client, self.disk, self.counters)
 
+    def check_contents(self, contents, group_id=b"group"):
+        """Fetch and compare `contents`. The result keeps their files."""
+        inputs = {}
+
+        async def fetch_inputs():
+            inputs.update(await self.cache.get_contents(contents, group_id))
+
+        asyncio.run(fetch_inputs())
+        for content in contents:
+            assert load_input(inputs[content]) == self.expected_frames[content]
+        return inputs
+
+
+def load_input(item):
+    local = describe_input(item)
+    return local.frames or read_frames(local.path, local.signature, local.chunked_frame_count)
+
+
+def flip_last_byte(path):
+    with open(path, "r+b", buffering=0) as file:
+        offset = file.seek(-1, os.SEEK_END)
+        os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), offset)
+
+
+def test_one_error_names_every_missing_input(tmp_path):
+    driver = CacheDriver(tmp_path, [999, 200_000, CHUNK_SIZE, 2 * CHUNK_SIZE + 1] * 2)
+    lost_digests = set(map(get_digest, driver.contents[4:]))
+    for digest in lost_digests:
+        del driver.store[digest]
     with pytest.raises(ContentMissingError) as raised:
-        asyncio.run(cache.get_contents(contents))
+        driver.check_contents(driver.contents)
     assert set(raised.value.digests) == lost_digests
-    found = asyncio.run(cache.get_contents(contents[:3]))
-    assert [load_frames(found[content]) for content in contents[:3]] == [item.frames for item in payloads[:3]]
+    driver.check_contents(driver.contents[:4])
+
+
+def test_cached_inputs_need_no_store(tmp_path):
+    driver = CacheDriver(tmp_path, [999, 200_000, 3 * CHUNK_SIZE])
+    driver.check_contents(driver.contents)
+    driver.store.clear()
+    driver.check_contents(driver.contents, b"edit")
+
+
+@pytest.mark.parametrize("size", [200_000, 3 * CHUNK_SIZE])
+@pytest.mark.parametrize("damage_file", [flip_last_byte, os.unlink, lambda path: os.truncate(path, 100)])
+def test_damaged_file_is_never_loaded(tmp_path, size, damage_file):
+    driver = CacheDriver(tmp_path, [size])
+    [file] = driver.check_contents(driver.contents).values()
+    damage_file(file.path)
+    with pytest.raises(OSError, match="recell-content"):
+        load_input(file)
+    driver.check_contents(driver.contents)
+    assert driver.counters["cache_damaged_files_total"] == 1
+
+
+def test_next_group_detects_damage_that_leaves_no_trace_in_the_file_status(tmp_path, monkeypatch):
+    driver = CacheDriver(tmp_path, [3 * CHUNK_SIZE])
+    [file] = driver.check_contents(driver.contents).values()
+    flip_last_byte(file.path)
+    monkeypatch.setattr(file, "is_unmodified", lambda: True)
+    driver.check_contents(driver.contents, b"edit")
+    assert driver.counters["cache_damaged_files_total"] == 1
+
+
+def test_least_recently_used_file_is_evicted_but_outlives_its_lease(tmp_path):
+    driver = CacheDriver(tmp_path, [200_000] * 3, capacity=400_000)
+    first, second, third = driver.contents
+    driver.check_contents([first])
+    lease_inputs = driver.check_contents([second])
+    driver.check_contents([first])
+    driver.disk.take_update()
+    driver.check_contents([third])
+    update = driver.disk.take_update()
+    assert (update.added, update.removed) == ([third], [second])
+    assert load_input(lease_inputs.pop(second)) == driver.expected_frames[second]
+    assert len(os.listdir(tmp_path)) == 2
+
+
+def test_cache_takes_half_of_the_free_space_and_yields_it_to_others(tmp_path, monkeypatch):
+    def get_disk_usage(path):
+        return usage._replace(free=2_050_000 - sum(item.stat().st_size for item in tmp_path.iterdir()))
+
+    usage = shutil.disk_usage(tmp_path)
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    driver = CacheDriver(tmp_path, [200_000] * 20)
+    for content in driver.contents:
+        driver.check_contents([content])
+    assert len(os.listdir(tmp_path)) == 5
+
+    (tmp_path / "other").write_bytes(bytes(2_000_000))
+    asyncio.run(driver.disk.evict_files())
+    assert os.listdir(tmp_path) == ["other"]
+    assert asyncio.run(driver.cache.get_contents([content], b"group")) == {content: None}
+    assert load_input(asyncio.run(driver.cache.get_in_memory(content))) == driver.expected_frames[content]
+
+    (tmp_path / "other").unlink()
+    driver.check_contents([content])
+    assert driver.disk.size == get_size(content)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION
-from recell.execution.worker.slots import Slots
+from recell.execution.worker.slots import STALL_DELAY, Slots
 from tests.support.simulation.loop import simulated
 
 
@@ -18,3 +18,19 @@ async def test_max_lease_duration_grows_until_leases_are_shortened():
     assert slots.max_lease_duration == MAX_LEASE_DURATION
     slots.shorten_leases()
     assert slots.max_lease_duration == LEASE_DURATION
+
+
+@simulated
+async def test_blocked_leases_raise_the_depth_until_the_worker_stalls():
+    slots = Slots(1, lambda: None)
+    for lease, depth, expected_min_depth in [("first", 0, 0), ("second", 3, 1), ("third", 4, 4)]:
+        slots.add_lease(lease, depth)
+        slots.block_lease(lease, depth)
+        assert slots.min_depth == expected_min_depth
+    for excess_count in range(1, 5):
+        await asyncio.sleep(STALL_DELAY * (excess_count**2 - 0.1))
+        assert slots.min_depth == 4
+        await asyncio.sleep(STALL_DELAY * 0.2)
+        assert slots.min_depth == 1
+        slots.add_lease(excess_count, 1)
+        slots.block_lease(excess_count, 1)

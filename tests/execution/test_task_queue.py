@@ -33,18 +33,27 @@ class QueueDriver:
         self.batch_count = 0
 
     def submit_calls(
-        self, user, numbers, *, group_id=b"group", environment=None, rejected=(), gc_epoch=1, is_nested=False
+        self,
+        user,
+        numbers,
+        *,
+        group_id=b"group",
+        environment=None,
+        rejected=(),
+        gc_epoch=1,
+        depth=0,
+        arguments=(),
     ):
         group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data")
         self.batch_count += 1
         first_id = self.batch_count << 32
         calls = [
-            Call(create_key(number), (), rejected, call_id)
+            Call(create_key(number), arguments[number : number + 1], rejected, call_id)
             for call_id, number in enumerate(numbers, first_id)
         ]
         self.queue.add_client(user)
         batch = protocol.CallBatch(self.batch_count, group_id, first_id, calls)
-        self.queue.submit_batch(user, user, group, batch, gc_epoch, is_nested)
+        self.queue.submit_batch(user, user, group, batch, gc_epoch, depth)
         return batch.id
 
     def pull_tasks(self, worker, size=None, environment=None, **options):
@@ -101,10 +110,17 @@ class QueueDriver:
         for lane in self.queue.lanes:
             waiters = [waiter for batch in lane.batches for waiter in batch.waiters]
             assert all(waiter.tasks in task_sets for waiter in waiters)
-            assert set(lane.queued) == {
-                waiter for waiter in waiters if waiter.tasks.state is TaskState.QUEUED
+            queued = {waiter: holder for holder, item in lane.backlogs.items() for waiter in item.waiters}
+            assert queued == {
+                waiter: waiter.tasks.holder for waiter in waiters if waiter.tasks.state is TaskState.QUEUED
             }
-            assert lane.queued_count == sum(len(waiter.calls) for waiter in lane.queued)
+            assert lane.queued_count == sum(len(waiter.calls) for waiter in queued)
+            assert lane.held_size == sum(len(waiter.calls) * waiter.tasks.held_size for waiter in queued)
+            for backlog in lane.backlogs.values():
+                assert backlog.count == sum(len(waiter.calls) for waiter in backlog.waiters) > 0
+                assert backlog.holder or backlog in lane.open_backlogs
+            assert set(lane.open_backlogs) <= set(lane.backlogs.values())
+            assert lane.open_count == sum(backlog.count for backlog in lane.open_backlogs)
             claimed_count = sum(len(waiter.calls) for waiter in waiters if waiter.tasks.claimant)
             assert sum(batch.running_count for batch in lane.batches) == claimed_count
 
@@ -225,7 +241,7 @@ def test_preferred_group_precedes_other_backlogs_but_not_a_small_edit(driver):
 
 def test_nested_tasks_precede_further_parents(driver):
     driver.submit_calls("alice", range(10))
-    driver.submit_calls("worker", [20, 21, 22], is_nested=True)
+    driver.submit_calls("worker", [20, 21, 22], depth=1)
     assert [driver.pull_tasks("worker") for _ in range(3)] == [
         [create_key(number)] for number in (20, 21, 22)
     ]

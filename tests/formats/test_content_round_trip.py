@@ -1,4 +1,5 @@
 import asyncio
+import functools
 import io
 import random
 
@@ -7,10 +8,11 @@ import numpy as np
 import pytest
 
 from recell.cluster.content_client import ContentClient
+from recell.execution.child.content_files import get_signature, read_frames, write_nodes
 from recell.formats import merkle
 from recell.formats.blob import MAX_BLOB_SIZE, create_node, decode_blob, encode_blob
 from recell.formats.compression import Codec
-from recell.formats.content import Payload, get_digest, get_size
+from recell.formats.content import Payload, get_digest, get_size, is_stored
 from recell.formats.errors import ContentMissingError, CorruptDataError, FormatVersionError
 from recell.formats.merkle import CHUNK_SIZE, build_tree, hash_stream
 from recell.formats.records import decode_record
@@ -41,7 +43,7 @@ class MemoryBlobStore(dict):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_frames_round_trip_through_branch_blobs(seed, monkeypatch):
+def test_frames_round_trip_through_branch_blobs(seed, monkeypatch, tmp_path):
     monkeypatch.setattr(merkle, "MAX_CHILD_COUNT", 3)
     generator = random.Random(seed)
     frames = [generator.randbytes(generator.choice(BOUNDARY_SIZES)) for _ in range(generator.randint(1, 25))]
@@ -51,8 +53,10 @@ def test_frames_round_trip_through_branch_blobs(seed, monkeypatch):
 
     assert list(map(bytes, asyncio.run(client.get(contents))[0])) == frames
     assert get_size(contents[0]) == sum(map(len, frames))
-    if get_size(contents[0]) > CHUNK_SIZE:
-        assert list(map(b"".join, asyncio.run(client.get_frame_parts(contents[0])))) == frames
+    path = str(tmp_path / "content")
+    if is_stored(contents[0]):
+        frame_counts = asyncio.run(client.stream_nodes({contents[0]: functools.partial(write_nodes, path)}))
+        assert read_frames(path, get_signature(path), frame_counts.get(contents[0], 0)) == frames
 
 
 @pytest.mark.parametrize("size", BOUNDARY_SIZES)

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Protocol, TypeVar
 
+from recell.cluster.concurrency import run_concurrently
 from recell.cluster.pipeline import map_concurrently
 from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob, Node, decode_blob, encode_blob, hash_node
@@ -14,7 +15,6 @@ from recell.formats.digest import Buffer, Digest, split_digests
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.merkle import (
     CHUNK_SIZE,
-    MIN_LARGE_FRAME_SIZE,
     ONE_FRAME_HEADER,
     ONE_FRAME_OFFSET,
     ChunkedLayout,
@@ -35,6 +35,8 @@ MIN_THREADED_BLOB_SIZE = 32 * 1024
 
 T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
+# Receives the index of the first chunk, and consecutive verified nodes.
+NodeWriter = Callable[[int, list[Node]], None]
 
 
 class BlobStore(Protocol):
@@ -110,19 +112,29 @@ class ContentClient:
     async def load_records(self, contents: Sequence[Content], record_type: type[T]) -> list[T]:
         return [decode_record(frames, record_type) for frames in await self.get(contents)]
 
-    async def get_frame_parts(self, content: Content) -> list[list[Buffer]]:
-        """Return each frame of a `content` larger than CHUNK_SIZE in parts, which saves a copy."""
-        root, layout = await self._get_chunked_root(content)
-        bodies = iter([body async for batch in self._iterate_chunks(root, layout) for body in batch])
-        assembler = FrameAssembler(layout)
-        while not assembler.frames:  # The first chunks give the small frames and the sizes of the others.
-            assembler.add_chunk(next(bodies))
-        return [
-            [next(bodies) for _ in range(0, len(frame), CHUNK_SIZE)]
-            if len(frame) >= MIN_LARGE_FRAME_SIZE
-            else [frame]
-            for frame in assembler.frames
-        ]
+    async def stream_nodes(self, writers: Mapping[Content, NodeWriter]) -> dict[Content, int]:
+        """Pass the only blob of each content, or its chunks, to its writer. Writers run on threads.
+
+        Returns the frame count of each chunked content. Raises one ContentMissingError as `get` does.
+        """
+        frame_counts: dict[Content, int] = {}
+        missing: list[Digest] = []
+
+        async def stream_content(content: Content, root: Node | None) -> None:
+            try:
+                root = _require_node(root, get_digest(content))
+                if root.children and isinstance(layout := read_root(root), ChunkedLayout):
+                    frame_counts[content] = layout.frame_count
+                    await self._stream_chunks(root, layout, writers[content])
+                else:
+                    await asyncio.to_thread(writers[content], 0, [root])
+            except ContentMissingError as error:
+                missing.extend(error.digests)
+
+        await run_concurrently(map(stream_content, writers, await self._get_nodes(get_roots(writers))))
+        if missing:
+            raise _create_missing_error(missing)
+        return frame_counts
 
     async def get_file(self, content: Content, path: str) -> None:
         with open(path, "wb") as file:
@@ -192,14 +204,32 @@ class ContentClient:
                 assembler.add_chunk(body)
         return assembler.frames
 
-    async def _iterate_chunks(
-        self, root: Node, layout: ChunkedLayout, start: int = 0
-    ) -> AsyncGenerator[list[Buffer]]:
+    async def _stream_chunks(self, root: Node, layout: ChunkedLayout, write_nodes: NodeWriter) -> None:
+        digests = await self._list_chunks(root, layout)
+
+        def write_blobs(start: int, blobs: list[Blob | None]) -> None:
+            # One at a time, so that a chunk is hashed and written while it is in the processor's cache.
+            for index, blob in enumerate(blobs, start):
+                write_nodes(index, [_require_node(decode_blob(blob) if blob else None, root.digest)])
+
+        async def stream_batch(start: int) -> None:
+            blobs = await self._get_blobs(digests[start : start + BATCH_CHUNK_COUNT])
+            await asyncio.to_thread(write_blobs, start, blobs)
+
+        async for _ in map_concurrently(stream_batch, range(0, len(digests), BATCH_CHUNK_COUNT)):
+            pass
+
+    async def _list_chunks(self, root: Node, layout: ChunkedLayout) -> list[Digest]:
         digests = split_digests(root.children)
         for _ in range(layout.depth):
             children = [node.children async for nodes in self._iterate_nodes(root, digests) for node in nodes]
             digests = split_digests(b"".join(children))
-        async for nodes in self._iterate_nodes(root, digests[start : layout.chunk_count]):
+        return digests[: layout.chunk_count]
+
+    async def _iterate_chunks(
+        self, root: Node, layout: ChunkedLayout, start: int = 0
+    ) -> AsyncGenerator[list[Buffer]]:
+        async for nodes in self._iterate_nodes(root, (await self._list_chunks(root, layout))[start:]):
             yield [node.body for node in nodes]
 
     def _iterate_nodes(self, root: Node, digests: list[Digest]) -> AsyncGenerator[list[Node]]:

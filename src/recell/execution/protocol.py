@@ -25,8 +25,10 @@ CLAIM_TIMEOUT = 4.0
 LEASE_DURATION = 0.1
 # The limit for a long backlog that has its queue to itself. A worker crash loses this much work per slot.
 MAX_LEASE_DURATION = 5.0
-MIN_LOCAL_INPUT_SIZE = 1024 * 1024
 MAX_LEASE_SIZE = 2048
+MAX_LEASE_INPUT_SIZE = 64 * 1024 * 1024
+# Workers keep contents of this size on their disks, and queues send tasks to them.
+MIN_CACHED_SIZE = 128 * 1024
 
 
 class QueueFullError(ClusterError):
@@ -60,25 +62,21 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
 
 
 class CallBatch(msgspec.Struct, array_like=True):
-    """Calls for one queue. `id` is unique on its connection. A call's index is its id - `first_call_id`.
-
-    `producers` has, by the key of a call, the worker that probably still holds its input.
-    """
+    """Calls for one queue. `id` is unique on its connection. A call's index is its id - `first_call_id`."""
 
     id: int
     group_id: GroupId
     first_call_id: int
     calls: list[Call]
-    producers: dict[Key, str] = {}
 
 
 class SubmitRequest(msgspec.Struct, array_like=True):
-    """`is_nested` means that the submitter is itself a task."""
+    """`depth` is 0 for the calls of a client, and one more than a task's own for the calls of that task."""
 
     gc_epoch: int
     groups: list[EncodedGroup]
     batches: list[CallBatch]
-    is_nested: bool = False
+    depth: int = 0
 
 
 class CancelRequest(msgspec.Struct, array_like=True):
@@ -93,7 +91,6 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
 
     `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
     package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
-    `producers` has the worker that computed each new result of at least MIN_LOCAL_INPUT_SIZE bytes.
     """
 
     batch_id: int
@@ -102,7 +99,6 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     blocked_reason: str = ""
     has_environment_mismatch: bool = False
     error: bytes = b""
-    producers: dict[Content, str] = {}
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
@@ -128,12 +124,14 @@ class PullRequest(msgspec.Struct, array_like=True):
 
     `queue_count` is the number of queues that share the workers. `max_duration` limits each lease of
     several tasks, in seconds. If there are `preferred_groups`, the long backlogs of other groups come last.
+    Calls that are nested less deeply than `min_depth` are refused.
     """
 
     lease_count: int
     queue_count: int = 1
     max_duration: float = MAX_LEASE_DURATION
     preferred_groups: Sequence[GroupId] = ()
+    min_depth: int = 0
 
 
 class Lease(msgspec.Struct, array_like=True):
@@ -145,6 +143,7 @@ class Lease(msgspec.Struct, array_like=True):
     gc_epoch: int
     task_ids: list[TaskId]
     calls: list[Call]
+    depth: int = 0
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -154,10 +153,23 @@ class Lease(msgspec.Struct, array_like=True):
 
 
 class Grant(msgspec.Struct, array_like=True):
-    """The answer to a PullRequest. Unless `has_more`, the queue sends WAKE when it has work again."""
+    """The answer to a PullRequest. Unless `has_more`, the queue sends WAKE when it has work again.
+
+    The next lease would be of `local_group` if this worker holds its inputs, and of `foreign_group` if
+    another worker does.
+    """
 
     leases: list[Lease]
     has_more: bool
+    local_group: GroupId | None = None
+    foreign_group: GroupId | None = None
+
+
+class CacheUpdate(msgspec.Struct, array_like=True):
+    """The contents that entered and left a worker's disk cache."""
+
+    added: list[Content]
+    removed: list[Content]
 
 
 class TaskResult(msgspec.Struct, array_like=True, gc=False):
@@ -229,6 +241,7 @@ class FindSourcesRequest(msgspec.Struct, array_like=True):
 
 REGISTER_WORKER = Method("queue.register_worker", WorkerInfo, None)
 HEARTBEAT = Method("queue.heartbeat", None, None)
+UPDATE_CACHE = Method("queue.update_cache", CacheUpdate, None)
 PULL = Method("queue.pull", PullRequest, None)
 GET_GROUP = Method("queue.get_group", GroupId, bytes)
 COMPLETE = Method("queue.complete", Completion, None)
@@ -242,7 +255,6 @@ WAKE = Method("worker.wake", None, None)
 PREEMPT = Method("worker.preempt", None, None)
 """Asks a busy worker to release the unstarted tasks of its long leases, and to pull from the sender next."""
 GRANT = Method("worker.grant", Grant, None)
-OFFER = Method("worker.offer", Lease, None)
 REVOKE = Method("worker.revoke", list[TaskId], None)
 
 

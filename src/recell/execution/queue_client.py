@@ -8,9 +8,8 @@ from collections.abc import Callable, Iterable, Sequence
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.messages import Call, Outcomes, TaskGroup
-from recell.execution.producers import RecentProducers
 from recell.execution.submission import CALLS_PER_MESSAGE, RoutedBatch, Submission, Window, encode_group
-from recell.execution.task_context import get_task_context
+from recell.execution.task_context import get_call_depth
 from recell.formats.batches import split_by_size
 from recell.formats.errors import (
     ClusterError,
@@ -51,7 +50,6 @@ class QueueClient:
         self._windows: dict[protocol.GroupId, Window] = {}
         self._unsent: dict[str, list[RoutedBatch]] = {}
         self._connections: list[Connection] = []
-        self._producers = RecentProducers()
         self._background = BackgroundTasks()
         self._last_group: tuple[TaskGroup, protocol.EncodedGroup] | None = None
         self._primaries = store.routes.primaries
@@ -126,16 +124,13 @@ class QueueClient:
             if connection not in self._connections:
                 self._connections.append(connection)
                 connection.add_close_callback(lambda: self._handle_disconnect(connection))
-            request = protocol.SubmitRequest(self._store.gc_epoch, [], [], get_task_context() is not None)
+            request = protocol.SubmitRequest(self._store.gc_epoch, [], [], get_call_depth())
             groups = {}
             for batch in filter(self._is_active, batches):
                 group, calls, indexes = batch.submission.group, batch.submission.calls, sorted(batch.indexes)
                 batch.connection, groups[group.id] = connection, group
                 selected = [calls[index] for index in indexes]
-                producers = self._producers.take_producers(selected)
-                request.batches.append(
-                    protocol.CallBatch(batch.id, group.id, calls[0].id, selected, producers)
-                )
+                request.batches.append(protocol.CallBatch(batch.id, group.id, calls[0].id, selected))
             request.groups = list(groups.values())
             await connection.call(protocol.SUBMIT, request)
         except LimitExceededError as error:
@@ -165,7 +160,6 @@ class QueueClient:
         for update in updates:
             if (batch := self._batches.get(update.batch_id)) is None:
                 continue
-            self._producers.add_results(update.producers)
             self._deliver_outcomes(batch, update)
             if update.error:
                 self._retry_batches([batch], decode_error(update.error))

@@ -47,6 +47,7 @@ class QueueService:
         server.register(protocol.CANCEL, self._cancel_batches)
         server.register(protocol.REGISTER_WORKER, self._register_worker)
         server.register(protocol.HEARTBEAT, lambda _, peer: self._queue.record_heartbeat(peer))
+        server.register(protocol.UPDATE_CACHE, lambda update, peer: self._queue.update_cache(peer, update))
         server.register(protocol.PULL, self._grant_leases)
         server.register(protocol.GET_GROUP, self._get_group)
         server.register(protocol.COMPLETE, self._complete_tasks)
@@ -107,7 +108,7 @@ class QueueService:
             if batch.group_id not in groups:
                 raise ProtocolError(f"batch {batch.id} names an unknown group")
             group = groups[batch.group_id]
-            queue.submit_batch(peer, peer.identity.user, group, batch, request.gc_epoch, request.is_nested)
+            queue.submit_batch(peer, peer.identity.user, group, batch, request.gc_epoch, request.depth)
 
     def _cancel_batches(self, request: protocol.CancelRequest, peer: Connection) -> None:
         self._edit_queue().cancel_batches(peer, request.batch_ids, interrupt=request.interrupt)
@@ -172,8 +173,6 @@ class QueueService:
             cast(Connection, worker).notify(protocol.WAKE, None)
         for worker in outbox.preemptions:
             cast(Connection, worker).notify(protocol.PREEMPT, None)
-        for worker, lease in outbox.offers:
-            cast(Connection, worker).notify(protocol.OFFER, lease)
         updates: dict[Connection, list[protocol.BatchUpdate]] = {}
         for batch, update in outbox.updates.items():
             updates.setdefault(cast(Connection, batch.client), []).append(update)

@@ -33,11 +33,22 @@ class TaskContext(msgspec.Struct):
 
 
 _context: TaskContext | None = None
+_task_depth = 0
 
 
 def get_task_context() -> TaskContext | None:
     """Return the context of the task that this process is running, if any."""
     return _context
+
+
+def get_call_depth() -> int:
+    """Return the nesting depth of the calls that this process submits."""
+    return _task_depth + 1 if _context else 0
+
+
+def set_task_depth(depth: int) -> None:
+    global _task_depth
+    _task_depth = depth
 
 
 def set_task_context(context: TaskContext | None) -> None:

@@ -2,12 +2,12 @@
 
 import copy
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, TypeAlias
 
 import msgspec
 
-from recell.formats.content import Content
+from recell.formats.content import STORED_TAG, Content
 
 
 class InputSlot(msgspec.Struct, frozen=True):
@@ -25,6 +25,16 @@ class Composite(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 Argument: TypeAlias = Content | Composite
+
+
+def list_stored_contents(arguments: Iterable[Argument]) -> list[Content]:
+    contents: list[Content] = []
+    for argument in arguments:
+        if isinstance(argument, Composite):
+            contents += list_stored_contents([argument.template, *argument.inputs])
+        elif argument >= STORED_TAG:
+            contents.append(argument)
+    return contents
 
 
 def replace_leaves(value: Any, leaf_types: tuple[type, ...], replace: Callable[[Any], Any]) -> Any:

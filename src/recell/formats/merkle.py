@@ -115,17 +115,38 @@ def hash_stream(stream: BinaryIO) -> Content:
 def read_root(root: Node) -> list[Buffer] | ChunkedLayout:
     """Return the frames of a single-blob payload, or the layout of a chunked one."""
     body = memoryview(root.body)
-    layout, frame_count = _SINGLE_BLOB_HEADER.unpack_from(body)
+    layout, _ = _SINGLE_BLOB_HEADER.unpack_from(body)
     if layout == _CHUNKED_LAYOUT:
         return ChunkedLayout(*_CHUNKED_HEADER.unpack(body)[1:])
     if layout != _SINGLE_BLOB_LAYOUT:
         raise FormatVersionError(f"Content {root.digest.hex()} has layout {layout}; upgrade recell")
+    return read_single_blob(body)
+
+
+def read_single_blob(body: memoryview) -> list[Buffer]:
+    _, frame_count = _SINGLE_BLOB_HEADER.unpack_from(body)
     start = _SINGLE_BLOB_HEADER.size + 8 * frame_count
     if frame_count == 1:
         return [body[start:]]
     sizes = struct.unpack_from(f"<{frame_count}Q", body, _SINGLE_BLOB_HEADER.size)
     offsets = itertools.accumulate(sizes, initial=start)
     return [bytearray(body[begin:end]) for begin, end in itertools.pairwise(offsets)]
+
+
+def split_chunked_frames(data: memoryview, frame_count: int) -> list[Buffer]:
+    """Return the frames in `data`, which has chunk `index` at `index * CHUNK_SIZE`. Large ones are views."""
+    sizes = struct.unpack_from(f"<{frame_count}Q", data)
+    small_offset = 8 * frame_count
+    offset = small_offset + sum(size for size in sizes if size < MIN_LARGE_FRAME_SIZE)
+    frames: list[Buffer] = []
+    for size in sizes:
+        if size < MIN_LARGE_FRAME_SIZE:
+            frames.append(bytearray(data[small_offset : small_offset + size]))
+            small_offset += size
+        else:
+            offset += -offset % CHUNK_SIZE + size
+            frames.append(data[offset - size : offset])
+    return frames
 
 
 class FrameAssembler:

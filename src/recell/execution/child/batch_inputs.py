@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from recell.execution.child.channel import RunBatch
-from recell.execution.child.worker_store import load_frames
+from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.fingerprint.values import deserialize, deserialize_inline
@@ -29,7 +29,8 @@ class BatchInputs:
     are cold (journal/task-overhead.md).
     """
 
-    def __init__(self, group: TaskGroup, batch: RunBatch) -> None:
+    def __init__(self, group: TaskGroup, batch: RunBatch, store: WorkerStore) -> None:
+        self._store = store
         self._group = group
         self._contents = batch.contents
         arguments = itertools.chain(group.shared_keywords.values(), *batch.argument_lists)
@@ -48,7 +49,9 @@ class BatchInputs:
         return values, keywords
 
     def get_frames(self, content: Content) -> list[Buffer]:
-        return load_frames(self._contents[content]) if is_stored(content) else [content[1:]]
+        return (
+            self._store.load_frames(content, self._contents[content]) if is_stored(content) else [content[1:]]
+        )
 
     def iterate_pickles(self, arguments: Sequence[Argument]) -> Iterator[Buffer]:
         """Yield the first frame of the function and of every input of the call with `arguments`."""
@@ -63,7 +66,7 @@ class BatchInputs:
         if argument in self._atoms:
             return self._atoms[argument]
         if is_stored(argument):
-            return deserialize(load_frames(self._contents[argument]))
+            return deserialize(self.get_frames(argument))
         return deserialize_inline((argument,))[0]
 
 

@@ -6,6 +6,7 @@ from typing import NamedTuple, TypeAlias
 
 import msgspec
 
+from recell.execution.child.content_files import FileSignature
 from recell.execution.messages import Failure
 from recell.formats.arguments import Argument
 from recell.formats.blob import Blob
@@ -96,11 +97,12 @@ ForkServerRequest: TypeAlias = Fork | Kill | Preload
 
 
 class LocalContent(msgspec.Struct, array_like=True, weakref=True):
-    """A content's `frames`, or the (offset, size) `extents` of its frames in the file at `path`."""
+    """A content's `frames`, or the file at `path` that the worker has verified, or neither."""
 
     frames: list[memoryview]
     path: str = ""
-    extents: list[tuple[int, int]] = []
+    signature: FileSignature | None = None
+    chunked_frame_count: int = 0
 
 
 class RunBatch(msgspec.Struct, array_like=True):
@@ -112,6 +114,7 @@ class RunBatch(msgspec.Struct, array_like=True):
     group_data: bytes
     argument_lists: list[Sequence[Argument]]
     contents: dict[Content, LocalContent]
+    depth: int = 0
 
 
 class TaskDetails(msgspec.Struct, omit_defaults=True):
@@ -181,6 +184,28 @@ class GetContents(_Message):
     contents: list[Content]
 
 
+class GetInMemory(_Message):
+    """Asks for a content whose file is absent or was modified."""
+
+    content: Content
+
+
+class CreateResultFile(_Message):
+    """Answered with the path at which to write a chunked result, or with "" if it must be streamed."""
+
+    size: int
+
+
+class UploadResultFile(_Message):
+    """Answered with whether the worker has started to upload that file and the other `blobs` of `content`."""
+
+    content: Content
+    frame_count: int
+    chunk_digests: list[Digest]
+    chunk_sizes: list[int]
+    blobs: list[Blob]
+
+
 class PutFile(_Message):
     path: str
 
@@ -211,6 +236,15 @@ class StoreResponse(msgspec.Struct, array_like=True):
 
 
 StoreRequest: TypeAlias = (
-    UploadBlobs | GetContents | PutFile | GetFile | FindMissing | LookupEntries | PublishEntries
+    UploadBlobs
+    | GetContents
+    | GetInMemory
+    | CreateResultFile
+    | UploadResultFile
+    | PutFile
+    | GetFile
+    | FindMissing
+    | LookupEntries
+    | PublishEntries
 )
 ProcessMessage: TypeAlias = Started | BatchFinished | SetBlocked | StoreRequest

@@ -13,7 +13,9 @@ from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.task_runner import TaskRunner
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
+from recell.execution.task_context import set_task_depth
 from recell.fingerprint.modules import is_user_module
+from recell.formats.errors import CorruptDataError
 from recell.tracing.seccomp.launcher import Supervisor
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
@@ -35,11 +37,15 @@ def serve_batches(
         start_time = time.perf_counter()
         if batch.group_data:
             runner.adopt_group(_GROUP_DECODER.decode(batch.group_data))
-        inputs = BatchInputs(runner.group, batch)
+        set_task_depth(batch.depth)
+        inputs = BatchInputs(runner.group, batch, store)
         for arguments in batch.argument_lists:
             if not runner.is_reusable or not _take_token(descriptors.tokens):
                 break
             data = channel.encode_message(runner.run_task(inputs, arguments))
+            if store.detect_modified_input():
+                # The process ends without a record, so the task runs again as after any crash.
+                raise CorruptDataError("A file in the worker's cache was modified while the task read it")
             while data:
                 data = data[os.write(descriptors.spool, data) :]
         new_modules: list[str] = [] if runner.is_reusable else list(sys.modules)[preloaded_module_count:]

@@ -1,6 +1,6 @@
 """A task process's access to the store, through its worker's connections."""
 
-import mmap
+import contextlib
 import os
 import socket
 import threading
@@ -11,13 +11,20 @@ from typing import TypeVar
 import msgspec
 
 from recell.execution.child import channel
+from recell.execution.child.content_files import (
+    FileSignature,
+    get_signature,
+    list_mapped_paths,
+    read_frames,
+    write_nodes,
+)
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Node, encode_blob
-from recell.formats.content import Content, Payload
+from recell.formats.content import Content, Payload, get_size
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterError, ContentMissingError
-from recell.formats.merkle import build_tree
+from recell.formats.merkle import ChunkedLayout, ContentTree, build_tree, read_root
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
 
 UPLOAD_MESSAGE_SIZE = 4 * 1024 * 1024
@@ -25,21 +32,13 @@ UPLOAD_MESSAGE_SIZE = 4 * 1024 * 1024
 T = TypeVar("T")
 
 
-def load_frames(content: channel.LocalContent) -> list[Buffer]:
-    """Return frames that a task may modify. Those in a file are mapped copy-on-write."""
-    if not content.path:
-        return [content.frames[0], *map(bytearray, content.frames[1:])]
-    with suspend_tracing(), open(content.path, "rb", buffering=0) as file:
-        mapping = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
-    return [mapping[offset : offset + size] for offset, size in content.extents]
-
-
 class WorkerStore:
     """Implements ContentStore and DigestIndex. Any thread of the task process may call it."""
 
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._mapped_files: dict[str, FileSignature] = {}
         self._process_id = os.getpid()
 
     def put(self, payloads: Sequence[Payload]) -> list[Content]:
@@ -48,8 +47,40 @@ class WorkerStore:
         return [tree.content for tree in trees]
 
     def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
-        local_contents = self._send_request(channel.GetContents(list(contents)), list[channel.LocalContent])
-        return [load_frames(content) for content in local_contents]
+        with self._lock:  # The worker keeps the files of a response until the next request.
+            local_contents = self._send_request(
+                channel.GetContents(list(contents)), list[channel.LocalContent]
+            )
+            return list(map(self.load_frames, contents, local_contents))
+
+    def load_frames(self, content: Content, local: channel.LocalContent) -> list[Buffer]:
+        """Return frames that a task may modify."""
+        if local.frames:
+            return [local.frames[0], *map(bytearray, local.frames[1:])]
+        if local.signature:
+            with contextlib.suppress(OSError), suspend_tracing():
+                frames = read_frames(local.path, local.signature, local.chunked_frame_count)
+                if local.chunked_frame_count:
+                    self._mapped_files.setdefault(local.path, local.signature)
+                return frames
+        with self._lock:
+            local = self._send_request(channel.GetInMemory(content), channel.LocalContent)
+            assert local.signature
+            with suspend_tracing():
+                return read_frames(local.path, local.signature, local.chunked_frame_count)
+
+    def detect_modified_input(self) -> bool:
+        """Return whether a file that was mapped at any time since the last call has been modified."""
+        for path, signature in list(self._mapped_files.items()):
+            with contextlib.suppress(FileNotFoundError):
+                if get_signature(path) != signature:
+                    return True
+        if self._mapped_files:
+            mapped_paths = list_mapped_paths()
+            self._mapped_files = {
+                path: item for path, item in self._mapped_files.items() if path in mapped_paths
+            }
+        return False
 
     def put_file(self, path: str) -> Content:
         return self._send_request(channel.PutFile(make_absolute(path)), bytes)
@@ -65,6 +96,25 @@ class WorkerStore:
 
     def publish(self, pairs: list[tuple[Key, Entry]]) -> list[list[Entry]]:
         return self._send_request(channel.PublishEntries(pairs), list[list[Entry]])
+
+    def upload_result(self, tree: ContentTree) -> None:
+        """Pass a chunked result to the worker, which caches it and uploads it while the next task runs."""
+        layout = read_root(tree.nodes[-1])
+        assert isinstance(layout, ChunkedLayout)
+        chunks = tree.nodes[: layout.chunk_count]
+        request = channel.UploadResultFile(
+            tree.content,
+            layout.frame_count,
+            [chunk.digest for chunk in chunks],
+            [len(chunk.body) for chunk in chunks],
+            list(map(encode_blob, tree.nodes[layout.chunk_count :])),
+        )
+        if path := self._send_request(channel.CreateResultFile(get_size(tree.content)), str):
+            with contextlib.suppress(OSError), suspend_tracing():
+                write_nodes(path, 0, chunks)
+                if self._send_request(request, bool):
+                    return
+        self.upload_nodes(tree.nodes, wait_until_durable=False)
 
     def upload_nodes(self, nodes: Sequence[Node], *, wait_until_durable: bool) -> None:
         """Stream `nodes` to the worker, which in any case makes them durable before the task's entry."""

@@ -1,11 +1,10 @@
 """Gives calls their outcomes, and removes them from the table."""
 
 from recell.execution.messages import Failed, Failure, Outcomes, Saved
-from recell.execution.protocol import MIN_LOCAL_INPUT_SIZE, GroupId, TaskId
+from recell.execution.protocol import GroupId, TaskId
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import TaskSet, TaskState, Waiter
 from recell.execution.queue.task_table import TaskTable
-from recell.formats.content import get_size
 from recell.formats.entry import Entry
 
 
@@ -17,12 +16,6 @@ class Delivery:
     def deliver_entries(
         self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
     ) -> None:
-        # The tasks of a lease have similar results, so one check spares a pass over many small ones.
-        first_result = entries_by_id[next(iter(tasks.ids))][-1].result
-        if tasks.claimant and tasks.owner and get_size(first_result) >= MIN_LOCAL_INPUT_SIZE:
-            self._outbox.get_update(tasks.owner.batch).producers |= {
-                entries_by_id[task_id][-1].result: tasks.claimant.info.node_id for task_id in tasks.ids
-            }
         self._table.set_state(tasks, TaskState.FINISHED)
         is_attributed = False
         for waiter in list(tasks.waiters):

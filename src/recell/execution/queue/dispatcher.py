@@ -1,4 +1,11 @@
-"""Decides which worker gets which queued tasks, and which idle workers hear of them."""
+"""Decides which worker gets which queued tasks, and which idle workers hear of them.
+
+A task is reserved for the worker that caches its inputs, until waiting for that worker costs more than the
+transfer (delay scheduling). The transfer is not that of one task. If idle workers may take one holder's
+tasks they may take everyone's, and the store nodes become the limit. Each store node has one queue and serves
+an equal share of the bytes, so the wait is compared with the time in which one store node would send all that
+is still reserved in the lane. A small map thus waits for no busy worker, and a large one only until its tail.
+"""
 
 import math
 from collections import Counter
@@ -7,14 +14,14 @@ from collections.abc import Hashable
 from recell.execution.protocol import (
     LEASE_DURATION,
     MAX_LEASE_DURATION,
+    MAX_LEASE_INPUT_SIZE,
     MAX_LEASE_SIZE,
     Grant,
     Lease,
     PullRequest,
-    TaskId,
 )
 from recell.execution.queue.outbox import Outbox
-from recell.execution.queue.records import Lane, TaskState, WorkerRecord
+from recell.execution.queue.records import Backlog, Lane, TaskState, WorkerRecord
 from recell.execution.queue.task_costs import TaskCosts
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
@@ -29,6 +36,9 @@ LONG_LEASE_COUNT = 4
 IMBALANCE_DEVIATION_COUNT = 3
 # A task that was on this many lost workers is leased alone, so that it cannot fail its neighbours.
 ISOLATION_LOST_WORKER_COUNT = 2
+# Bytes per second at which a store node sends inputs, and at which a worker verifies cached ones.
+TRANSFER_RATE = 200e6
+CACHE_READ_RATE = 2e9
 
 
 class Dispatcher:
@@ -47,56 +57,62 @@ class Dispatcher:
         worker = self._workers.get(peer)
         if worker is None:
             return Grant([], has_more=False)
-        worker.silent_time = 0.0
+        worker.silent_time, worker.min_depth = 0.0, request.min_depth
         self._queue_count = max(request.queue_count, 1)
         self._workers.unpark_worker(worker)
         leases: list[Lease] = []
         preferred_groups = request.preferred_groups
         while (lane := self._lanes.find_lane(worker, preferred_groups)) and len(leases) < request.lease_count:
-            leases.append(self._create_lease(lane, worker, self._get_lease_size(lane, request.max_duration)))
+            leases.append(self._create_lease(lane, worker, request.max_duration))
         if lane is None:
             self._workers.park_worker(worker)
-        elif not self._is_probing(lane):
+            return Grant(leases, has_more=False)
+        if not self._is_probing(lane):
             self._wake_workers(
-                lane, self._count_leases(lane, lane.queued_count) - len(self._workers.pending_wakes)
+                lane, self._count_leases(lane, lane.open_count) - len(self._workers.pending_wakes)
             )
-        return Grant(leases, has_more=lane is not None)
+        if worker in lane.backlogs:
+            return Grant(leases, has_more=True, local_group=lane.group.id)
+        return Grant(leases, has_more=True, foreign_group=None if None in lane.backlogs else lane.group.id)
 
     def decline_wake(self, peer: Hashable) -> None:
         """Wake two workers instead of the busy `peer`, so that the search for an idle one widens."""
         if worker := self._workers.get(peer):
             self._workers.pending_wakes.discard(worker)
-            if lane := self._lanes.find_lane(worker):
+            if (lane := self._lanes.find_lane(worker)) and lane.open_count:
                 self._wake_workers(lane, 2)
-
-    def offer_task(self, task_id: TaskId, node_id: str) -> None:
-        """Lease a queued task to the worker that produced its input, unless it is another user's turn."""
-        worker = self._workers.find_node(node_id)
-        for tasks in self._table.select_tasks([task_id]):
-            if worker and tasks.state is TaskState.QUEUED:
-                waiter = next(iter(tasks.waiters))
-                lane, next_lane = waiter.batch.lane, self._lanes.find_lane(worker)
-                if worker.can_run(lane) and next_lane and next_lane.user == lane.user:
-                    if not worker.claims:  # It sends heartbeats only while it has claims.
-                        worker.silent_time = 0.0
-                    lane.queued.move_to_end(waiter, last=False)
-                    self._outbox.offers.append((worker.peer, self._create_lease(lane, worker, 1)))
-                    self._counters["offers_total"] += 1
 
     def announce_tasks(self, lane: Lane, task_count: int) -> None:
         """Wake workers for `task_count` newly queued tasks of `lane`."""
-        lease_count = self._count_leases(lane, min(task_count, lane.queued_count))
+        self._outbox.wakes += self._workers.wake_holders(lane)
+        self._update_reservations(lane)
+        lease_count = self._count_leases(lane, min(task_count, lane.open_count))
         self._wake_workers(lane, lease_count, prefers_home=self._is_probing(lane))
         if lane.queued_count <= task_count and self._is_behind_long_leases(lane):
             # The two lanes may take turns, so each lease needs two pulls.
             self._outbox.preemptions += self._workers.choose_peers(lane, 2 * lease_count)
+            self._outbox.preemptions += [holder.peer for holder in lane.backlogs if holder]
 
-    def repeat_wakes(self) -> None:
-        """Replace unanswered wake-ups."""
+    def advance_time(self, elapsed: float) -> None:
+        """End the reservations that have lasted too long, and replace unanswered wake-ups."""
         self._workers.pending_wakes.clear()
         for lane in self._lanes:
-            if lane.queued:
-                self._wake_workers(lane, self._count_leases(lane, lane.queued_count))
+            self._update_reservations(lane, elapsed)
+            self._wake_workers(lane, self._count_leases(lane, lane.open_count))
+
+    def _update_reservations(self, lane: Lane, elapsed: float = 0.0) -> None:
+        for backlog in lane.backlogs.values():
+            backlog.wait_time += elapsed
+            self._update_reservation(lane, backlog)
+
+    def _update_reservation(self, lane: Lane, backlog: Backlog) -> None:
+        if (holder := backlog.holder) is None or not backlog.count:
+            return
+        task_cost = self.costs.get_cost(lane.group.id, may_estimate=True) or backlog.wait_time
+        # The holder has about as many calls in each of the other queues.
+        remaining_time = (backlog.count - 1) * self._queue_count * task_cost / holder.info.slot_count
+        is_late = backlog.wait_time + remaining_time > lane.held_size / TRANSFER_RATE
+        lane.set_open(backlog, is_late or holder.is_lost or not holder.accepts_lane(lane))
 
     def _get_slot_share(self) -> float:
         return max(self._workers.slot_count, 1) / self._queue_count
@@ -122,9 +138,14 @@ class Dispatcher:
             other is not lane and backlog_count - other.queued_count < slot_count for other in self._lanes
         )
 
-    def _get_lease_size(self, lane: Lane, max_duration: float = MAX_LEASE_DURATION) -> int:
+    def _get_lease_size(
+        self, lane: Lane, backlog: Backlog, is_local: bool, max_duration: float = MAX_LEASE_DURATION
+    ) -> int:
         if (task_cost := self._get_cost(lane)) is None:
             return 1
+        tasks = next(iter(backlog.waiters)).tasks
+        task_cost += tasks.input_size / CACHE_READ_RATE
+        task_cost += (tasks.input_size - is_local * tasks.held_size) / TRANSFER_RATE
         slot_count = self._get_slot_share()
         share_duration = math.ceil(lane.queued_count / slot_count) * task_cost
         duration = min(max(share_duration, MIN_LEASE_DURATION), LEASE_DURATION)
@@ -132,20 +153,29 @@ class Dispatcher:
             balanced_count = lane.queued_count - IMBALANCE_DEVIATION_COUNT * math.sqrt(lane.submitted_count)
             long_duration = balanced_count / slot_count * task_cost / LONG_LEASE_COUNT
             duration = max(duration, min(long_duration, max_duration))
-        return max(1, min(round(duration / task_cost), MAX_LEASE_SIZE))
+        max_size = min(MAX_LEASE_INPUT_SIZE // (tasks.input_size or 1), MAX_LEASE_SIZE)
+        if backlog.holder and not is_local:
+            max_size = min(max_size, backlog.count // 2)
+        return max(1, min(round(duration / task_cost), max_size))
 
     def _count_leases(self, lane: Lane, task_count: int) -> int:
-        return -(-task_count // self._get_lease_size(lane))
+        """Return the number of leases for `task_count` of the open calls of `lane`."""
+        if not task_count:
+            return 0
+        return -(-task_count // self._get_lease_size(lane, next(iter(lane.open_backlogs)), is_local=False))
 
     def _wake_workers(self, lane: Lane, count: int, prefers_home: bool = False) -> None:
         self._outbox.wakes += self._workers.wake_workers(lane, count, prefers_home)
 
-    def _create_lease(self, lane: Lane, worker: WorkerRecord, size: int) -> Lease:
-        group = lane.group
+    def _create_lease(self, lane: Lane, worker: WorkerRecord, max_duration: float) -> Lease:
+        group, backlog = lane.group, lane.find_backlog(worker)
+        assert backlog is not None
+        is_local = backlog.holder is worker
+        size = self._get_lease_size(lane, backlog, is_local, max_duration)
         inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
-        lease = Lease(group.id, group.name, inline_data, 0, [], [])
-        while lane.queued and len(lease.calls) < size:
-            waiter = next(iter(lane.queued))
+        lease = Lease(group.id, group.name, inline_data, 0, [], [], lane.depth)
+        while backlog.waiters and len(lease.calls) < size:
+            waiter = next(iter(backlog.waiters))
             if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
                 if lease.calls:
                     break
@@ -156,6 +186,10 @@ class Dispatcher:
             lease.task_ids += owner.calls
             lease.calls += owner.calls.values()
             lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)
+        if is_local:
+            backlog.wait_time = 0.0
+            self._counters["local_claims_total"] += len(lease.calls)
+        self._update_reservation(lane, backlog)
         self._lanes.record_lease(lane)
         self._counters["leases_total"] += 1
         self._counters["claims_total"] += len(lease.calls)

@@ -9,7 +9,7 @@ from recell.execution.queue.records import Lane, WorkerRecord
 
 class _UserShare:
     def __init__(self) -> None:
-        self.lanes: OrderedDict[GroupId, Lane] = OrderedDict()
+        self.lanes: OrderedDict[tuple[GroupId, int], Lane] = OrderedDict()
         self.lease_count = 0.0
 
 
@@ -18,7 +18,7 @@ class FairShare:
 
     Lease counts decay exponentially. A user who has just arrived therefore precedes those with long
     backlogs until the counts are level, and afterwards all users receive leases at the same rate.
-    Nested tasks precede all others, because each blocked parent holds a process.
+    Nested tasks precede all others, the deepest first, because each blocked parent holds a process.
     """
 
     HALF_LIFE = 10.0
@@ -33,30 +33,29 @@ class FairShare:
     def __iter__(self) -> Iterator[Lane]:
         return (lane for share in self._shares.values() for lane in share.lanes.values())
 
-    def open_lane(self, user: str, group: EncodedGroup, is_nested: bool) -> Lane:
-        """Return the lane of `user` and `group`, creating it if necessary."""
-        lanes = self._shares.setdefault(user, _UserShare()).lanes
-        if group.id not in lanes:
-            lanes[group.id] = Lane(user, group)
-            lanes.move_to_end(group.id, last=False)
-        if is_nested:
-            self._nested_lanes[lanes[group.id]] = None
-        return lanes[group.id]
+    def open_lane(self, user: str, group: EncodedGroup, depth: int) -> Lane:
+        """Return the lane of `user`, `group` and `depth`, creating it if necessary."""
+        lanes, key = self._shares.setdefault(user, _UserShare()).lanes, (group.id, depth)
+        if key not in lanes:
+            lanes[key] = Lane(user, group, depth)
+            lanes.move_to_end(key, last=False)
+        if depth:
+            self._nested_lanes[lanes[key]] = None
+        return lanes[key]
 
     def close_lane(self, lane: Lane) -> None:
         self._nested_lanes.pop(lane, None)
-        del self._shares[lane.user].lanes[lane.group.id]
+        del self._shares[lane.user].lanes[lane.group.id, lane.depth]
 
     def find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
         """Return the lane from which `worker` should receive its next lease."""
-        for lane in reversed(self._nested_lanes):
-            if lane.queued and worker.can_run(lane):
-                return lane
+        if nested_lanes := [lane for lane in reversed(self._nested_lanes) if lane.find_backlog(worker)]:
+            return max(nested_lanes, key=lambda lane: lane.depth)
         best_lane, best_count = None, float("inf")
         for share in self._shares.values():
             if share.lease_count < best_count:
                 for lane in share.lanes.values():
-                    if lane.queued and worker.can_run(lane):
+                    if lane.find_backlog(worker):
                         count = share.lease_count + min(lane.queued_count, self.MAX_CREDIT)
                         is_deferred = (
                             bool(preferred_groups)
@@ -72,7 +71,7 @@ class FairShare:
     def record_lease(self, lane: Lane) -> None:
         share = self._shares[lane.user]
         share.lease_count += 1
-        share.lanes.move_to_end(lane.group.id)
+        share.lanes.move_to_end((lane.group.id, lane.depth))
 
     def advance_time(self, elapsed: float) -> None:
         for user, share in list(self._shares.items()):

@@ -6,7 +6,7 @@ from collections.abc import Hashable
 import msgspec
 
 from recell.execution.messages import Outcomes
-from recell.execution.protocol import BatchUpdate, Lease, TaskId
+from recell.execution.protocol import BatchUpdate, TaskId
 from recell.execution.queue.records import Batch, Lookup
 
 
@@ -17,7 +17,6 @@ class Outbox(msgspec.Struct):
     updates: dict[Batch, BatchUpdate] = {}
     wakes: list[Hashable] = []
     preemptions: list[Hashable] = []
-    offers: list[tuple[Hashable, Lease]] = []
     revocations: dict[Hashable, list[TaskId]] = {}
     expired_workers: list[Hashable] = []
 

@@ -18,19 +18,74 @@ class TaskState(enum.Enum):
     FINISHED = enum.auto()
 
 
-class Lane(msgspec.Struct, eq=False):
-    """One user's calls of one group: `submitted_count` so far, of which `queued_count` are QUEUED.
+class Backlog(msgspec.Struct, eq=False):
+    """The `count` QUEUED calls of a lane whose inputs `holder` caches, oldest first.
 
-    `queued` holds the latter, oldest first.
+    `wait_time` is the time since the holder last took any of them.
+    """
+
+    holder: "WorkerRecord | None"
+    waiters: "OrderedDict[Waiter, None]" = msgspec.field(default_factory=OrderedDict)
+    count: int = 0
+    wait_time: float = 0.0
+
+
+class Lane(msgspec.Struct, eq=False):
+    """One user's calls of one group and depth: `submitted_count` so far, of which `queued_count` are QUEUED.
+
+    `backlogs` has the latter by holder, and the holders cache `held_size` bytes of their inputs. Any worker
+    may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
     """
 
     user: str
     group: EncodedGroup
-    queued: "OrderedDict[Waiter, None]" = msgspec.field(default_factory=OrderedDict)
+    depth: int = 0
+    backlogs: "dict[WorkerRecord | None, Backlog]" = {}
+    open_backlogs: OrderedDict[Backlog, None] = msgspec.field(default_factory=OrderedDict)
     queued_count: int = 0
+    open_count: int = 0
+    held_size: int = 0
     submitted_count: int = 0
     batches: "set[Batch]" = set()
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
+
+    def find_backlog(self, worker: "WorkerRecord") -> Backlog | None:
+        """Return the calls from which `worker` would receive a lease."""
+        if not self.queued_count or not worker.accepts_lane(self):
+            return None
+        return self.backlogs.get(worker) or self.backlogs.get(None) or next(iter(self.open_backlogs), None)
+
+    def set_open(self, backlog: Backlog, is_open: bool) -> None:
+        """An open backlog moves to the end of the rotation."""
+        if backlog in self.open_backlogs:
+            del self.open_backlogs[backlog]
+            self.open_count -= backlog.count
+        if is_open:
+            self.open_backlogs[backlog] = None
+            self.open_count += backlog.count
+
+    def enqueue_calls(self, waiter: "Waiter") -> None:
+        holder = waiter.tasks.holder
+        if holder not in self.backlogs:
+            self.backlogs[holder] = Backlog(holder)
+            self.set_open(self.backlogs[holder], holder is None)
+        self.backlogs[holder].waiters[waiter] = None
+        self._add_count(waiter.tasks, len(waiter.calls))
+
+    def dequeue_calls(self, waiter: "Waiter") -> None:
+        backlog = self.backlogs[waiter.tasks.holder]
+        del backlog.waiters[waiter]
+        self._add_count(waiter.tasks, -len(waiter.calls))
+        if not backlog.waiters:
+            self.set_open(self.backlogs.pop(backlog.holder), False)
+
+    def _add_count(self, tasks: "TaskSet", count: int) -> None:
+        backlog = self.backlogs[tasks.holder]
+        backlog.count += count
+        self.queued_count += count
+        self.held_size += count * tasks.held_size
+        if backlog in self.open_backlogs:
+            self.open_count += count
 
 
 class Batch(msgspec.Struct, eq=False):
@@ -58,14 +113,10 @@ class Waiter(msgspec.Struct, eq=False):
 
 
 class Lookup(msgspec.Struct, eq=False):
-    """A request to the index, which stamps the entries that it finds with `gc_epoch`.
-
-    A task in `producers` that misses is offered to that worker.
-    """
+    """A request to the index, which stamps the entries that it finds with `gc_epoch`."""
 
     task_ids: list[TaskId] = []
     gc_epoch: int = 0
-    producers: dict[TaskId, str] = {}
 
 
 class TaskSet(msgspec.Struct, eq=False):
@@ -74,6 +125,7 @@ class TaskSet(msgspec.Struct, eq=False):
     `lookup` is the only one that may end CHECKING, because an earlier one may have missed an entry.
     `owner` is the waiter whose group and view the claimant received. While a failover or a reconnect
     separates the claim from its calls, `owner_call_ids` identifies them.
+    A task has `input_size` bytes of large inputs on average, of which `holder` caches `held_size`.
     """
 
     ids: dict[TaskId, None]
@@ -86,6 +138,9 @@ class TaskSet(msgspec.Struct, eq=False):
     failure_count: int = 0
     crash_count: int = 0
     lost_worker_count: int = 0
+    holder: "WorkerRecord | None" = None
+    input_size: int = 0
+    held_size: int = 0
 
     def restore_owner(self) -> None:
         if (call_ids := self.owner_call_ids) and self.owner is None:
@@ -98,13 +153,18 @@ class TaskSet(msgspec.Struct, eq=False):
 
 
 class WorkerRecord(msgspec.Struct, eq=False):
-    """A registered worker. `silent_time` is the time since its last message, while it has claims."""
+    """A registered worker. `silent_time` is the time since its last message, while it has claims.
+
+    `min_depth` is that of its last pull.
+    """
 
     peer: Hashable
     info: WorkerInfo
     environment: frozenset[tuple[str, str]]
     claims: dict[TaskSet, None] = {}
     silent_time: float = 0.0
+    min_depth: int = 0
+    is_lost: bool = False
 
     def count_claims(self) -> int:
         return sum(len(tasks.ids) for tasks in self.claims)
@@ -122,6 +182,9 @@ class WorkerRecord(msgspec.Struct, eq=False):
             for name, version in lane.group.environment.items()
             if installed.get(name, "") != version
         }
+
+    def accepts_lane(self, lane: Lane) -> bool:
+        return lane.depth >= self.min_depth and self.can_run(lane)
 
     def can_run(self, lane: Lane) -> bool:
         matches = lane.environment_matches.get(self.environment)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable, Iterable, Sequence
 from recell.execution.messages import Call, Failure, InputMissing, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
+    CacheUpdate,
     CallBatch,
     Completion,
     EncodedGroup,
@@ -20,6 +21,7 @@ from recell.execution.protocol import (
 )
 from recell.execution.queue.delivery import Delivery
 from recell.execution.queue.dispatcher import Dispatcher
+from recell.execution.queue.locality import CacheDirectory
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState
 from recell.execution.queue.task_table import TaskTable
@@ -50,6 +52,7 @@ class TaskQueue:
         self._outbox = Outbox()
         self.dispatcher = Dispatcher(self.table, self.workers, self._outbox, self.counters)
         self._delivery = Delivery(self.table, self._outbox)
+        self._caches = CacheDirectory(generator)
         self._max_call_count = max_call_count
 
     def take_outbox(self) -> Outbox:
@@ -75,14 +78,14 @@ class TaskQueue:
         group: EncodedGroup,
         request: CallBatch,
         gc_epoch: int,
-        is_nested: bool = False,
+        depth: int = 0,
     ) -> None:
         """Raises QueueFullError if the queue is full and `user` holds more than 1% of it."""
         if not request.calls or request.id in self.table.batches[client]:
             return
         self._check_capacity(user)
         batch = Batch(
-            client, request.id, self.lanes.open_lane(user, group, is_nested), gc_epoch, request.first_call_id
+            client, request.id, self.lanes.open_lane(user, group, depth), gc_epoch, request.first_call_id
         )
         self.table.add_batch(batch)
         batch.lane.submitted_count += len(request.calls)
@@ -93,7 +96,6 @@ class TaskQueue:
                 if calls[duplicate.key] is not duplicate:
                     self._add_calls(batch, {duplicate.key: duplicate})
         self._add_calls(batch, calls)
-        self._outbox.lookup.producers |= request.producers
 
     def cancel_batches(self, client: Hashable, batch_ids: Iterable[int], *, interrupt: bool) -> None:
         """Withdraw calls. A claimed task that loses its last waiter is revoked only if `interrupt`."""
@@ -124,11 +126,9 @@ class TaskQueue:
         queued_counts: Counter[Lane] = Counter()
         for tasks in self.table.find_sets(lookup.task_ids):
             if tasks.lookup is lookup:
-                self.table.set_state(tasks, _QUEUED)
                 for waiter in tasks.waiters:
                     queued_counts[waiter.batch.lane] += len(tasks.ids)
-        for task_id, node_id in lookup.producers.items():
-            self.dispatcher.offer_task(task_id, node_id)
+                self._enqueue_tasks(tasks)
         for lane, count in queued_counts.items():
             self.dispatcher.announce_tasks(lane, count)
 
@@ -164,6 +164,11 @@ class TaskQueue:
                 )
                 self._delivery.deliver_failure(tasks.owner, Failure(message))
             self._restart_tasks(tasks)
+
+    def update_cache(self, peer: Hashable, update: CacheUpdate) -> None:
+        if worker := self.workers.get(peer):
+            self._caches.remove_contents(worker, update.removed)
+            self._caches.add_contents(worker, update.added)
 
     def record_heartbeat(self, peer: Hashable) -> None:
         if worker := self.workers.get(peer):
@@ -237,12 +242,12 @@ class TaskQueue:
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
                 self._outbox.expired_workers.append(worker.peer)
-        self.dispatcher.repeat_wakes()
+        self.dispatcher.advance_time(elapsed)
 
     def report_blockages(self) -> None:
         """Tell the clients whose calls no connected worker can run."""
         for lane in self.lanes:
-            if lane.queued and (blockage := self.workers.explain_blockage(lane)):
+            if lane.queued_count and (blockage := self.workers.explain_blockage(lane)):
                 for batch in lane.batches:
                     update = self._outbox.get_update(batch)
                     update.blocked_reason, update.has_environment_mismatch = blockage
@@ -258,6 +263,17 @@ class TaskQueue:
         else:
             self.table.add_waiter(batch, created, calls)
         self._restart_tasks(created)
+
+    def _enqueue_tasks(self, tasks: TaskSet) -> None:
+        tasks.holder, tasks.input_size, tasks.held_size = None, 0, 0
+        for holder, route in self._caches.route_calls(next(iter(tasks.waiters)).calls).items():
+            [part] = self.table.select_tasks(route.task_ids)
+            part.holder = holder
+            part.input_size = route.input_size // len(part.ids)
+            part.held_size = route.held_size // len(part.ids)
+            self.table.set_state(part, _QUEUED)
+        if tasks.state is _CHECKING:
+            self.table.set_state(tasks, _QUEUED)
 
     def _revoke_claims(self, tasks: TaskSet) -> None:
         if tasks.claimant is not None:

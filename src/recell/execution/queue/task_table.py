@@ -102,15 +102,14 @@ class TaskTable:
         for waiter in tasks.waiters:
             moved = _link_waiter(waiter.batch, part, dict(zip(ids, map(waiter.calls.pop, ids), strict=True)))
             if part.state is TaskState.QUEUED:
-                waiter.batch.lane.queued[moved] = None
+                waiter.batch.lane.backlogs[part.holder].waiters[moved] = None
             if tasks.owner is waiter:
                 part.owner = moved
         return part
 
     def _count_calls(self, waiter: Waiter) -> None:
         if waiter.tasks.state is TaskState.QUEUED:
-            waiter.batch.lane.queued[waiter] = None
-            waiter.batch.lane.queued_count += len(waiter.calls)
+            waiter.batch.lane.enqueue_calls(waiter)
             self.queued_count += len(waiter.calls)
         elif waiter.tasks.state is TaskState.CLAIMED:
             waiter.batch.running_count += len(waiter.calls)
@@ -118,8 +117,7 @@ class TaskTable:
 
     def _uncount_calls(self, waiter: Waiter) -> None:
         if waiter.tasks.state is TaskState.QUEUED:
-            del waiter.batch.lane.queued[waiter]
-            waiter.batch.lane.queued_count -= len(waiter.calls)
+            waiter.batch.lane.dequeue_calls(waiter)
             self.queued_count -= len(waiter.calls)
         elif waiter.tasks.state is TaskState.CLAIMED:
             waiter.batch.running_count -= len(waiter.calls)

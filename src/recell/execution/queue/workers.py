@@ -25,7 +25,6 @@ class WorkerRegistry:
         self._generator = generator
         self._is_home = is_home
         self._workers: dict[Hashable, WorkerRecord] = {}
-        self._workers_by_node: dict[str, WorkerRecord] = {}
         self._parked_home: dict[WorkerRecord, None] = {}
         self._parked_others: dict[WorkerRecord, None] = {}
         self._environments: dict[frozenset[tuple[str, str]], frozenset[tuple[str, str]]] = {}
@@ -36,9 +35,6 @@ class WorkerRegistry:
     def get(self, peer: Hashable) -> WorkerRecord | None:
         return self._workers.get(peer)
 
-    def find_node(self, node_id: str) -> WorkerRecord | None:
-        return self._workers_by_node.get(node_id)
-
     def add(self, peer: Hashable, info: WorkerInfo) -> None:
         environment = frozenset(info.environment.items())
         environment = self._environments.setdefault(environment, environment)
@@ -46,13 +42,11 @@ class WorkerRegistry:
             self._workers[peer].environment = environment
             return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
-        self._workers_by_node[info.node_id] = self._workers[peer]
         self.slot_count += info.slot_count
 
     def remove(self, worker: WorkerRecord) -> None:
         del self._workers[worker.peer]
-        if self.find_node(worker.info.node_id) is worker:
-            del self._workers_by_node[worker.info.node_id]
+        worker.is_lost = True
         self.unpark_worker(worker)
         self.slot_count -= worker.info.slot_count
 
@@ -75,6 +69,13 @@ class WorkerRegistry:
         pending_limit = 1 if prefers_home else MAX_PENDING_WAKE_COUNT
         other_count = min(count - len(peers), pending_limit - len(self.pending_wakes))
         return peers + self._wake_random_workers(self._parked_others, lane, other_count)
+
+    def wake_holders(self, lane: Lane) -> list[Hashable]:
+        """Unpark the workers that cache the inputs of calls in `lane`, and return their peers."""
+        holders = [item for item in lane.backlogs if item in self._parked_home or item in self._parked_others]
+        for holder in holders:
+            self.unpark_worker(holder)
+        return [holder.peer for holder in holders]
 
     def choose_peers(self, lane: Lane, count: int) -> list[Hashable]:
         """Return the peers of up to `count` random workers that can run `lane`."""
@@ -112,6 +113,6 @@ class WorkerRegistry:
         chosen: list[WorkerRecord] = []
         while candidates and len(chosen) < count:
             worker = candidates.pop(self._generator.randrange(len(candidates)))
-            if worker.can_run(lane):
+            if worker.accepts_lane(lane):
                 chosen.append(worker)
         return chosen

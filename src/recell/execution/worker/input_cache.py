@@ -1,124 +1,189 @@
-"""Fetches the contents that tasks need, and keeps recent ones."""
+"""Provides the contents that tasks need: small ones from memory, and large ones as verified files."""
 
 import asyncio
 import contextlib
-import os
-import tempfile
+import functools
+import time
 import weakref
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Iterable
+from typing import TypeAlias
 
-from recell.cluster.content_client import ContentClient
+from recell.cluster.content_client import BATCH_SIZE, ContentClient
 from recell.cluster.pipeline import map_concurrently
-from recell.execution.child.channel import CONTENT_FILE_SUFFIX, LocalContent
-from recell.formats.arguments import Argument, Composite
-from recell.formats.content import STORED_TAG, Content, get_size
-from recell.formats.digest import Buffer
+from recell.execution.child.channel import LocalContent
+from recell.execution.child.content_files import get_signature, write_nodes
+from recell.execution.protocol import MIN_CACHED_SIZE, GroupId
+from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
+from recell.formats.batches import split_by_size
+from recell.formats.blob import Blob, Node, decode_blob
+from recell.formats.content import Content, get_size
 from recell.formats.errors import ContentMissingError
 from recell.formats.memory import retain_freed_buffers
-from recell.formats.merkle import CHUNK_SIZE
 
-CACHE_SIZE = 256 * 1024 * 1024
-# A larger content reaches task processes as a file that each task maps, not through the socket.
-MAX_MESSAGE_CONTENT_SIZE = CHUNK_SIZE
-# A content of this size is worth a round trip to ask whether another worker can serve it.
-MIN_SHARED_SIZE = 128 * 1024
-_FRAME_ALIGNMENT = 64
+MEMORY_CACHE_SIZE = 64 * 1024 * 1024
+# An input that the tasks of one group share is hashed again only after this many seconds without a use.
+VERIFICATION_LIFETIME = 10.0
 _ENTRY_OVERHEAD = 512
 
+# None stands for a content for which the disk has no room. A task process asks for it when it loads it.
+Input: TypeAlias = LocalContent | CacheFile | None
 
-def list_stored_contents(arguments: Iterable[Argument]) -> list[Content]:
-    contents: list[Content] = []
-    for argument in arguments:
-        if isinstance(argument, Composite):
-            contents += list_stored_contents([argument.template, *argument.inputs])
-        elif argument[:1] == STORED_TAG:
-            contents.append(argument)
-    return contents
+
+def describe_input(item: Input) -> LocalContent:
+    """Return the message for a task process. The caller keeps `item` while that may open its file."""
+    if isinstance(item, CacheFile):
+        return LocalContent([], item.path, item.signature, item.chunked_frame_count)
+    return item or LocalContent([])
 
 
 class InputCache:
-    """A content stays available while it is referenced, and then until it is the least recently used."""
+    """`shared_contents` may read from other workers, which is worth a round trip for a large content."""
 
     def __init__(
-        self, contents: ContentClient, shared_contents: ContentClient, scratch_directory: str
+        self, contents: ContentClient, shared_contents: ContentClient, disk: DiskCache, counters: Counter[str]
     ) -> None:
         self._contents = contents
         self._shared_contents = shared_contents
-        self._scratch_directory = scratch_directory
-        self._available: weakref.WeakValueDictionary[Content, LocalContent] = weakref.WeakValueDictionary()
-        self._fetches: dict[Content, asyncio.Task[dict[Content, LocalContent]]] = {}
-        self._recent: OrderedDict[Content, LocalContent] = OrderedDict()
-        self._recent_size = 0
+        self._disk = disk
+        self._counters = counters
+        self._fetches: dict[Content, asyncio.Task[dict[Content, Input]]] = {}
+        self._small: OrderedDict[Content, LocalContent] = OrderedDict()
+        self._small_size = 0
+        self._memory_files: weakref.WeakValueDictionary[Content, CacheFile] = weakref.WeakValueDictionary()
         retain_freed_buffers()
 
-    async def get_contents(self, contents: Iterable[Content]) -> dict[Content, LocalContent]:
+    def is_cached(self, content: Content) -> bool:
+        return content in self._small or self._disk.find_file(content) is not None
+
+    async def get_contents(self, contents: Iterable[Content], group_id: GroupId) -> dict[Content, Input]:
         """Raises ContentMissingError. Concurrent requests for a content share one download."""
         contents = list(dict.fromkeys(contents))
         if fetches := {self._fetches[content] for content in contents if content in self._fetches}:
             await asyncio.wait(fetches)
-        found = {content: local for content in contents if (local := self._available.get(content))}
-        if absent := [content for content in contents if content not in found]:
-            fetch = asyncio.create_task(self._fetch_contents(absent))
+        found = {content: self._find_verified(content, group_id) for content in contents}
+        if absent := [content for content in contents if not found[content]]:
+            fetch = asyncio.create_task(self._fetch_contents(absent, group_id))
             self._fetches.update(dict.fromkeys(absent, fetch))
             found |= await fetch
-        self._record_use(found)
+        self._record_use({content: item for content, item in found.items() if isinstance(item, LocalContent)})
         return found
 
-    async def _fetch_contents(self, contents: list[Content]) -> dict[Content, LocalContent]:
-        fetched: dict[Content, LocalContent] = {}
+    async def get_in_memory(self, content: Content) -> CacheFile:
+        """Return a large `content` without using the disk."""
+        if (file := self._memory_files.get(content)) is None:
+            file = CacheFile.create_in_memory()
+            await self._download_files({content: file})
+            file.signature = get_signature(file.path)
+            self._memory_files[content] = file
+        return file
+
+    async def add_results(self, blobs: dict[Content, Blob]) -> None:
+        """Cache new results that have one blob each."""
+        files = await self._create_files(blobs)
+
+        def write_files() -> None:
+            for content, file in files.items():
+                _write_nodes(file, 0, [decode_blob(blobs[content])])
+
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(write_files)
+            for content, file in files.items():
+                self._disk.add_file(content, file)
+
+    def _find_verified(self, content: Content, group_id: GroupId) -> Input:
+        if get_size(content) < MIN_CACHED_SIZE:
+            return self._small.get(content)
+        file, now = self._disk.find_file(content), time.monotonic()
+        if (
+            file
+            and file.verified_group == group_id
+            and now < file.verification_deadline
+            and file.is_unmodified()
+        ):
+            file.verification_deadline = now + VERIFICATION_LIFETIME
+            return file
+        return None
+
+    async def _fetch_contents(self, contents: list[Content], group_id: GroupId) -> dict[Content, Input]:
+        fetched: dict[Content, Input] = {}
         errors: list[ContentMissingError] = []
-        source = self._shared_contents if max(map(get_size, contents)) >= MIN_SHARED_SIZE else self._contents
 
         async def fetch_batch(batch: list[Content]) -> None:
             try:
-                fetched.update(zip(batch, await self._fetch_batch(source, batch), strict=True))
+                fetched.update(
+                    await (self._fetch_small(batch) if batch is small else self._fetch_large(batch, group_id))
+                )
             except ContentMissingError as error:
                 errors.append(error)
 
-        small = [content for content in contents if get_size(content) <= MAX_MESSAGE_CONTENT_SIZE]
-        large = [[content] for content in contents if get_size(content) > MAX_MESSAGE_CONTENT_SIZE]
+        small = [content for content in contents if get_size(content) < MIN_CACHED_SIZE]
+        large = [content for content in contents if get_size(content) >= MIN_CACHED_SIZE]
         try:
-            async for _ in map_concurrently(fetch_batch, filter(None, [small, *large])):
+            batches = filter(None, [small, *split_by_size(large, get_size, BATCH_SIZE)])
+            async for _ in map_concurrently(fetch_batch, batches):
                 pass
             if errors:
                 digests = tuple(digest for error in errors for digest in error.digests)
                 raise ContentMissingError(str(errors[0]), digests)
-            self._available.update(fetched)
             return fetched
         finally:
             for content in contents:
                 self._fetches.pop(content, None)
 
-    async def _fetch_batch(self, source: ContentClient, batch: list[Content]) -> list[LocalContent]:
-        """`batch` has one content larger than MAX_MESSAGE_CONTENT_SIZE, or only smaller ones."""
-        if get_size(batch[0]) > MAX_MESSAGE_CONTENT_SIZE:
-            return [await asyncio.to_thread(self._write_file, await source.get_frame_parts(batch[0]))]
+    async def _fetch_small(self, contents: list[Content]) -> dict[Content, LocalContent]:
         # Copied, because a frame would keep the whole response that it came in alive.
-        return [
-            LocalContent([memoryview(bytes(frame)) for frame in frames]) for frames in await source.get(batch)
-        ]
+        return {
+            content: LocalContent([memoryview(bytes(frame)) for frame in frames])
+            for content, frames in zip(contents, await self._contents.get(contents), strict=True)
+        }
+
+    async def _fetch_large(self, contents: list[Content], group_id: GroupId) -> dict[Content, CacheFile]:
+        """The result lacks the contents that the disk cannot hold."""
+        cached = {content: file for content in contents if (file := self._disk.find_file(content))}
+        files = await _select_intact(cached)
+        self._counters["cache_hit_bytes_total"] += sum(map(get_size, files))
+        for content in cached.keys() - files.keys():
+            self._counters["cache_damaged_files_total"] += 1
+            self._disk.remove_file(content)
+        if new_files := await self._create_files(item for item in contents if item not in files):
+            with contextlib.suppress(OSError):
+                await self._download_files(new_files)
+                for content, file in (await _select_intact(new_files)).items():
+                    files[content] = file
+                    self._disk.add_file(content, file)
+        for file in files.values():
+            file.verified_group, file.verification_deadline = (
+                group_id,
+                time.monotonic() + VERIFICATION_LIFETIME,
+            )
+        return files
+
+    async def _create_files(self, contents: Iterable[Content]) -> dict[Content, CacheFile]:
+        return {item: file for item in contents if (file := await self._disk.create_file(get_size(item)))}
+
+    async def _download_files(self, files: dict[Content, CacheFile]) -> None:
+        writers = {content: functools.partial(_write_nodes, file) for content, file in files.items()}
+        for content, frame_count in (await self._shared_contents.stream_nodes(writers)).items():
+            files[content].chunked_frame_count = frame_count
+        self._counters["cache_miss_bytes_total"] += sum(map(get_size, files))
 
     def _record_use(self, used: dict[Content, LocalContent]) -> None:
         for content, local in used.items():
-            if self._recent.pop(content, None) is None:
-                self._recent_size += get_size(content) + _ENTRY_OVERHEAD
-            self._recent[content] = local
+            if self._small.pop(content, None) is None:
+                self._small_size += get_size(content) + _ENTRY_OVERHEAD
+            self._small[content] = local
         # What the latest request used stays whatever its size: the next lease probably shares it.
-        while self._recent_size > CACHE_SIZE and len(self._recent) > len(used):
-            self._recent_size -= get_size(self._recent.popitem(last=False)[0]) + _ENTRY_OVERHEAD
-
-    def _write_file(self, frames: list[list[Buffer]]) -> LocalContent:
-        descriptor, path = tempfile.mkstemp(CONTENT_FILE_SUFFIX, dir=self._scratch_directory)
-        local = LocalContent([], path, [])
-        weakref.finalize(local, _remove_file, path)
-        with open(descriptor, "wb") as file:
-            for parts in frames:
-                file.write(bytes(-file.tell() % _FRAME_ALIGNMENT))
-                local.extents.append((file.tell(), sum(map(file.write, parts))))
-        return local
+        while self._small_size > MEMORY_CACHE_SIZE and len(self._small) > len(used):
+            self._small_size -= get_size(self._small.popitem(last=False)[0]) + _ENTRY_OVERHEAD
 
 
-def _remove_file(path: str) -> None:
-    with contextlib.suppress(FileNotFoundError):
-        os.unlink(path)
+async def _select_intact(files: dict[Content, CacheFile]) -> dict[Content, CacheFile]:
+    intact = ((content, file) for content, file in files.items() if file.verify_digests())
+    return await asyncio.to_thread(lambda: dict(intact)) if files else {}
+
+
+def _write_nodes(file: CacheFile, first_index: int, nodes: list[Node]) -> None:
+    write_nodes(file.path, first_index, nodes)
+    for index, node in enumerate(nodes, first_index):
+        file.extents[index] = Extent(node.digest, node.children, len(node.body))

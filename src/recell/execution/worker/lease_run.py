@@ -1,20 +1,30 @@
 """Runs the tasks of one lease."""
 
 import asyncio
+import itertools
 
 import msgspec
 
 from recell.execution.child import channel
-from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, Attempt, Lease, MissingInput, TaskId
+from recell.execution.protocol import (
+    LEASE_DURATION,
+    MAX_LEASE_DURATION,
+    MAX_LEASE_INPUT_SIZE,
+    Attempt,
+    Lease,
+    MissingInput,
+    TaskId,
+)
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
-from recell.execution.worker.input_cache import list_stored_contents
+from recell.execution.worker.input_cache import Input, describe_input
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
-from recell.execution.worker.store_access import StoreAccess
+from recell.execution.worker.store_access import LeaseFiles, StoreAccess
 from recell.execution.worker.task_process import TaskProcess
+from recell.formats.arguments import list_stored_contents
 from recell.formats.content import Content, get_digest, get_size
 from recell.formats.errors import ContentMissingError
 from recell.rpc.connection import Connection
@@ -24,13 +34,14 @@ OVERRUN_DURATION = 2 * LEASE_DURATION
 OVERRUN_FRACTION = 0.25
 LIMIT_CHECK_INTERVAL = 0.16
 MIN_TASK_COST = 1e-6
-MAX_LEASE_INPUT_SIZE = 64 * 1024 * 1024
+# A queue sizes leases by the mean of their inputs, which a lease may far exceed.
+MAX_LEASE_DOWNLOAD_SIZE = 2 * MAX_LEASE_INPUT_SIZE
 # Results stay in memory until their lease ends. Leases become shorter when one exceeds this size.
 MAX_LEASE_RESULT_SIZE = 4 * 1024 * 1024
 
 
 class WorkerResources(msgspec.Struct):
-    """What the leases of one worker share. `memory_limit` is in bytes per task process."""
+    """What the leases of one worker share. `memory_limit` is in bytes per task, with its subprocesses."""
 
     store: StoreAccess
     claims: Claims
@@ -39,6 +50,8 @@ class WorkerResources(msgspec.Struct):
     processes: ProcessPool
     reporter: Reporter
     memory_limit: int | None
+    shared_inputs: list[Input] = []
+    """Those of the latest lease. They stay for the next one, even if they exceed the cache."""
 
 
 class LeaseRun:
@@ -50,6 +63,7 @@ class LeaseRun:
         self._lease = lease
         self._resources = resources
         self._report = Report(lease.group_id, resources.store.client.gc_epoch)
+        self._files = LeaseFiles(lease.group_id, self._report.uploads)
         self._process: TaskProcess | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
@@ -62,11 +76,15 @@ class LeaseRun:
         try:
             self._group = group = await resources.groups.get_group(lease, queue)
             self._report.group = group.definition
-            contents = await self._fetch_inputs()
+            start_time = self._loop.time()
+            inputs = await self._fetch_inputs()
+            contents = {content: describe_input(item) for content, item in inputs.items()}
+            resources.shared_inputs = [inputs[content] for content in self._list_shared_contents()]
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
             self._expected_duration = min(expected_duration or 0.0, MAX_LEASE_DURATION)
             input_size = sum(map(get_size, contents.keys() - self._list_shared_contents()))
-            if await resources.slots.acquire_slot(self, expected_duration, input_size):
+            fetch_duration = self._loop.time() - start_time if input_size else 0.0
+            if await resources.slots.acquire_slot(self, expected_duration, input_size, fetch_duration):
                 await self._run_batches(contents)
         except ContentMissingError as error:
             self._report_missing_inputs(set(error.digests))
@@ -103,12 +121,12 @@ class LeaseRun:
 
     def set_blocked(self, is_blocked: bool) -> None:
         if is_blocked:
-            self._resources.slots.remove_lease(self)
+            self._resources.slots.block_lease(self, self._lease.depth)
         else:
             self._resources.slots.resume_lease(self)
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
-        return await self._resources.store.serve_request(request, self._report.uploads)
+        return await self._resources.store.serve_request(request, self._files)
 
     async def authorize_update(self) -> bool:
         if self._process:
@@ -116,15 +134,15 @@ class LeaseRun:
         task_ids = self._lease.task_ids
         return not task_ids or await self._resources.claims.authorize_update(task_ids[0])
 
-    async def _fetch_inputs(self) -> dict[Content, channel.LocalContent]:
-        """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_INPUT_SIZE."""
+    async def _fetch_inputs(self) -> dict[Content, Input]:
+        """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_DOWNLOAD_SIZE."""
+        inputs = self._resources.store.inputs
         while True:
             calls = self._lease.calls
             contents = set(list_stored_contents([argument for call in calls for argument in call.arguments]))
-            if len(calls) <= 1 or sum(map(get_size, contents)) <= MAX_LEASE_INPUT_SIZE:
-                return await self._resources.store.inputs.get_contents(
-                    [*self._list_shared_contents(), *contents]
-                )
+            absent = itertools.filterfalse(inputs.is_cached, contents)
+            if len(calls) <= 1 or sum(map(get_size, absent)) <= MAX_LEASE_DOWNLOAD_SIZE:
+                return await inputs.get_contents([*self._list_shared_contents(), *contents], self._group.id)
             self._release_last(len(calls) // 2)
 
     async def _run_batches(self, contents: dict[Content, channel.LocalContent]) -> None:
@@ -157,7 +175,9 @@ class LeaseRun:
             self._process = process
             argument_lists = [call.arguments for call in self._lease.calls]
             process.start_batch(
-                self._group.id, channel.RunBatch(self._group.data, argument_lists, contents), self
+                self._group.id,
+                channel.RunBatch(self._group.data, argument_lists, contents, self._lease.depth),
+                self,
             )
             kill_reason = await self._supervise_batch(process, overrun_time)
             process.revoke_unstarted()
@@ -182,7 +202,7 @@ class LeaseRun:
             reason = ""
             if timeout and now - task_start_time > timeout:
                 reason = f"exceeded its timeout of {timeout:g} s"
-            elif memory_limit and process.get_memory_usage() > memory_limit:
+            elif memory_limit and process.exceeds_memory(memory_limit):
                 reason = f"exceeded the worker's memory limit of {memory_limit / 2**20:.0f} MiB"
             if reason or now >= overrun_time:
                 self._release_unstarted(process)
@@ -204,6 +224,7 @@ class LeaseRun:
 
     def _collect_records(self, process: TaskProcess) -> bool:
         records = process.read_records()
+        self._resources.store.cache_results(records)
         self._report.records.update(zip(self._take_tasks(len(records)), records, strict=False))
         self._finished_count += len(records)
         return bool(records)

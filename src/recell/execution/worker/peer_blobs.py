@@ -14,7 +14,6 @@ from recell.rpc.connection import Connection
 from recell.rpc.pool import ConnectionPool
 
 CACHE_SIZE = 128 * 1024 * 1024
-MIN_KEPT_OUTPUT_SIZE = 128 * 1024
 PEER_TIMEOUT = 2.0
 
 
@@ -22,7 +21,7 @@ class PeerBlobs:
     """A BlobStore. A peer that is slow, down or wrong costs at most PEER_TIMEOUT."""
 
     def __init__(self, store: StoreClient, address: str, counters: Counter[str]) -> None:
-        self.confirm_blobs = store.confirm_blobs
+        self.confirm_blobs, self.put_blobs = store.confirm_blobs, store.put_blobs
         self._store = store
         self._address = address
         self._counters = counters
@@ -30,11 +29,6 @@ class PeerBlobs:
         self._cache: OrderedDict[Digest, Blob] = OrderedDict()
         self._cache_size = 0
         self._arrivals: dict[Digest, asyncio.Event] = {}
-
-    async def put_blobs(self, blobs: list[Blob]) -> None:
-        """Keep the chunks of a large result, whose consumer is offered to this worker."""
-        self._cache_blobs({blob.digest: blob for blob in blobs if len(blob.data) >= MIN_KEPT_OUTPUT_SIZE})
-        await self._store.put_blobs(blobs)
 
     async def get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
         found = {digest: self._cache[digest] for digest in digests if digest in self._cache}

@@ -13,6 +13,7 @@ from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.protocol import Lease, TaskId
 from recell.execution.worker.claims import Claims
+from recell.formats.content import Content
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.background import BackgroundTasks, wait_for_tick
 from recell.rpc.connection import Connection
@@ -22,6 +23,8 @@ from recell.rpc.pool import ConnectionPool
 PULL_TIMEOUT = 0.25
 # The connections of a starting worker are spread over this many seconds per queue.
 CONNECT_JITTER = 0.02
+CONTENTS_PER_MESSAGE = 4096
+
 _logger = logging.getLogger(__name__)
 
 
@@ -33,6 +36,7 @@ class QueueListener(msgspec.Struct):
     on_preemption: Callable[[], None]
     on_change: Callable[[], None]
     has_free_slot: Callable[[], bool]
+    list_cached_contents: Callable[[], list[Content]] = list
 
 
 class QueueLinks:
@@ -57,7 +61,9 @@ class QueueLinks:
         self._background = BackgroundTasks()
         self._maintainers: dict[str, asyncio.Task[None]] = {}
         self._connections: dict[str | None, Connection] = {}
-        self._with_work: dict[Connection, None] = {}
+        # In the order of the rotation, each with its last grant unless new work has arrived since.
+        self._with_work: dict[Connection, protocol.Grant | None] = {}
+        self._min_depth = 0
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
         self.claims = Claims(store, self._connections, listener.on_revocation)
         pool.list_relays = store.list_relays
@@ -67,7 +73,6 @@ class QueueLinks:
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.PREEMPT, self._handle_preemption)
         pool.register(protocol.GRANT, self._handle_grant)
-        pool.register(protocol.OFFER, self._handle_offer)
         pool.register(protocol.REVOKE, lambda task_ids, _: listener.on_revocation(set(task_ids)))
 
     @property
@@ -87,12 +92,20 @@ class QueueLinks:
             self._node_connections.close()
 
     def request_leases(
-        self, lease_count: int, max_duration: float, preferred_groups: Sequence[protocol.GroupId] = ()
+        self,
+        lease_count: int,
+        max_duration: float,
+        preferred_groups: Sequence[protocol.GroupId] = (),
+        min_depth: int = 0,
     ) -> None:
         """Pull until `lease_count` leases are on their way, or every queue is known to be empty."""
         lease_count -= sum(count for count, _ in self._pulls.values())
+        if lease_count > 0:
+            if min_depth < self._min_depth:
+                self._with_work |= dict.fromkeys(self._connections.values())
+            self._min_depth = min_depth
         while lease_count > 0 and self._with_work:
-            connection = next(iter(self._with_work))
+            connection = self._choose_queue()
             count = -(-lease_count // len(self._with_work))
             del self._with_work[connection]
             self._remove_pull(connection)
@@ -100,7 +113,9 @@ class QueueLinks:
             self._pulls[connection] = (count, timer)
             connection.notify(
                 protocol.PULL,
-                protocol.PullRequest(count, len(self._connections), max_duration, preferred_groups),
+                protocol.PullRequest(
+                    count, len(self._connections), max_duration, preferred_groups, min_depth
+                ),
             )
             lease_count -= count
 
@@ -108,6 +123,19 @@ class QueueLinks:
         self._info = replace(self._info, environment=environment)
         for connection in self._connections.values():
             connection.notify(protocol.REGISTER_WORKER, self._info)
+
+    def announce_cache(self, update: protocol.CacheUpdate) -> None:
+        for connection in self._connections.values():
+            _send_cache_update(connection, update)
+
+    def _choose_queue(self) -> Connection:
+        """Skip a queue that offers other workers' tasks of a group of which this one still has its own."""
+        local_groups = {grant.local_group for grant in self._with_work.values() if grant} - {None}
+        return next(
+            connection
+            for connection, grant in self._with_work.items()
+            if grant is None or grant.foreign_group not in local_groups
+        )
 
     def _handle_wake(self, request: None, connection: Connection) -> None:
         # Workers receive wake-ups in the same order. If they kept it, all would pull from the same queue at
@@ -121,29 +149,16 @@ class QueueLinks:
             connection.notify(protocol.PULL, protocol.PullRequest(lease_count=0))
 
     def _handle_preemption(self, request: None, connection: Connection) -> None:
-        self._with_work = {connection: None} | self._with_work
+        self._with_work.pop(connection, None)
+        self._with_work = {connection: None, **self._with_work}
         self._listener.on_preemption()
         self._listener.on_change()
 
     def _handle_grant(self, grant: protocol.Grant, connection: Connection) -> None:
         self._remove_pull(connection)
         if grant.has_more:
-            self._with_work[connection] = None
-        self._accept_leases(grant.leases, connection)
-
-    def _handle_offer(self, lease: Lease, connection: Connection) -> None:
-        """A busy worker declines unless there is a backlog, because other workers may be idle."""
-        if (
-            self._with_work
-            or self._listener.has_free_slot()
-            or not self.claims.task_ids.isdisjoint(lease.task_ids)
-        ):
-            self._accept_leases([lease], connection)
-        else:
-            connection.notify(protocol.RELEASE, lease.task_ids)
-
-    def _accept_leases(self, leases: list[Lease], connection: Connection) -> None:
-        for lease in leases:
+            self._with_work[connection] = replace(grant, leases=[])
+        for lease in grant.leases:
             self.claims.add_lease(lease, connection)
             if lease.task_ids:
                 self._listener.on_lease(lease, connection)
@@ -187,6 +202,7 @@ class QueueLinks:
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
         connection.notify(protocol.REGISTER_WORKER, self._info)
+        _send_cache_update(connection, protocol.CacheUpdate(self._listener.list_cached_contents(), []))
         self._connections[address] = connection
         try:
             self.claims.move_claims()
@@ -197,3 +213,11 @@ class QueueLinks:
             del self._connections[address]
             self._with_work.pop(connection, None)
             connection.close()
+
+
+def _send_cache_update(connection: Connection, update: protocol.CacheUpdate) -> None:
+    for start in range(0, max(len(update.added), len(update.removed)), CONTENTS_PER_MESSAGE):
+        part = slice(start, start + CONTENTS_PER_MESSAGE)
+        connection.notify(
+            protocol.UPDATE_CACHE, protocol.CacheUpdate(update.added[part], update.removed[part])
+        )

@@ -9,6 +9,7 @@ import msgspec
 from recell.cluster.concurrency import Notifier
 from recell.cluster.store_client import StoreClient
 from recell.execution.protocol import GET_PEER_BLOBS, Lease, TaskId, WorkerInfo
+from recell.execution.worker.disk_cache import DiskCache, choose_capacity
 from recell.execution.worker.environment import EnvironmentWatcher
 from recell.execution.worker.groups import GroupCache
 from recell.execution.worker.lease_run import LeaseRun, WorkerResources
@@ -29,13 +30,14 @@ from recell.rpc.pool import ConnectionPool
 # A worker stops pulling while this many reports per slot wait for the store.
 MAX_PENDING_REPORTS = 16
 ENVIRONMENT_CHECK_INTERVAL = 1.0
+CACHE_CHECK_INTERVAL = 1.0
 
 
 class WorkerOptions(msgspec.Struct, frozen=True):
     """`memory_limit` is in bytes, divided equally among the slots.
 
     `owner`, if set, is the only user whose tasks run. `address` is that of the node's RPC server, at which
-    other workers fetch blobs.
+    other workers fetch blobs. `cache_size` is the capacity of the disk cache in bytes.
     """
 
     node_id: str
@@ -44,6 +46,7 @@ class WorkerOptions(msgspec.Struct, frozen=True):
     memory_limit: int | None = None
     owner: str | None = None
     address: str = ""
+    cache_size: int | None = None
 
 
 class Worker:
@@ -68,18 +71,23 @@ class Worker:
         info = WorkerInfo(
             options.node_id, options.slot_count, get_installed_versions(), options.owner, options.address
         )
+        default_capacity = choose_capacity(scratch_directory, options.slot_count)
+        self._disk = DiskCache(
+            scratch_directory, default_capacity if options.cache_size is None else options.cache_size
+        )
         listener = QueueListener(
             self._start_lease,
             self._revoke_tasks,
             self._preempt_leases,
             self._request_leases,
             lambda: self._resources.slots.free_count > 0,
+            self._disk.list_contents,
         )
         self._links = QueueLinks(
             client, ConnectionPool(client.config.credential), info, listener, random.Random()
         )
         self._peers = PeerBlobs(client, options.address, self._counters)
-        store = StoreAccess(client, self._peers, scratch_directory)
+        store = StoreAccess(client, self._peers, self._disk, self._counters, self._announce_cache)
         self._resources = WorkerResources(
             store,
             self._links.claims,
@@ -96,6 +104,7 @@ class Worker:
     async def run(self) -> None:
         try:
             self._background.start_task(self._watch_environment())
+            self._background.start_task(self._maintain_cache())
             await self._links.run()
         finally:
             self._is_draining = True
@@ -118,6 +127,7 @@ class Worker:
             "slots": self._options.slot_count,
             "busy_slots": self._resources.slots.running_count,
             "claimed_tasks": len(self._links.claims.task_ids),
+            "cache_bytes": self._disk.size,
         }
         metrics = {f"worker_{name}": float(value) for name, value in (gauges | self._counters).items()}
         return metrics | {"ready": self._links.is_connected}
@@ -127,6 +137,17 @@ class Worker:
             await wait_for_tick(ENVIRONMENT_CHECK_INTERVAL)
             self._check_environment()
             self._resources.processes.remove_replaced_servers()
+
+    async def _maintain_cache(self) -> None:
+        while True:
+            await wait_for_tick(CACHE_CHECK_INTERVAL)
+            if not self._runs:
+                self._resources.shared_inputs = []
+            await self._disk.evict_files()
+            self._announce_cache()
+
+    def _announce_cache(self) -> None:
+        self._links.announce_cache(self._disk.take_update())
 
     def _check_environment(self) -> None:
         if self._environment.detect_change():
@@ -142,6 +163,7 @@ class Worker:
                 resources.slots.free_count,
                 resources.slots.max_lease_duration,
                 resources.processes.list_preferred_groups(),
+                resources.slots.min_depth,
             )
 
     def _start_lease(self, lease: Lease, queue: Connection) -> None:
@@ -155,7 +177,7 @@ class Worker:
             self._resources.slots.shorten_leases()
         run = LeaseRun(lease, self._resources)
         self._runs.add(run)
-        self._resources.slots.add_lease(run)
+        self._resources.slots.add_lease(run, lease.depth)
         self._background.start_task(run.run_tasks(queue)).add_done_callback(lambda _: self._remove_run(run))
 
     def _remove_run(self, run: LeaseRun) -> None:

@@ -1,12 +1,20 @@
-"""Decides how many leases a worker asks for, and when each may run."""
+"""Decides how many leases a worker asks for, and when each may run.
+
+A task that waits for nested tasks frees its slot but keeps its process. If the worker took any task in its
+place, it would start every outer task of a map at once. If it took none, it could deadlock. So once enough
+tasks are blocked, it accepts only those that are nested more deeply, which bounds the processes per level.
+The children of the deepest blocked task are then accepted everywhere. One gap remains: a call can merge with
+an equal task of a lower depth, whose children every worker refuses. A worker that is idle because of the
+bound therefore accepts one more nested task of any depth after a delay, which grows with each such task.
+"""
 
 import asyncio
 from collections.abc import Callable, Hashable
 
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION
 
-# The next lease is requested this long before the running one is expected to end. The lead grows with the
-# expected duration, as the error of the estimate does.
+# The next lease is requested this long before the running one is expected to end, plus the time in which its
+# inputs were fetched. The lead grows with the expected duration, as the error of the estimate does.
 MIN_PREFETCH_LEAD = 0.02
 MAX_PREFETCH_LEAD = 0.05
 PREFETCH_LEAD_FRACTION = 0.05
@@ -16,6 +24,11 @@ MAX_PREFETCH_DELAY = 2.0
 SLOT_TIMEOUT = 0.1
 # It waits longer by the time in which another worker would fetch its inputs, at these bytes per second.
 TRANSFER_RATE = 50e6
+# A longer lease is prefetched too if fetching its inputs takes this fraction of its duration.
+MIN_PREFETCH_FRACTION = 0.02
+BLOCKED_LEASES_PER_SLOT = 2
+# The delay before the nth task beyond that bound is this many seconds times the square of n.
+STALL_DELAY = 0.05
 
 
 class Slots:
@@ -28,6 +41,10 @@ class Slots:
         self._running: set[Hashable] = set()
         self._waiting: dict[Hashable, asyncio.Future[None]] = {}
         self._prefetch_timers: dict[Hashable, asyncio.TimerHandle] = {}
+        self._blocked_depths: dict[Hashable, int] = {}
+        self._excess_leases: set[Hashable] = set()
+        self._stall_timer: asyncio.TimerHandle | None = None
+        self._is_stalled = False
         self._loop = asyncio.get_running_loop()
         self._shortening_time = self._loop.time()
 
@@ -44,35 +61,63 @@ class Slots:
         """The time since `shorten_leases`, within limits. It doubles with each lease that uses all of it."""
         return min(max(self._loop.time() - self._shortening_time, LEASE_DURATION), MAX_LEASE_DURATION)
 
+    @property
+    def min_depth(self) -> int:
+        """The lowest nesting depth of the tasks that this worker accepts."""
+        limit = BLOCKED_LEASES_PER_SLOT * self._slot_count
+        if len(self._blocked_depths) < limit:
+            return 0
+        return 1 if self._is_stalled else sorted(self._blocked_depths.values())[-limit] + 1
+
     def shorten_leases(self) -> None:
         """Record that a lease was too long, or that several groups compete for this worker."""
         self._shortening_time = self._loop.time()
 
-    def add_lease(self, lease: Hashable) -> None:
+    def add_lease(self, lease: Hashable, depth: int) -> None:
+        self._is_stalled = False
+        if depth < self.min_depth:
+            self._excess_leases.add(lease)
         self._counted.add(lease)
+        self._restart_stall_timer()
 
-    async def acquire_slot(self, lease: Hashable, expected_duration: float | None, input_size: int) -> bool:
+    async def acquire_slot(
+        self, lease: Hashable, expected_duration: float | None, input_size: int, fetch_duration: float
+    ) -> bool:
         """Return False if the running leases take longer than expected."""
         if len(self._running) < self._slot_count:
             self._running.add(lease)
         else:
             self._waiting[lease] = self._loop.create_future()
-            await asyncio.wait([self._waiting[lease]], timeout=SLOT_TIMEOUT + input_size / TRANSFER_RATE)
+            timeout = SLOT_TIMEOUT + max(input_size / TRANSFER_RATE, fetch_duration)
+            await asyncio.wait([self._waiting[lease]], timeout=timeout)
             if self._waiting.pop(lease, None) is not None:
                 self._counted |= self._running
                 return False
-        if expected_duration is not None and expected_duration <= MAX_PREFETCH_DELAY:
+        max_delay = max(MAX_PREFETCH_DELAY, fetch_duration / MIN_PREFETCH_FRACTION)
+        if expected_duration is not None and expected_duration <= max_delay:
             lead = min(max(expected_duration * PREFETCH_LEAD_FRACTION, MIN_PREFETCH_LEAD), MAX_PREFETCH_LEAD)
-            delay = max(0.0, expected_duration - lead)
+            delay = max(0.0, expected_duration - lead - fetch_duration)
             self._prefetch_timers[lease] = self._loop.call_later(delay, self._discount_lease, lease)
         return True
+
+    def block_lease(self, lease: Hashable, depth: int) -> None:
+        """Free the slot of a lease whose task waits for nested tasks."""
+        self._blocked_depths[lease] = depth
+        self._free_slot(lease)
 
     def resume_lease(self, lease: Hashable) -> None:
         """Count a lease that was blocked as running again, even if that oversubscribes the slots."""
         self._counted.add(lease)
         self._running.add(lease)
+        self._blocked_depths.pop(lease, None)
+        self._restart_stall_timer()
 
     def remove_lease(self, lease: Hashable) -> None:
+        self._blocked_depths.pop(lease, None)
+        self._excess_leases.discard(lease)
+        self._free_slot(lease)
+
+    def _free_slot(self, lease: Hashable) -> None:
         if timer := self._prefetch_timers.pop(lease, None):
             timer.cancel()
         self._running.discard(lease)
@@ -84,4 +129,17 @@ class Slots:
 
     def _discount_lease(self, lease: Hashable) -> None:
         self._counted.discard(lease)
+        self._restart_stall_timer()
+        self._on_change()
+
+    def _restart_stall_timer(self) -> None:
+        if self._stall_timer:
+            self._stall_timer.cancel()
+        self._stall_timer, self._is_stalled = None, False
+        if not self._counted and self.min_depth > 1:
+            delay = STALL_DELAY * (len(self._excess_leases) + 1) ** 2
+            self._stall_timer = self._loop.call_later(delay, self._declare_stall)
+
+    def _declare_stall(self) -> None:
+        self._is_stalled = True
         self._on_change()

@@ -1,6 +1,8 @@
 """The worker's store, as its task processes and its threads use it."""
 
 import asyncio
+from collections import Counter, deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -9,43 +11,104 @@ from recell.cluster.content_client import BlobStore
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.execution.child import channel
-from recell.execution.worker.input_cache import InputCache
+from recell.execution.protocol import MIN_CACHED_SIZE, GroupId
+from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
+from recell.execution.worker.input_cache import Input, InputCache, describe_input
 from recell.execution.worker.uploads import Uploader
+from recell.formats.content import Content, get_size
 from recell.formats.errors import ContentMissingError, RecellError
+from recell.rpc.background import BackgroundTasks
+
+# Each takes a descriptor. Keeping a few spares the tasks of a lease the download of their shared inputs.
+MAX_MEMORY_FILE_COUNT = 4
+
+
+class LeaseFiles(msgspec.Struct):
+    """Keeps the files that the task process of a lease is about to open.
+
+    `uploads` must finish before the entries of its tasks are published.
+    """
+
+    group_id: GroupId
+    uploads: list[asyncio.Task[None]]
+    requested: dict[Content, Input] = {}
+    in_memory: deque[CacheFile] = msgspec.field(default_factory=lambda: deque(maxlen=MAX_MEMORY_FILE_COUNT))
+    result: CacheFile | None = None
 
 
 class StoreAccess(EventLoopStore):
-    """Uses the running event loop."""
+    """Uses the running event loop. `on_cached_result` is called when new results have entered `disk`."""
 
-    def __init__(self, client: StoreClient, peers: BlobStore, scratch_directory: str) -> None:
+    def __init__(
+        self,
+        client: StoreClient,
+        peers: BlobStore,
+        disk: DiskCache,
+        counters: Counter[str],
+        on_cached_result: Callable[[], None],
+    ) -> None:
         super().__init__(client, asyncio.get_running_loop())
-        self.inputs = InputCache(self.contents, self.create_content_client(peers), scratch_directory)
-        self.uploader = Uploader(peers)
+        self.inputs = InputCache(self.contents, self.create_content_client(peers), disk, counters)
+        self.uploader = Uploader(client)
+        self._disk = disk
+        self._on_cached_result = on_cached_result
+        self._background = BackgroundTasks()
 
-    async def serve_request(
-        self, request: channel.StoreRequest, uploads: list[asyncio.Task[None]]
-    ) -> channel.StoreResponse:
-        """Answer a task process. The uploads that must precede its task's entry are added to `uploads`."""
+    def cache_results(self, records: list[channel.TaskRecord]) -> None:
+        """Start to cache the large results that `records` carry."""
+
+        async def add_results() -> None:
+            await self.inputs.add_results(blobs)
+            self._on_cached_result()
+
+        if blobs := {
+            item.result: item.blobs[0]
+            for item in records
+            if item.blobs and get_size(item.result) >= MIN_CACHED_SIZE
+        }:
+            self._background.start_task(add_results())
+
+    async def serve_request(self, request: channel.StoreRequest, files: LeaseFiles) -> channel.StoreResponse:
         try:
-            return channel.StoreResponse(
-                msgspec.msgpack.encode(await self._execute_request(request, uploads))
-            )
+            return channel.StoreResponse(msgspec.msgpack.encode(await self._execute_request(request, files)))
         except ContentMissingError as error:
             return channel.StoreResponse(b"", str(error), error.digests)
         except (OSError, RecellError) as error:
             return channel.StoreResponse(b"", str(error))
 
-    async def _execute_request(
-        self, request: channel.StoreRequest, uploads: list[asyncio.Task[None]]
-    ) -> object:
+    async def _upload_result(self, request: channel.UploadResultFile, files: LeaseFiles) -> bool:
+        file, files.result = files.result, None
+        if file is None:
+            return False
+        file.chunked_frame_count = request.frame_count
+        for index, digest in enumerate(request.chunk_digests):
+            file.extents[index] = Extent(digest, b"", request.chunk_sizes[index])
+        try:
+            files.uploads.append(await self.uploader.start_file_upload(file, request.blobs))
+        except OSError:
+            return False
+        self._disk.add_file(request.content, file)
+        self._on_cached_result()
+        return True
+
+    async def _execute_request(self, request: channel.StoreRequest, files: LeaseFiles) -> object:
         match request:
             case channel.UploadBlobs(blobs, wait_until_durable):
-                uploads.append(await self.uploader.start_upload(blobs))
+                files.result = None
+                files.uploads.append(await self.uploader.start_upload(blobs))
                 if wait_until_durable:
-                    await asyncio.gather(*uploads)
+                    await asyncio.gather(*files.uploads)
+            case channel.CreateResultFile(size):
+                files.result = await self._disk.create_file(size) if self.uploader.trusts_files else None
+                return files.result.path if files.result else ""
+            case channel.UploadResultFile():
+                return await self._upload_result(request, files)
             case channel.GetContents(contents):
-                found = await self.inputs.get_contents(contents)
-                return [found[content] for content in contents]
+                files.requested = await self.inputs.get_contents(contents, files.group_id)
+                return [describe_input(files.requested[content]) for content in contents]
+            case channel.GetInMemory(content):
+                files.in_memory.append(await self.inputs.get_in_memory(content))
+                return describe_input(files.in_memory[-1])
             case channel.PutFile(path):
                 return await self.contents.put_file(path)
             case channel.GetFile(content, path):

@@ -8,13 +8,13 @@ import socket
 from typing import Protocol
 
 import msgspec
-import psutil
 
 from recell.execution.child import channel
 from recell.execution.child.output import read_output
 from recell.execution.messages import Failure
 from recell.execution.protocol import MAX_LEASE_SIZE, GroupId, TaskFailure, TaskId
 from recell.execution.worker.fork_client import ForkClient
+from recell.execution.worker.process_tree import exceeds_memory
 from recell.formats.system_calls import create_anonymous_file
 from recell.rpc.background import BackgroundTasks
 
@@ -104,12 +104,8 @@ class TaskProcess:
         self.spool_offset += offset
         return records
 
-    def get_memory_usage(self) -> int:
-        """Return the resident bytes of the process."""
-        try:
-            return int(psutil.Process(self._process_id).memory_info().rss)
-        except psutil.Error:
-            return 0
+    def exceeds_memory(self, limit: int) -> bool:
+        return exceeds_memory(self._process_id, limit)
 
     def describe_death(self, task_id: TaskId, task_name: str, kill_reason: str) -> TaskFailure:
         """Requires `has_died`. `kill_reason` is empty unless the worker killed the process."""

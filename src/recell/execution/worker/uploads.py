@@ -1,16 +1,26 @@
 """Uploads blobs while tasks keep running."""
 
 import asyncio
+import os
+from collections.abc import Awaitable
 
-from recell.cluster.concurrency import Notifier
-from recell.cluster.content_client import MIN_LARGE_BATCH_SIZE, BlobStore
-from recell.formats.blob import Blob
+from recell.cluster.concurrency import Notifier, run_concurrently
+from recell.cluster.content_client import BATCH_CHUNK_COUNT, MIN_LARGE_BATCH_SIZE, BlobStore
+from recell.cluster.pipeline import map_concurrently
+from recell.execution.worker.disk_cache import CacheFile
+from recell.formats.batches import split_by_length
+from recell.formats.blob import Blob, encode_blob
+from recell.formats.digest import Digest
+from recell.formats.errors import ClusterUnavailableError, CorruptDataError
 
 MAX_PENDING_SIZE = 64 * 1024 * 1024
 
 
 class Uploader:
+    """`trusts_files` is false once a file has damaged a result. Later results avoid the disk."""
+
     def __init__(self, store: BlobStore) -> None:
+        self.trusts_files = True
         self._store = store
         self._pending_size = 0
         self._upload_finished = Notifier()
@@ -21,19 +31,56 @@ class Uploader:
 
     async def start_upload(self, blobs: list[Blob]) -> asyncio.Task[None]:
         """Wait until the uploader is not saturated. The returned task ends when `blobs` are durable."""
-        while self.is_saturated:
-            await self._upload_finished.wait()
         blobs = list({blob.digest: blob for blob in blobs}.values())
         size = sum(len(blob.data) for blob in blobs)
+        await self._wait_for_capacity()
+        return self._start_task(self._upload_blobs(blobs, size), size)
+
+    async def start_file_upload(self, file: CacheFile, parents: list[Blob]) -> asyncio.Task[None]:
+        """As `start_upload`, for the chunks in `file` and their `parents`. May raise OSError."""
+        await self._wait_for_capacity()
+        size = sum(extent.size for extent in file.extents.values())
+        return self._start_task(self._upload_file(file, os.open(file.path, os.O_RDONLY), parents), size)
+
+    async def _wait_for_capacity(self) -> None:
+        while self.is_saturated:
+            await self._upload_finished.wait()
+
+    def _start_task(self, upload: Awaitable[None], size: int) -> asyncio.Task[None]:
+        async def run_upload() -> None:
+            try:
+                await upload
+            finally:
+                self._pending_size -= size
+                self._upload_finished.notify_all()
+
         self._pending_size += size
-        return asyncio.create_task(self._upload_blobs(blobs, size))
+        return asyncio.create_task(run_upload())
 
     async def _upload_blobs(self, blobs: list[Blob], size: int) -> None:
+        if size >= MIN_LARGE_BATCH_SIZE * len(blobs):
+            missing = set(await self._store.confirm_blobs([blob.digest for blob in blobs]))
+            blobs = [blob for blob in blobs if blob.digest in missing]
+        await self._store.put_blobs(blobs)
+
+    async def _upload_file(self, file: CacheFile, descriptor: int, parents: list[Blob]) -> None:
+        """The task process hashed the result in memory, so the store refuses what the disk has changed."""
+
+        async def upload_batch(digests: list[Digest]) -> None:
+            blobs = (encode_blob(file.read_node(descriptor, indexes[digest])) for digest in digests)
+            await self._store.put_blobs(await asyncio.to_thread(list, blobs))
+
+        async def upload_chunks() -> None:
+            missing = await self._store.confirm_blobs(list(indexes))
+            async for _ in map_concurrently(upload_batch, split_by_length(missing, BATCH_CHUNK_COUNT)):
+                pass
+
+        indexes = {extent.digest: index for index, extent in file.extents.items()}
         try:
-            if size >= MIN_LARGE_BATCH_SIZE * len(blobs):
-                missing = set(await self._store.confirm_blobs([blob.digest for blob in blobs]))
-                blobs = [blob for blob in blobs if blob.digest in missing]
-            await self._store.put_blobs(blobs)
+            await run_concurrently([upload_chunks(), self._store.put_blobs(parents)])
+        except (OSError, CorruptDataError) as error:
+            self.trusts_files = False
+            # This error makes the tasks run again instead of failing.
+            raise ClusterUnavailableError(f"the result in {file.path} is damaged: {error}") from error
         finally:
-            self._pending_size -= size
-            self._upload_finished.notify_all()
+            os.close(descriptor)

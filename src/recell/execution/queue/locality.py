@@ -1,0 +1,91 @@
+"""Knows which workers cache which contents, and chooses the worker at which a task's inputs are local.
+
+A task's queue follows from its fingerprint, which an edit changes, so any queue may receive the consumer of
+any content. Workers therefore announce their caches to every queue. That costs a client no round trip, and a
+new primary knows the caches as soon as the workers have registered. The knowledge is only a hint: a worker
+that has lost a content reads it from the store (journal/worker-caches.md).
+"""
+
+import itertools
+import random
+from collections import Counter, OrderedDict
+from collections.abc import Iterable
+
+import msgspec
+
+from recell.execution.messages import Call
+from recell.execution.protocol import MIN_CACHED_SIZE, TaskId
+from recell.execution.queue.records import WorkerRecord
+from recell.formats.arguments import list_stored_contents
+from recell.formats.content import Content, get_size
+
+MAX_CONTENT_COUNT = 1_000_000
+# A content that more workers hold is cheap to send to one more, because the earlier readers serve it.
+MAX_HOLDER_COUNT = 4
+
+
+class Route(msgspec.Struct):
+    """Tasks whose large inputs have `input_size` bytes in all, of which one worker caches `held_size`."""
+
+    task_ids: list[TaskId] = []
+    input_size: int = 0
+    held_size: int = 0
+
+
+class CacheDirectory:
+    """The entries of a lost worker stay until they are replaced, so that losing workers costs nothing."""
+
+    def __init__(self, generator: random.Random) -> None:
+        self._generator = generator
+        self._holders: OrderedDict[Content, tuple[WorkerRecord, ...]] = OrderedDict()
+
+    def add_contents(self, worker: WorkerRecord, contents: Iterable[Content]) -> None:
+        for content in contents:
+            others = self._list_other_holders(content, worker)
+            self._holders[content] = (worker, *others)[:MAX_HOLDER_COUNT]
+            self._holders.move_to_end(content)
+        while len(self._holders) > MAX_CONTENT_COUNT:
+            self._holders.popitem(last=False)
+
+    def remove_contents(self, worker: WorkerRecord, contents: Iterable[Content]) -> None:
+        for content in contents:
+            if others := self._list_other_holders(content, worker):
+                self._holders[content] = tuple(others)
+            else:
+                self._holders.pop(content, None)
+
+    def route_calls(self, calls: dict[TaskId, Call]) -> dict[WorkerRecord | None, Route]:
+        """Group the `calls` that have large inputs by the worker that holds most of their bytes, if any.
+
+        A worker fetches an input once for all its tasks, so the calls that share an input share its size.
+        """
+        inputs = {
+            task_id: large_contents
+            for task_id, call in calls.items()
+            if (contents := list_stored_contents(call.arguments))
+            and (large_contents := [item for item in contents if get_size(item) >= MIN_CACHED_SIZE])
+        }
+        use_counts = Counter(itertools.chain.from_iterable(inputs.values()))
+        routes: dict[WorkerRecord | None, Route] = {}
+        for task_id, contents in inputs.items():
+            sizes = {content: get_size(content) // use_counts[content] for content in contents}
+            holder, held_size = self._choose_holder(sizes)
+            route = routes.setdefault(holder, Route())
+            route.held_size += held_size
+            route.task_ids.append(task_id)
+            route.input_size += sum(sizes.values())
+        return routes
+
+    def _choose_holder(self, sizes: dict[Content, int]) -> tuple[WorkerRecord | None, int]:
+        held_sizes: dict[WorkerRecord, float] = {}
+        for content, size in sizes.items():
+            for holder in self._list_other_holders(content, None):
+                # The random fraction breaks ties.
+                held_sizes[holder] = (held_sizes.get(holder) or self._generator.random()) + size
+        if not held_sizes:
+            return None, 0
+        holder = max(held_sizes, key=held_sizes.__getitem__)
+        return holder, int(held_sizes[holder])
+
+    def _list_other_holders(self, content: Content, worker: WorkerRecord | None) -> list[WorkerRecord]:
+        return [item for item in self._holders.get(content, ()) if item is not worker and not item.is_lost]

@@ -1,0 +1,124 @@
+"""A queue reserves a task for the worker that caches its input, for as long as that saves time."""
+
+import random
+
+import pytest
+
+from recell.execution import protocol
+from recell.formats.arguments import Composite
+from recell.formats.content import make_stored_content
+from tests.execution.test_task_queue import ENTRY, QueueDriver, create_key
+
+LARGE_SIZE = 50_000_000
+
+
+def create_content(number, size=LARGE_SIZE):
+    return make_stored_content(number.to_bytes(32), size)
+
+
+def create_driver(**caches):
+    driver = QueueDriver()
+    for worker, contents in caches.items():
+        assert driver.pull_tasks(worker) == []
+        driver.queue.update_cache(worker, protocol.CacheUpdate(contents, []))
+    return driver
+
+
+def submit_consumers(driver, arguments, user="alice", **options):
+    driver.submit_calls(user, range(len(arguments)), arguments=arguments, **options)
+    driver.answer_lookups()
+
+
+def pull_all(driver, worker):
+    return [int.from_bytes(key) for lease in iter(lambda: driver.pull_tasks(worker), []) for key in lease]
+
+
+def test_each_worker_is_woken_for_its_own_inputs():
+    contents = list(map(create_content, range(8)))
+    driver = create_driver(even=contents[::2], odd=contents[1::2], empty=[])
+    submit_consumers(driver, contents)
+    assert sorted(driver.wakes) == ["even", "odd"]
+    assert [pull_all(driver, worker) for worker in ("empty", "odd", "even")] == [
+        [],
+        [1, 3, 5, 7],
+        [0, 2, 4, 6],
+    ]
+
+
+def test_task_goes_to_the_holder_of_most_bytes():
+    contents = [create_content(number, size * 10**7) for number, size in enumerate([3, 2, 2])]
+    driver = create_driver(first=contents[:1], second=contents[1:])
+    submit_consumers(driver, [Composite(b"\0", contents)])
+    assert [pull_all(driver, worker) for worker in ("first", "second")] == [[], [0]]
+
+
+def test_reservation_ends_once_the_wait_exceeds_the_transfer():
+    driver = create_driver(busy=[create_content(0)], idle=[])
+    submit_consumers(driver, [create_content(0)])
+    driver.queue.advance_time(0.2)
+    assert pull_all(driver, "idle") == []
+    driver.queue.advance_time(0.1)
+    driver.read_outbox()
+    assert driver.wakes == ["busy", "idle"]
+    assert pull_all(driver, "idle") == [0]
+
+
+def test_tasks_that_cost_more_than_their_transfer_spread_at_once():
+    contents = list(map(create_content, range(10)))
+    driver = create_driver(holder=contents, idle=[])
+    driver.queue.dispatcher.costs.record_cost(b"group", 60, 1)
+    submit_consumers(driver, contents)
+    assert len(pull_all(driver, "idle")) == 9
+
+
+def test_hot_input_delays_its_tasks_by_one_transfer():
+    driver = create_driver(holder=[create_content(0)], idle=[])
+    submit_consumers(driver, [create_content(0)] * 100)
+    driver.queue.advance_time(0.3)
+    assert len(pull_all(driver, "idle")) == 100
+
+
+@pytest.mark.parametrize("cause", ["eviction", "earlier loss", "later loss", "environment"])
+def test_task_does_not_wait_for_a_holder_that_cannot_serve_it(cause):
+    contents = [create_content(0, 10**12)]
+    driver = create_driver(holder=contents)
+    if cause == "eviction":
+        driver.queue.update_cache("holder", protocol.CacheUpdate([], contents))
+    elif cause == "earlier loss":
+        driver.queue.remove_worker("holder")
+    submit_consumers(driver, contents, environment={"numpy": "2"} if cause == "environment" else {})
+    if cause == "later loss":
+        driver.queue.remove_worker("holder")
+        driver.queue.advance_time(0.1)
+    assert driver.pull_tasks("other", environment={"numpy": "2"}) == [create_key(0)]
+
+
+def test_reserved_tasks_do_not_overtake_another_users_small_edit():
+    contents = list(map(create_content, range(9)))
+    driver = create_driver(holder=contents)
+    submit_consumers(driver, contents)
+    driver.submit_calls("bob", [100])
+    assert pull_all(driver, "holder") == [100, *range(9)]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_call_is_answered_while_caches_and_workers_change(seed):
+    generator = random.Random(seed)
+    contents = [create_content(number, generator.choice([10, 10**6, LARGE_SIZE])) for number in range(40)]
+    driver, workers = QueueDriver(), ["first", "second", "third"]
+    for step in range(600):
+        worker = generator.choice(workers)
+        task_ids = driver.pull_tasks(worker, size=generator.randint(1, 9))
+        update = protocol.CacheUpdate(generator.sample(contents, 9), generator.sample(contents, 9))
+        driver.queue.update_cache(worker, update)
+        if step in (5, 9):
+            submit_consumers(driver, contents, user=f"user-{step}")
+        if (draw := generator.random()) < 0.05:
+            driver.queue.remove_worker(worker)
+        elif draw < 0.3:
+            driver.queue.release_claims(worker, task_ids)
+        else:
+            driver.complete_attempts(worker, *(protocol.TaskResult(task_id, ENTRY) for task_id in task_ids))
+        driver.queue.advance_time(0.01)
+    assert list(map(len, driver.outcomes.values())) == [40, 40]
+    assert not driver.queue.table.sets

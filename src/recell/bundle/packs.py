@@ -10,7 +10,13 @@ from recell.bundle.manifest import MAX_READ_SIZE, PACK_DIRECTORY, Extent, read_e
 from recell.formats.blob import Blob, decode_blob
 from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.errors import CorruptDataError
-from recell.formats.pack import PACK_HEADER, encode_record_header, get_record_size, parse_record
+from recell.formats.pack import (
+    PACK_HEADER,
+    READABLE_PACK_HEADERS,
+    encode_record_header,
+    get_record_size,
+    parse_record,
+)
 
 PACK_ID_SIZE = 24
 _ID_PART_SIZE = PACK_ID_SIZE // 2
@@ -88,7 +94,7 @@ def read_records(location: BundleLocation, name: str, records: Sequence[Record])
         if size > MAX_READ_SIZE:
             raise CorruptDataError(f"its records span {size} bytes; the limit is {MAX_READ_SIZE}")
         data = memoryview(location.read_range(name, start, size))
-        if not start and data[: len(PACK_HEADER)] != PACK_HEADER:
+        if not start and bytes(data[: len(PACK_HEADER)]) not in READABLE_PACK_HEADERS:
             raise CorruptDataError("it does not start with a pack header")
         blobs = [parse_record(data[item.offset - start :][: item.size]) for item in records]
         if [blob.digest for blob in blobs] != [item.digest for item in records]:

@@ -19,6 +19,9 @@ from recell.formats.errors import CorruptDataError, FormatVersionError
 PACK_VERSION = 1
 _PACK_MAGIC = b"recell-pack\n"
 PACK_HEADER = _PACK_MAGIC + PACK_VERSION.to_bytes(4, "little")
+READABLE_PACK_HEADERS = {
+    _PACK_MAGIC + version.to_bytes(4, "little") for version in range(1, PACK_VERSION + 1)
+}
 
 _CRC_SIZE = 4
 # digest, codec, size of the children, uncompressed size, size of the data, checksum of compressed data
@@ -32,10 +35,10 @@ def check_pack_header(header: Buffer) -> None:
     """Raise unless `header`, the first len(PACK_HEADER) bytes of a file, starts a readable pack."""
     if len(header) != len(PACK_HEADER) or header[: len(_PACK_MAGIC)] != _PACK_MAGIC:
         raise CorruptDataError("File does not start with a pack header")
-    if header != PACK_HEADER:
+    if bytes(header) not in READABLE_PACK_HEADERS:
         raise FormatVersionError(
             f"Pack has format version {int.from_bytes(header[len(_PACK_MAGIC) :], 'little')}, "
-            f"but this release reads version {PACK_VERSION}; upgrade recell"
+            f"but this release reads up to version {PACK_VERSION}; upgrade recell"
         )
 
 

@@ -61,7 +61,15 @@ async def add_worker_services(
     services.add(
         Worker(
             store,
-            WorkerOptions(node.id, node.data_dir, node.slots, node.memory_limit, node.owner, node.address),
+            WorkerOptions(
+                node.id,
+                node.data_dir,
+                node.slots,
+                node.memory_limit,
+                node.owner,
+                node.address,
+                node.cache_size,
+            ),
         )
     )
     if "store" not in node.roles:

@@ -36,6 +36,9 @@ from recell.server.logs import configure_logging
     help="Interface to bind. Default: all, unless the node's address is a loopback address.",
 )
 @click.option("--memory", "memory_limit", type=SIZE, help="Memory limit for all tasks together, such as 64G.")
+@click.option(
+    "--cache-size", type=SIZE, help="Limit on the cache in TMPDIR. Default: 16G per slot on a local disk."
+)
 @click.option("--owner-only", is_flag=True, help="Run only the tasks of the credential's user.")
 @click.option("--lifetime", type=DURATION, help="Drain and exit after this long, such as 4h.")
 @click.option("--idle-timeout", type=DURATION, help="Exit after this long without a task.")
@@ -48,6 +51,7 @@ def command(
     slots: int | None,
     listen_host: str | None,
     memory_limit: int | None,
+    cache_size: int | None,
     owner_only: bool,
     lifetime: float | None,
     idle_timeout: float | None,
@@ -70,6 +74,7 @@ def command(
         data_dir=os.path.abspath(data_dir) if data_dir else node.data_dir,
         slots=slots or node.slots,
         memory_limit=memory_limit or node.memory_limit,
+        cache_size=node.cache_size if cache_size is None else cache_size,
         owner=config.credential.user if owner_only else node.owner,
     )
     configure_logging(node.id)

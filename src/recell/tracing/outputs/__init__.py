@@ -1,0 +1,1 @@
+"""Where written files wait, and how they reach their destination."""

@@ -165,7 +165,7 @@ class TaskRunner:
         tree = build_tree(serialized)
         record.result = tree.content
         if len(tree.nodes) > 1:
-            self._store.upload_nodes(tree.nodes, wait_until_durable=False)
+            self._store.upload_result(tree)
         else:
             record.blobs = [encode_blob(node) for node in tree.nodes]
 

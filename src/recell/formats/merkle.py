@@ -97,11 +97,16 @@ class StreamTree:
                 digests.append(chunk.digest)
                 size += len(body)
                 body = self._stream.read(CHUNK_SIZE) if len(body) == CHUNK_SIZE else b""
-            size_table = create_node(_pack_sizes([size]))
-            yield size_table
-            tree = _build_root([size_table.digest, *digests], 1, size, b"")
+            tree = build_stream_root(b"".join(digests), size)
         self.content = tree.content
         yield from tree.nodes
+
+
+def build_stream_root(chunk_digests: bytes, size: int) -> ContentTree:
+    """Return the nodes above the data chunks of a one-frame payload of `size` >= CHUNK_SIZE bytes."""
+    size_table = create_node(_pack_sizes([size]))
+    tree = _build_root([size_table.digest, *split_by_length(chunk_digests, DIGEST_SIZE)], 1, size, b"")
+    return ContentTree(tree.content, [size_table, *tree.nodes])
 
 
 def hash_stream(stream: BinaryIO) -> Content:

@@ -14,6 +14,7 @@ from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
+from recell.cluster.variants import lookup_variants
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import Content, get_digest, is_stored
@@ -174,13 +175,10 @@ class Selection:
         found = {}
         await wait_for_task_entries(self.staging.store, self._run.namespace)
         for namespace in dict.fromkeys([self._run.namespace, SHARED_NAMESPACE]):
-            keys = [make_key(EntryKind.TASK, task[0], namespace) for task in tasks]
-            for task, entries in zip(tasks, await self.staging.store.lookup(keys), strict=True):
-                for entry in entries:
-                    if (entry.variant, entry.result) == task[1:] and (
-                        task not in found or not entry.flags & DIGEST_ONLY
-                    ):
-                        found[task] = entry
+            names = [(make_key(EntryKind.TASK, task[0], namespace), task[1]) for task in tasks]
+            for task, entry in zip(tasks, await lookup_variants(self.staging.store, names), strict=True):
+                if entry and entry.result == task[2] and (task not in found or not entry.flags & DIGEST_ONLY):
+                    found[task] = entry
         return found
 
     async def _select_contents(self, entries: list[Entry]) -> list[Entry | None]:

@@ -12,7 +12,7 @@ from pathlib import Path
 from benchmarks.harness import check_equal, print_record, summarize_samples
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.file_digests import FileDigests, hash_files
+from recell.tracing.file_digests import FileDigests
 from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 
@@ -66,7 +66,7 @@ def main(file_count: int = 40_000) -> None:
             path.write_bytes(os.urandom(FILE_SIZE))
         observations = [
             Observation(ObservationKind.FILE, f"./{name}", version.digest, version.signature)
-            for name, version in zip(names, hash_files(list(map(str, paths))), strict=True)
+            for name, version in zip(names, FileDigests().get_versions(list(map(str, paths))), strict=True)
         ]
         sys.addaudithook(record_open)
         measure_validation("unchanged", directory, observations, [])

@@ -1,11 +1,14 @@
 import os
+import time
+import types
 
 import pytest
 
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing import file_digests
-from recell.tracing.file_digests import MIN_SHARED_BYTES, FileDigests, FileVersion, hash_files
+from recell.tracing.file_digests import MIN_SHARED_BYTES, FileDigests
 from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.files.delegation import MIN_LARGE_FILE_SIZE
+from recell.tracing.files.serving import serve_request
 from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 
@@ -25,35 +28,45 @@ def path(directory):
 
 
 def observe_file(path):
-    (version,) = hash_files([path])
+    (version,) = FileDigests().get_versions([path])
     return Observation(ObservationKind.FILE, "./data.nc", version.digest, version.signature)
 
 
 def test_untouched_file_is_not_read(path, directory, monkeypatch):
     observation = observe_file(path)
-    monkeypatch.delattr(file_digests, "hash_stream")
+    monkeypatch.delattr(os, "pread")
     assert Validator(capture_view(directory), FileDigests()).find_changes([observation]) == []
 
 
 def test_second_client_uses_the_shared_digest(path, monkeypatch):
     index = MemoryIndex()
     versions = FileDigests(index).get_versions([path])
-    monkeypatch.delattr(file_digests, "hash_stream")
+    monkeypatch.delattr(os, "pread")
     assert FileDigests(index).get_versions([path]) == versions
 
 
-def test_remote_digest_counts_only_for_the_same_signature(path, monkeypatch):
-    monkeypatch.setattr(file_digests, "MIN_REMOTE_BYTES", 1)
-    (local,) = hash_files([path])
-    same_file, other_file = local._replace(digest=b"remote"), FileVersion(b"remote", b"other", True)
-    assert FileDigests(hash_remotely=lambda paths: [same_file]).get_versions([path]) == [same_file]
-    assert FileDigests(hash_remotely=lambda paths: [other_file]).get_versions([path]) == [local]
+def test_remote_digest_counts_only_for_the_same_signature(path, directory):
+    (directory / "else.nc").write_bytes(b"x" * MIN_LARGE_FILE_SIZE)
+    os.truncate(path, MIN_LARGE_FILE_SIZE)
+    responses = []
+
+    def get_versions(worker_name):
+        def send_hashes(requests):
+            responses[:] = [serve_request(request.replace(b"data.nc", worker_name)) for request in requests]
+            return responses
+
+        workers = types.SimpleNamespace(is_worker=False, send_hashes=send_hashes)
+        return FileDigests(workers=workers).get_versions([path])
+
+    expected = FileDigests().get_versions([path])
+    assert get_versions(b"data.nc") == expected and responses[0]
+    assert get_versions(b"else.nc") == expected and responses == [None]
 
 
 def test_signature_of_a_file_written_in_this_tick_is_not_trusted(directory, monkeypatch):
     (directory / "small").write_text("1")
-    monkeypatch.setattr(file_digests.time, "time_ns", lambda: (directory / "small").stat().st_ctime_ns)
-    assert not hash_files([str(directory / "small")])[0].is_settled
+    monkeypatch.setattr(time, "time_ns", lambda: (directory / "small").stat().st_ctime_ns)
+    assert not FileDigests().get_versions([str(directory / "small")])[0].is_settled
 
 
 def test_assumed_digest_applies_only_to_an_absent_file(path, directory):
@@ -64,4 +77,4 @@ def test_assumed_digest_applies_only_to_an_absent_file(path, directory):
     os.unlink(path)
     assert validator.find_changes([observation]) == []
     assert validator.used_assumptions == {observation}
-    assert ViewFileResolver(view, FileDigests(), [observation]).get_file_state(path) == observation.state
+    assert ViewFileResolver(view, FileDigests(), [observation]).get_file_states([path]) == [observation.state]

@@ -8,7 +8,9 @@ import pytest
 
 from recell.formats.trace import ObservationKind
 from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import get_directory_signature, guard_racy_read, is_settled
+from recell.tracing.file_states import get_directory_signature, guard_racy_read
+from recell.tracing.files.status import StatusReader
+from recell.tracing.files.timestamps import is_settled
 from recell.tracing.resolution import resolve_trace
 from tests.support.cluster import wait_until
 from tests.support.traced_process import TracedProcess
@@ -113,7 +115,9 @@ def test_file_with_a_recent_whole_second_timestamp_is_hashed_when_opened(tmp_pat
     digests = set()
     for text in "12":
         (tmp_path / "input").write_text(text)
-        status = types.SimpleNamespace(st_ctime_ns=int(time.time() + 60) * 10**9)
+        status = types.SimpleNamespace(
+            st_dev=0, st_ino=1, st_size=1, st_ctime_ns=int(time.time() + 60) * 10**9
+        )
         digests.add(guard_racy_read(str(tmp_path / "input"), status))
     assert len(digests) == 2
 
@@ -219,8 +223,8 @@ def test_metadata_that_a_library_returns_is_an_input(process, directory, express
 
 
 def test_unchanged_directory_is_not_listed_again(process, directory, monkeypatch):
-    wait_until(lambda: is_settled(directory.stat()))
-    if not get_directory_signature(str(directory)):
+    wait_until(lambda: is_settled(str(directory), directory.stat()))
+    if not get_directory_signature(str(directory), StatusReader()):
         pytest.skip("the times of a directory are not trusted on this file system")
     execution = process.execute("glob.glob('*.nc')")
     with monkeypatch.context() as patch:

@@ -8,19 +8,21 @@ import pytest
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing import signatures
+from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_states import get_signature
+from recell.tracing.validation import Validator
+from recell.tracing.view import capture_view
 
 
 @pytest.mark.parametrize("executable", [sys.executable, "/bin/false", "/absent"])
 def test_subprocesses_report_exactly_the_touched_files(tmp_path, monkeypatch, executable):
-    monkeypatch.setattr(signatures, "MIN_PARALLEL_RECORD_SIZE", 100)
     is_available = executable == sys.executable
     monkeypatch.setattr(sys, "executable", executable)
     paths = [tmp_path / f"é\n{index}" for index in range(600)]
     for path in paths:
         path.touch()
     observations = [
-        Observation(ObservationKind.FILE, f"./{path.name}", b"", get_signature(os.stat(path)))
+        Observation(ObservationKind.FILE, f"./{path.name}", b"digest", get_signature(os.stat(path)))
         for path in paths
     ]
     paths[3].write_text("changed")
@@ -32,4 +34,4 @@ def test_subprocesses_report_exactly_the_touched_files(tmp_path, monkeypatch, ex
 
     touched = [observations[3], observations[300], observations[599]]
     assert unproven == (touched if is_available else observations)
-    assert signatures.skip_untouched_files(unproven, roots) == touched
+    assert Validator(capture_view(tmp_path), FileDigests()).find_changes(unproven) == touched

@@ -22,17 +22,18 @@ from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
 from recell.cluster.imports import load_import_details
 from recell.cluster.process_store import set_process_store_factory
+from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
-from recell.formats.batches import split_by_length
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.error_modes import capture_error_modes
-from recell.tracing.file_digests import FileDigests, FileVersion, hash_files
+from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.options.tasks import capture_options
 from recell.tracing.scope import share_staged_writes, suspend_tracing
 from recell.tracing.validation import Validator
@@ -42,8 +43,6 @@ if TYPE_CHECKING:
     from recell.client.batch import Batch
     from recell.client.definitions import CapturedDefinition
     from recell.client.evaluator import Evaluator
-
-FILES_PER_HASH_TASK = 8
 
 
 class Session:
@@ -61,7 +60,8 @@ class Session:
         self._cached_view: tuple[View, tuple[object, ...]] = (capture_view(self.directory), ())
         self.store = BlockingStore(config)
         self.catalog = CatalogClient(self.store.client)
-        self.digests = FileDigests(self.store, self._hash_remotely)
+        self.digests = FileDigests(self.store, ClusterFileWorkers(self.store))
+        self.files = FileSnapshot(self.digests)
         self._registration = Registration(self.store, self.catalog)
         self._superseded = SupersededResults(self.store)
         self._log: TaskLog | None = None
@@ -93,7 +93,7 @@ class Session:
         return view
 
     def create_validator(self, view: View | None = None) -> Validator:
-        return Validator(view or self.get_view(), self.digests, self.assumed_inputs)
+        return Validator(view or self.get_view(), self.files, self.assumed_inputs)
 
     def install_effects(self, effects: Iterable[FileEffect], view: View | None = None) -> None:
         from recell.tracing.effects import install_effects
@@ -146,11 +146,11 @@ class Session:
             self._log = outer_log
             self.definitions.clear()  # Each holds a copy of its function's globals.
 
-    def add_batch(self, batch: "Batch", is_recorded: bool) -> None:
+    def add_batch(self, batch: "Batch") -> None:
         self.resume()
-        if is_recorded and self._log is None and (context := get_task_context()):
+        if self._log is None and (context := get_task_context()):
             self._record_nested_tasks(context)
-        if is_recorded and self._log:
+        if self._log:
             share_staged_writes()
             self._log.batches.append(batch)
             batch.is_logged = True
@@ -205,7 +205,7 @@ class Session:
 
     def _install_file_resolver(self) -> None:
         if get_task_context() is None:
-            set_file_resolver(ViewFileResolver(self._cached_view[0], self.digests, self.assumed_inputs))
+            set_file_resolver(ViewFileResolver(self._cached_view[0], self.files, self.assumed_inputs))
 
     def _record_nested_tasks(self, context: TaskContext) -> None:
         log = self._log = TaskLog(self)
@@ -224,16 +224,6 @@ class Session:
                 context.volatile_reasons.append("set an environment variable that its nested tasks read")
 
         context.finalizers.append(merge_summary)
-
-    def _hash_remotely(self, paths: list[str]) -> list[FileVersion | None]:
-        from recell.client.task import InternalTask
-
-        groups = split_by_length(paths, FILES_PER_HASH_TASK)
-        return [
-            version
-            for group in InternalTask(hash_files, cache=False).map(groups).result()
-            for version in group
-        ]
 
 
 _session: Session | None = None

@@ -104,7 +104,7 @@ class Task(Generic[P, R]):
             )
         trees = captured.trees + capture.trees
         batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
-        session.add_batch(batch, is_recorded=not isinstance(self, InternalTask))
+        session.add_batch(batch)
         return RefList.from_column(batch)
 
     def _run_uncached(
@@ -125,10 +125,6 @@ class Task(Generic[P, R]):
         return run_calls_locally(
             self.name, lambda *args, **kwargs: put(self(*args, **kwargs)), rows, keywords
         )
-
-
-class InternalTask(Task[P, R]):
-    """A task of the engine itself, which is not part of any cell."""
 
 
 @overload

@@ -1,6 +1,7 @@
 """Paths inside file-backed values, encoded as root-relative paths and content digests."""
 
 import os
+from collections.abc import Sequence
 from typing import Any, Protocol
 
 from recell.fingerprint.encoder import Encoder
@@ -16,8 +17,8 @@ class FileResolver(Protocol):
     def get_absolute_path(self, logical_path: str, is_retained: bool, /) -> str:
         """If `is_retained`, a value may use the path during later work too."""
 
-    def get_file_state(self, path: str, /) -> bytes:
-        """Return bytes that identify the content of the file at `path`, or its absence."""
+    def get_file_states(self, paths: Sequence[str], /) -> list[bytes]:
+        """Return bytes that identify the content of each file or directory tree, or its absence."""
 
     def get_file_signature(self, path: str, /) -> bytes:
         """Return bytes that any later write to the file at `path` changes, or b"" if there are none."""
@@ -38,8 +39,8 @@ class _AbsolutePathResolver:
     def get_absolute_path(self, logical_path: str, is_retained: bool) -> str:
         return logical_path
 
-    def get_file_state(self, path: str) -> bytes:
-        return hash_file(path) if os.path.isfile(path) else b""
+    def get_file_states(self, paths: Sequence[str]) -> list[bytes]:
+        return [hash_file(path) if os.path.isfile(path) else b"" for path in paths]
 
     def get_file_signature(self, path: str) -> bytes:
         return b""
@@ -70,12 +71,16 @@ def reduce_path(path: object) -> object:
 
 def reduce_file(path: str, encoder: Encoder) -> Reduction:
     """As `reduce_path`, but the file's content is part of the encoding and is checked on decoding."""
-    state = None if encoder.context.omits_file_states else _resolver.get_file_state(path)
+    state = None if encoder.context.omits_file_states else get_file_states([path])[0]
     return make_call(restore_file, _resolver.get_logical_path(path), state)
 
 
 def get_logical_path(path: str) -> str:
     return _resolver.get_logical_path(path)
+
+
+def get_file_states(paths: Sequence[str]) -> list[bytes]:
+    return _resolver.get_file_states(paths)
 
 
 def get_file_signature(path: str) -> bytes:
@@ -88,6 +93,6 @@ def restore_path(logical_path: str, is_retained: bool = True) -> str:
 
 def restore_file(logical_path: str, expected_state: bytes | None) -> str:
     path = restore_path(logical_path)
-    if expected_state is not None and _resolver.get_file_state(path) != expected_state:
+    if expected_state is not None and get_file_states([path])[0] != expected_state:
         raise SerializationError(f"Cannot load a value backed by {path}: the file changed or is missing")
     return path

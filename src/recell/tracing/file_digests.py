@@ -1,43 +1,36 @@
-"""Content digests of files, cached by stat signature in this process and in the cluster's index."""
+"""Content digests of files, cached by signature in this process and in the cluster's index."""
 
 import collections
 import contextlib
 import os
-import stat
-import time
-from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Mapping, Sequence
 from operator import attrgetter
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Protocol
 
-from recell.formats.content import INLINE_TAG, get_digest
+from recell.formats.content import INLINE_TAG
 from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
-from recell.formats.merkle import hash_stream
 from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.file_states import TICK_NS, get_signature, is_settled
-from recell.tracing.scope import suspend_tracing
+from recell.tracing.files.activity import report_activity
+from recell.tracing.files.checks import check_path, is_signature
+from recell.tracing.files.delegation import FileWorkers, hash_on_workers
+from recell.tracing.files.hashing import (
+    FileVersion,
+    estimate_cost,
+    hash_ranges,
+    join_ranges,
+    split_into_ranges,
+)
+from recell.tracing.files.signatures import get_file_size, get_version_signature, is_verifiable
+from recell.tracing.files.status import StatusReader
+from recell.tracing.files.threads import map_file_operation as map_file_operation
+from recell.tracing.files.timestamps import READ_RATE
 
 # Hashing fewer bytes than this is faster than a round trip to the index and a replicated write.
 MIN_SHARED_BYTES = 4 * 1024 * 1024
-MIN_REMOTE_BYTES = 1024 * 1024 * 1024
 MAX_CACHED_DIGESTS = 500_000
 MAX_UNDECODED_RECORDS = 64
-MAX_IO_THREADS = 16
-
-_MIN_PARALLEL_CALL_SECONDS = 200e-6
-
-T = TypeVar("T")
-R = TypeVar("R")
-
-
-class FileVersion(NamedTuple):
-    """A file's digest and signature. If not `is_settled`, a later write may keep the same signature."""
-
-    digest: Digest
-    signature: bytes
-    is_settled: bool
 
 
 class DigestIndex(Protocol):
@@ -46,56 +39,66 @@ class DigestIndex(Protocol):
     def publish(self, pairs: list[tuple[Key, Entry]], /) -> object: ...
 
 
-RemoteHasher = Callable[[list[str]], Sequence[FileVersion | None]]
-
-
 class FileDigests:
-    """Finds digests in memory, then in `index`, then through `hash_remotely`, then by reading.
+    """Finds digests in memory, then in `index`, then through `workers`, then by reading."""
 
-    `hash_remotely` runs `hash_files` on workers. Its results count only where their signature
-    equals the one seen here.
-    """
-
-    def __init__(self, index: DigestIndex | None = None, hash_remotely: RemoteHasher | None = None) -> None:
+    def __init__(self, index: DigestIndex | None = None, workers: FileWorkers | None = None) -> None:
+        self.workers = workers
         self._index = index
-        self._hash_remotely = hash_remotely
-        self._digests: dict[Key, Digest] = {}
+        self._digests: dict[tuple[str, bytes], Digest] = {}
         self._recorded: dict[bytes, Observation] = {}
         self._undecoded_records = collections.deque[list[Buffer]](maxlen=MAX_UNDECODED_RECORDS)
 
     def get_versions(self, paths: Sequence[str]) -> list[FileVersion | None]:
-        """Return each file's version, or None if it is absent, unreadable, irregular or being written."""
-        statuses = _stat_files(list(dict.fromkeys(paths)))
-        keys = {path: _make_digest_key(path, get_signature(status)) for path, status in statuses.items()}
+        """Check each file now. Return its version, or None if it is absent, unreadable or being written."""
+        reader, distinct_paths = StatusReader(), list(dict.fromkeys(paths))
+        stamps = map_file_operation(lambda path: check_path(path, reader), distinct_paths)
+        versions = self.find_versions(
+            {path: stamp for path, stamp in zip(distinct_paths, stamps, strict=True) if is_signature(stamp)}
+        )
+        return list(map(versions.get, paths))
+
+    def find_versions(self, signatures: Mapping[str, bytes]) -> dict[str, FileVersion | None]:
+        """Return the version of each path that has the given signature, or None if it is gone and unknown."""
         versions: dict[str, FileVersion | None] = {}
+        pending: dict[str, bytes] = {}
+        for path, signature in signatures.items():
+            if digest := self._find_digest(path, signature):
+                versions[path] = FileVersion(digest, signature, True)
+            else:
+                pending[path] = signature
+        if self._index is not None and estimate_cost(pending.values()) >= MIN_SHARED_BYTES:
+            entry_lists = self._index.lookup([_make_digest_key(*item) for item in pending.items()])
+            found = {
+                path: FileVersion(entries[0].result[1:], pending.pop(path), True)
+                for path, entries in zip(list(pending), entry_lists, strict=True)
+                if entries
+            }
+            self._save_versions(found, should_publish=False)
+            versions |= found
+        return versions | self.hash_files(pending) if pending else versions
 
-        def accept_digest(path: str, digest: Digest) -> None:
-            versions[path] = FileVersion(digest, get_signature(statuses.pop(path)), True)
+    def hash_files(self, signatures: Mapping[str, bytes]) -> dict[str, FileVersion | None]:
+        """As `find_versions`, with no cached digest."""
+        ranges_by_path = {path: split_into_ranges(path, signature) for path, signature in signatures.items()}
+        ranges = [item for items in ranges_by_path.values() for item in items]
+        size = sum(map(get_file_size, signatures.values()))
+        with report_activity("hashing", len(signatures), f" ({size / 1e9:,.1f} GB)" if size > 1e8 else ""):
+            parts = hash_on_workers(self.workers, ranges) if self.workers else {}
+            remaining = [item for item in ranges if item not in parts]
+            # Waiting for a file to settle pays if it takes less time than hashing the files once more.
+            max_delay = estimate_cost(signatures.values()) / READ_RATE
+            parts.update(zip(remaining, hash_ranges(remaining, max_delay), strict=True))
+        versions = {
+            path: join_ranges([parts[item] for item in items]) for path, items in ranges_by_path.items()
+        }
+        self._save_versions(versions, should_publish=estimate_cost(signatures.values()) >= MIN_SHARED_BYTES)
+        return versions
 
-        def count_pending_bytes() -> int:
-            return sum(status.st_size for status in statuses.values())
-
-        for path, key in keys.items():
-            if digest := self._digests.get(key):
-                accept_digest(path, digest)
-            elif recorded := self._find_observation(get_signature(statuses[path])):
-                has_same_name = os.path.basename(recorded.subject) == os.path.basename(path)
-                if has_same_name and recorded.kind is ObservationKind.FILE:
-                    accept_digest(path, recorded.state)
-        if self._index is not None and count_pending_bytes() >= MIN_SHARED_BYTES:
-            entry_lists = self._index.lookup([keys[path] for path in statuses])
-            for path, entries in zip(list(statuses), entry_lists, strict=True):
-                if entries:
-                    self._digests[keys[path]] = entries[0].result[1:]
-                    accept_digest(path, entries[0].result[1:])
-        hashed_paths, should_publish = list(statuses), count_pending_bytes() >= MIN_SHARED_BYTES
-        if self._hash_remotely and count_pending_bytes() >= MIN_REMOTE_BYTES:
-            for path, version in zip(hashed_paths, self._hash_remotely(hashed_paths), strict=True):
-                if version and version.is_settled and version.signature == get_signature(statuses[path]):
-                    accept_digest(path, version.digest)
-        versions.update(zip(statuses, hash_files(list(statuses)), strict=True))
-        self._save_versions({path: versions[path] for path in hashed_paths}, should_publish)
-        return [versions.get(path) for path in paths]
+    def is_cheaper_to_read(self, signatures: Mapping[str, bytes]) -> bool:
+        """Return whether the files are small and unknown. `hash_files` then reads and checks them here."""
+        is_cheap = estimate_cost(signatures.values()) < MIN_SHARED_BYTES
+        return is_cheap and not any(self._find_digest(*item) for item in signatures.items())
 
     def add_observations(self, observations: Sequence[Observation]) -> None:
         """Keep recorded digests, so that restoring a lazily opened dataset needs no lookup per file."""
@@ -109,88 +112,42 @@ class FileDigests:
 
     def add_installed_files(self, files: Sequence[tuple[str, os.stat_result, Digest]]) -> None:
         """Record the path, status and digest of files just installed, so that no hit reads them again."""
-        large_files = [file for file in files if file[1].st_size >= MIN_SHARED_BYTES]
+        reader = StatusReader()
         versions = {
-            path: FileVersion(digest, get_signature(status), True) for path, status, digest in large_files
+            path: FileVersion(digest, get_version_signature(path, status, reader), True)
+            for path, status, digest in files
+            if status.st_size >= MIN_SHARED_BYTES
         }
         self._save_versions(versions, should_publish=True)
 
-    def _find_observation(self, signature: bytes) -> Observation | None:
+    def _find_digest(self, path: str, signature: bytes) -> Digest | None:
+        name = path.rpartition("/")[2]
+        if digest := self._digests.get((name, signature)):
+            return digest
         while self._undecoded_records and signature not in self._recorded:
             with contextlib.suppress(IndexError):  # Another thread took the last record.
                 self.add_observations(decode_record(self._undecoded_records.pop(), list[Observation]))
-        return self._recorded.get(signature)
+        recorded = self._recorded.get(signature)
+        if recorded and recorded.kind is ObservationKind.FILE and recorded.subject.rpartition("/")[2] == name:
+            return recorded.state
+        return None
 
     def _save_versions(self, versions: Mapping[str, FileVersion | None], should_publish: bool) -> None:
-        digests = {
-            _make_digest_key(path, version.signature): version.digest
-            for path, version in versions.items()
-            if version and version.is_settled
-        }
+        settled = {path: item for path, item in versions.items() if item and item.is_settled}
+        settled = {path: item for path, item in settled.items() if is_verifiable(item.signature)}
         if len(self._digests) > MAX_CACHED_DIGESTS:
             self._digests = {}
-        self._digests.update(digests)
-        if self._index is not None and should_publish and digests:
-            self._index.publish([(key, Entry(b"", INLINE_TAG + digest)) for key, digest in digests.items()])
-
-
-def hash_files(paths: list[str]) -> list[FileVersion | None]:
-    """Read and hash the files at `paths`, with no cache."""
-    return map_file_operation(_hash_file, paths)
-
-
-def map_file_operation(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
-    """Return `function` of each item, untraced. Threads take over once calls prove slow enough to gain."""
-
-    def call_untraced(item: T) -> R:
-        with suspend_tracing():
-            return function(item)
-
-    results: list[R] = []
-    start = time.monotonic()
-    with suspend_tracing():
-        for item in items:
-            if time.monotonic() - start > (len(results) + 100) * _MIN_PARALLEL_CALL_SECONDS:
-                with ThreadPoolExecutor(MAX_IO_THREADS) as pool:
-                    return results + list(pool.map(call_untraced, items[len(results) :]))
-            results.append(function(item))
-    return results
-
-
-def _stat_files(paths: list[str]) -> dict[str, os.stat_result]:
-    statuses = zip(paths, map_file_operation(_stat_file, paths), strict=True)
-    return {path: status for path, status in statuses if status and stat.S_ISREG(status.st_mode)}
-
-
-def _stat_file(path: str) -> os.stat_result | None:
-    try:
-        return os.stat(path)
-    except OSError:
-        return None
+        for path, version in settled.items():
+            self._digests[path.rpartition("/")[2], version.signature] = version.digest
+        if self._index is not None and should_publish and settled:
+            self._index.publish(
+                [
+                    (_make_digest_key(path, version.signature), Entry(b"", INLINE_TAG + version.digest))
+                    for path, version in settled.items()
+                ]
+            )
 
 
 def _make_digest_key(path: str, signature: bytes) -> Key:
     # The inode and change time identify the file, so clients with different mount points share the key.
     return make_key(EntryKind.FILE_DIGEST, hash_parts(os.fsencode(os.path.basename(path)), signature))
-
-
-def _hash_file(path: str) -> FileVersion | None:
-    try:
-        with open(path, "rb") as stream:
-            status = os.fstat(stream.fileno())
-            has_settled = _wait_until_settled(status)
-            digest = get_digest(hash_stream(stream))
-            signature = get_signature(os.fstat(stream.fileno()))
-    except OSError:
-        return None
-    return FileVersion(digest, signature, has_settled) if signature == get_signature(status) else None
-
-
-def _wait_until_settled(status: os.stat_result) -> bool:
-    """As `is_settled`, but wait one tick for a large file."""
-    if is_settled(status):
-        return True
-    if status.st_ctime_ns % 1_000_000_000 == 0 or status.st_size < MIN_SHARED_BYTES:
-        return False
-    time.sleep(TICK_NS / 1e9)
-    return True

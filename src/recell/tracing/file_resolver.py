@@ -1,23 +1,31 @@
 """Identifies the files behind file-backed values, such as lazily opened datasets and memory maps."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import ABSENT, get_signature, is_settled
+from recell.tracing.file_states import ABSENT
+from recell.tracing.files.hashing import FileVersion
+from recell.tracing.files.signatures import get_signature
+from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.status import fetch_status
+from recell.tracing.files.timestamps import is_settled
 from recell.tracing.path_origins import LITERAL, find_origin
-from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper
-from recell.tracing.scope import locate_output, state, suspend_tracing
+from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, is_covered
+from recell.tracing.scope import locate_output, make_absolute, state, suspend_tracing
 
 
 class ViewFileResolver:
     """The argument of `recell.fingerprint.files.set_file_resolver` for one view."""
 
-    def __init__(self, view: View, digests: FileDigests, assumed: Iterable[Observation] = ()) -> None:
+    def __init__(
+        self, view: View, files: FileSnapshot | FileDigests, assumed: Iterable[Observation] = ()
+    ) -> None:
         self._mapper = PathMapper(view)
-        self._digests = digests
+        self._ignored_paths = set(view.ignored_paths)
+        self._files = files
         self._assumed = {item.subject: item.state for item in assumed if item.kind == ObservationKind.FILE}
 
     def get_logical_path(self, path: str) -> str:
@@ -35,23 +43,45 @@ class ViewFileResolver:
         return path
 
     def get_file_signature(self, path: str) -> bytes:
-        with suspend_tracing():
-            status = os.stat(locate_output(path))
-        return get_signature(status) if is_settled(status) else b""
+        location = make_absolute(locate_output(path))
+        status = fetch_status(location)
+        return get_signature(status) if is_settled(location, status) else b""
 
-    def get_file_state(self, path: str) -> bytes:
-        """Return the content digest of a file or directory tree, assumed or ABSENT if it is missing."""
+    def get_file_states(self, paths: Sequence[str]) -> list[bytes]:
+        """Return the content digest of each file or directory tree, assumed or ABSENT if it is missing."""
         with suspend_tracing():
-            location = locate_output(path)
-            files = [location]
-            versions = self._digests.get_versions(files)
-            if not versions[0] and os.path.isdir(location):
-                files = [
+            locations = [make_absolute(locate_output(path)) for path in paths]
+            versions = self._get_versions(locations)
+            trees = {
+                location: [
                     os.path.join(parent, name) for parent, _, names in os.walk(location) for name in names
                 ]
-                versions = self._digests.get_versions(files)
-        pairs = zip(files, versions, strict=True)
-        digests = {file.removeprefix(location): version.digest for file, version in pairs if version}
+                for location in locations
+                if not versions[location]
+            }
+            versions |= self._get_versions([file for files in trees.values() for file in files])
+        return [
+            self._combine_digests(
+                path,
+                {
+                    file.removeprefix(location): version.digest
+                    for file in trees.get(location, [location])
+                    if (version := versions[file])
+                },
+            )
+            for path, location in zip(paths, locations, strict=True)
+        ]
+
+    def _get_versions(self, paths: list[str]) -> dict[str, FileVersion | None]:
+        if not paths:
+            return {}
+        files = self._files
+        # Nothing reports a write to an ignored path, so a snapshot must not remember one.
+        if isinstance(files, FileSnapshot) and self._ignored_paths:
+            files = files.digests if any(is_covered(path, self._ignored_paths) for path in paths) else files
+        return dict(zip(paths, files.get_versions(paths), strict=True))
+
+    def _combine_digests(self, path: str, digests: dict[str, bytes]) -> bytes:
         digests = digests or self._get_assumed_digests(self.get_logical_path(path))
         if not digests or "" in digests:
             return digests.get("", ABSENT)

@@ -14,10 +14,10 @@ from recell.tracing.file_states import (
     get_metadata_state,
     get_probe_state,
     get_signature,
-    get_status,
     guard_racy_read,
     hash_listing,
 )
+from recell.tracing.files.status import StatusReader
 from recell.tracing.output_set import OutputSet
 from recell.tracing.overlay import Overlay
 from recell.tracing.paths import is_covered, iterate_ancestors, make_listing_subject
@@ -35,6 +35,7 @@ class InputSet:
         self._listings: dict[tuple[str, str], Observation] = {}
         self._first_statuses: dict[str, os.stat_result] = {}
         self._is_overwriting: dict[str, bool] = {}
+        self._reader = StatusReader()
 
     def add_probe(self, path: str, is_overwriting: bool = False) -> None:
         """If `is_overwriting` for every probe of `path`, it is an input unless it becomes an output."""
@@ -44,7 +45,7 @@ class InputSet:
         directory, name = os.path.split(path)
         if directory in self._policy.program_directories:
             self.add_input(ObservationKind.PROGRAM, name)
-        elif key not in self._inputs and not self._outputs.is_determined(path):
+        elif key not in self._inputs and not self.has_read(path) and not self._outputs.is_determined(path):
             state = get_probe_state(self._get_input_status(path))
             if state != DIRECTORY or not self._policy.contains_root(path):
                 self.add_input(*key, state)
@@ -65,7 +66,8 @@ class InputSet:
         if self.ignore_depth or (path, pattern) in self._listings or self._outputs.is_cleared(path):
             return
         try:
-            signature = b"" if self._outputs else get_directory_signature(path)
+            signature = get_directory_signature(path, self._get_reader())
+            signature = b"" if self._outputs else signature
             entries = self._overlay.list_directory(self._outputs.resolve_directory(path))
         except OSError as error:
             self._log.mark_volatile(f"could not list {path}: {error.strerror}")
@@ -96,7 +98,7 @@ class InputSet:
     def get_status(self, path: str) -> os.stat_result | None:
         """Return the status that the work sees. An I/O error makes the work volatile."""
         try:
-            return get_status(self._outputs.locate(path))
+            return self._get_reader().get_status(self._outputs.locate(path))
         except OSError as error:
             self._log.mark_volatile(f"could not access {path}: {error.strerror}")
             return None
@@ -135,6 +137,10 @@ class InputSet:
         if fields_by_file.keys() - map(get_file_id, filter(None, statuses)):
             self._log.mark_volatile("read the status of a file that it did not examine itself")
         return observations
+
+    def _get_reader(self) -> StatusReader:
+        """A reader remembers directories, which the work may replace once it writes."""
+        return StatusReader() if self._outputs else self._reader
 
     def _get_input_status(self, path: str) -> os.stat_result | None:
         if status := self.get_status(path):

@@ -12,6 +12,9 @@ from recell.formats.trace import EffectKind, Observation, ObservationKind, View
 from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.delegation import MIN_SHARD_LENGTH
+from recell.tracing.files.hashing import FileVersion
+from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.library_graph import resolve_providers
 from recell.tracing.library_inputs import PROGRAM_PREFIX, SOURCE_PREFIX, LibraryInputs
@@ -148,9 +151,14 @@ class _Resolver:
                     files.append((item, item.subject, path))
                 else:
                     observations.append(item)
-        versions = self._digests.get_versions([path for _, _, path in files])
-        for (item, subject, _), version in zip(files, versions, strict=True):
-            if version and item.signature in (b"", version.signature) and item.state in (b"", version.digest):
+        versions = self._get_versions({path: item.signature for item, _, path in files})
+        for item, subject, path in files:
+            version = versions[path]
+            if (
+                version
+                and version.signature.startswith(item.signature)
+                and item.state in (b"", version.digest)
+            ):
                 signature = version.signature if version.is_settled else b""
                 subjects = (
                     self._list_subjects(item.subject) if item.kind == ObservationKind.FILE else [subject]
@@ -161,6 +169,14 @@ class _Resolver:
                     f"read {format_subject(subject)}, which then changed or became unreadable"
                 )
         return observations
+
+    def _get_versions(self, signatures: dict[str, bytes]) -> dict[str, FileVersion | None]:
+        """Return the present version of each file. `signatures` are those that the work saw, or empty."""
+        if all(signatures.values()) and self._digests.is_cheaper_to_read(signatures):
+            return self._digests.hash_files(signatures)
+        # Workers can check the many inputs of a cell. A client checks the directories of a task's inputs.
+        files = FileSnapshot(self._digests) if len(signatures) >= MIN_SHARD_LENGTH else self._digests
+        return dict(zip(signatures, files.get_versions(list(signatures)), strict=True))
 
     def _resolve_metadata(self) -> list[Observation]:
         observations = []

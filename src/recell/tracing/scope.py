@@ -47,6 +47,7 @@ class TracingState:
         self.sent_notes: set[Note] = set()
         self.url_versions: dict[tuple[NoteKind, str], str | None] = {}
         self.staging_directory = ""
+        self.change_feed_path = ""
         # See path_origins.py. The first are those of the latest observation, the others those of values.
         self.path_origins: dict[str, str] = {}
         self.value_origins: dict[str, str] = {}

@@ -1,24 +1,31 @@
 """Checks recorded observations against the present state of one view."""
 
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
 
 from recell.formats.digest import Buffer, hash_parts
 from recell.formats.errors import InvalidInputError
+from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.binaries import list_shared_libraries
 from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.file_digests import FileDigests, map_file_operation
+from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_states import (
     ABSENT,
     get_directory_signature,
     get_metadata_state,
-    get_probe_state,
-    get_status,
     hash_listing,
     list_directory,
     read_link,
 )
+from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state
+from recell.tracing.files.mounts import get_mount_table
+from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.status import StatusReader
+from recell.tracing.files.threads import map_file_operation
 from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.library_inputs import (
     LIBRARY_KINDS,
@@ -34,26 +41,30 @@ from recell.tracing.scope import suspend_tracing
 from recell.tracing.signatures import (
     MIN_PARALLEL_RECORD_SIZE,
     decode_unproven_observations,
-    skip_untouched_files,
 )
 from recell.tracing.urls import VersionUnavailableError, fetch_version, get_url
 
-# The state of an input that cannot be examined. It equals no recorded state.
-_UNAVAILABLE = b"unavailable"
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
+_STAMPED_KINDS = frozenset({*_CONTENT_KINDS, ObservationKind.PROBE})
+# The size of a record of about 200 files.
+_MIN_BACKGROUND_RECORD_SIZE = 20_000
+_SAMPLE_COUNT = 16
 
 
 class Validator:
-    """Blocking and batched. It caches no file state, so every call sees the present one.
+    """Blocking and batched. The states of files are those of `files`, or the present ones for a FileDigests.
 
     An `assumed` observation counts as unchanged where its input is absent; `used_assumptions`
     collects those that did.
     """
 
-    def __init__(self, view: View, digests: FileDigests, assumed: Iterable[Observation] = ()) -> None:
+    def __init__(
+        self, view: View, files: FileSnapshot | FileDigests, assumed: Iterable[Observation] = ()
+    ) -> None:
         self.used_assumptions: set[Observation] = set()
         self._view = view
-        self._digests = digests
+        self._files = files if isinstance(files, FileSnapshot) else FileSnapshot(files)
+        self._reader = StatusReader()
         self._mapper = PathMapper(view)
         self._libraries = LibraryInputs(view)
         self._assumed_states: dict[tuple[ObservationKind, str], list[bytes]] = {}
@@ -63,36 +74,30 @@ class Validator:
     def find_changes(self, observations: Iterable[Observation]) -> list[Observation]:
         """Return the distinct `observations` that no longer hold or cannot be checked."""
         observations = list(observations)
-        self._digests.add_observations(observations)
-        with suspend_tracing():
-            unproven = list(dict.fromkeys(skip_untouched_files(observations, self._mapper.root_directories)))
-            if not unproven:
-                return []
-            files = [item for item in unproven if item.kind in _CONTENT_KINDS]
-            others = [item for item in unproven if item.kind not in _CONTENT_KINDS]
-            states = self._get_content_states(files) + map_file_operation(self._get_state, others)
-        pairs = zip(files + others, states, strict=True)
-        return [
-            item for item, state in pairs if state != item.state and not self._apply_assumption(item, state)
-        ]
+        self._files.digests.add_observations(observations)
+        states = self._find_changed_states(observations)
+        return [item for item, state in states.items() if not self._apply_assumption(item, state)]
 
     def find_record_changes(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
-        """As `find_changes`, for an encoded record. `on_wait` is called while subprocesses check it."""
-        if len(frames[0]) >= MIN_PARALLEL_RECORD_SIZE:
-            self._digests.add_record(frames)
+        """As `find_changes`, for an encoded record. `on_wait` is called while other processes check it."""
+        if len(frames[0]) >= _MIN_BACKGROUND_RECORD_SIZE and self._has_shared_files(frames):
+            with ThreadPoolExecutor(1, "recell-validation") as pool:
+                changes = pool.submit(self.find_changes, decode_record(frames, list[Observation]))
+                on_wait()
+                return changes.result()
+        if len(frames[0]) < MIN_PARALLEL_RECORD_SIZE:
+            return self.find_changes(decode_record(frames, list[Observation]))
+        self._files.digests.add_record(frames)
         return self.find_changes(decode_unproven_observations(frames, self._mapper.root_directories, on_wait))
 
     def observe_again(self, changes: list[Observation]) -> list[Observation]:
         """Return, for each of `changes`, the observation of the same input that holds in this view."""
-        files = [item for item in changes if item.kind in _CONTENT_KINDS]
-        others = [item for item in changes if item.kind not in _CONTENT_KINDS]
-        with suspend_tracing():
-            states = self._get_content_states(files) + map_file_operation(self._get_state, others)
-        present = {}
-        for item, state in zip(files + others, states, strict=True):
-            assumed = state in (ABSENT, _UNAVAILABLE) and self._assumed_states.get((item.kind, item.subject))
-            present[item] = Observation(item.kind, item.subject, assumed[0] if assumed else state)
-        return [present[item] for item in changes]
+        states, present = self._find_changed_states(changes), []
+        for item in changes:
+            state = states.get(item, item.state)
+            assumed = state in (ABSENT, UNAVAILABLE) and self._assumed_states.get((item.kind, item.subject))
+            present.append(Observation(item.kind, item.subject, assumed[0] if assumed else state))
+        return present
 
     def describe_change(self, observation: Observation) -> str:
         """Return a short phrase for a changed observation, such as "data/1998.nc content"."""
@@ -133,35 +138,94 @@ class Validator:
     def hash_shared_libraries(self, subject: str) -> bytes:
         """Return the state of a SHARED_LIBRARIES observation."""
         paths = list_shared_libraries(find_binaries(subject, self._view), self._view.environ)
-        digests = [version.digest for version in self._digests.get_versions(paths) if version]
+        digests = [version.digest for version in self._files.get_versions(paths) if version]
         return hash_parts(*digests) if digests else ABSENT
+
+    def _has_shared_files(self, frames: list[Buffer]) -> bool:
+        """Estimate from a sample, because decoding a large record would delay the check of local files."""
+        if not get_mount_table().has_shared_mounts:
+            return False
+        items, reader = decode_record(frames, list[msgspec.Raw]), StatusReader()
+        sample = [
+            msgspec.msgpack.decode(item, type=Observation)
+            for item in items[:: len(items) // _SAMPLE_COUNT + 1]
+        ]
+        paths = self._find_paths([item for item in sample if item.kind in _STAMPED_KINDS])
+        return any(reader.locate_directory(path.rpartition("/")[0])[1] for path in paths)
 
     def _find_member_changes(self, observation: Observation) -> list[Observation]:
         with suspend_tracing():
             return [item for item in unpack_observations(observation) if self._get_state(item) != item.state]
 
-    def _get_content_states(self, observations: list[Observation]) -> list[bytes]:
-        paths = [self._find_file(item) or "" for item in observations]
-        return [
-            version.digest if version else _UNAVAILABLE if os.path.exists(path) else ABSENT
-            for path, version in zip(paths, self._digests.get_versions(paths), strict=True)
-        ]
+    def _find_changed_states(self, observations: list[Observation]) -> dict[Observation, bytes]:
+        """Return the present state of each of `observations` that has another one."""
+        with suspend_tracing():
+            changes = self._find_changed_files([item for item in observations if item.kind in _STAMPED_KINDS])
+            others = list(dict.fromkeys(item for item in observations if item.kind not in _STAMPED_KINDS))
+            self._reader = self._files.get_reader()
+            pairs = zip(others, map_file_operation(self._get_state, others), strict=True)
+        return changes | {item: state for item, state in pairs if state != item.state}
 
-    def _find_file(self, observation: Observation) -> str | None:
-        if observation.kind == ObservationKind.PROGRAM:
-            return find_program(observation.subject, self._view.environ)
-        return self._mapper.to_path(observation.subject)
+    def _find_changed_files(self, observations: list[Observation]) -> dict[Observation, bytes]:
+        """A task may have seen a file later than the snapshot did, so a new disagreement is checked again."""
+        paths = self._find_paths(observations)
+        remembered = self._files.select_remembered(paths)
+        changes = self._compare_files(observations, paths)
+        doubted = self._files.select_new_disagreements(changes)
+        pairs = [
+            pair for pair in zip(doubted, self._find_paths(doubted), strict=True) if pair[1] in remembered
+        ]
+        if pairs:
+            self._files.discard_stamps(path for _, path in pairs)
+            for item, _ in pairs:
+                del changes[item]
+            changes |= self._compare_files(*zip(*pairs, strict=True))
+        return changes
+
+    def _compare_files(
+        self, observations: Sequence[Observation], paths: Sequence[str]
+    ) -> dict[Observation, bytes]:
+        unproven = [
+            (item, path, stamp)
+            for item, path, stamp in zip(observations, paths, self._files.get_stamps(paths), strict=True)
+            if not stamp or stamp != item.signature
+        ]
+        files = {path: stamp for item, path, stamp in unproven if item.kind in _CONTENT_KINDS}
+        versions = dict(zip(files, self._files.find_versions(list(files), list(files.values())), strict=True))
+        states = {
+            item: version.digest if (version := versions[path]) else UNAVAILABLE if stamp else ABSENT
+            for item, path, stamp in unproven
+            if item.kind in _CONTENT_KINDS
+        }
+        for item, path, stamp in unproven:
+            states.setdefault(item, convert_to_probe_state(stamp) if path else UNAVAILABLE)
+        return {item: state for item, state in states.items() if state != item.state}
+
+    def _find_paths(self, observations: list[Observation]) -> list[str]:
+        """Return the path of each of `observations`, or "" if it has none. Each directory is mapped once."""
+        paths, directories, program_kind = [], dict[str, str](), ObservationKind.PROGRAM
+        for item in observations:
+            directory, _, name = item.subject.rpartition("/")
+            if item.kind is program_kind:
+                paths.append(find_program(item.subject, self._view.environ) or "")
+            elif name in ("", ".", ".."):
+                paths.append(self._mapper.to_path(item.subject) or "")
+            else:
+                if directory not in directories:
+                    path = self._mapper.to_path(directory + "/")
+                    directories[directory] = os.path.join(path or "", "")
+                paths.append(directories[directory] and directories[directory] + name)
+        return paths
 
     def _get_state(self, observation: Observation) -> bytes:
         kind, subject = observation.kind, observation.subject
         try:
             match kind:
-                case ObservationKind.PROBE:
-                    return get_probe_state(get_status(self._mapper.require_path(subject)))
                 case ObservationKind.LISTING:
                     directory, pattern, excluded_names = split_listing_subject(subject)
                     path = self._mapper.require_path(directory)
-                    if observation.signature and observation.signature == get_directory_signature(path):
+                    signature = get_directory_signature(path, self._reader)
+                    if signature and signature == observation.signature:
                         return observation.state
                     return hash_listing(list_directory(path), pattern, excluded_names)
                 case ObservationKind.LINK:
@@ -169,7 +233,7 @@ class Validator:
                 case ObservationKind.ENVIRONMENT_VARIABLE:
                     return get_variable_state(subject, self._view.environ)
                 case ObservationKind.METADATA:
-                    status = get_status(self._mapper.require_path(subject))
+                    status = self._reader.get_status(self._mapper.require_path(subject))
                     return get_metadata_state(status, _get_field(observation))
                 case ObservationKind.IDENTITY:
                     return observe_identity(subject, self._view).state
@@ -189,11 +253,11 @@ class Validator:
                 case _:
                     return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()
         except (OSError, InvalidInputError, VersionUnavailableError):
-            return _UNAVAILABLE
+            return UNAVAILABLE
 
     def _apply_assumption(self, observation: Observation, state: bytes) -> bool:
         assumed_states = self._assumed_states.get((observation.kind, observation.subject), ())
-        if state in (ABSENT, _UNAVAILABLE) and observation.state in assumed_states:
+        if state in (ABSENT, UNAVAILABLE) and observation.state in assumed_states:
             self.used_assumptions.add(observation)
             return True
         return False

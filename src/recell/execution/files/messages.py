@@ -1,0 +1,22 @@
+"""The methods that carry file requests. A response of None means that the sender has to do the work."""
+
+import msgspec
+
+from recell.rpc.method import Method
+
+
+class FileRequest(msgspec.Struct, array_like=True):
+    """Work on `body` that began less than `max_age` seconds before this request arrives may answer it.
+
+    After `expected_duration` seconds, another worker is asked too. `node_id` is the worker to ask first.
+    """
+
+    body: bytes
+    max_age: float
+    expected_duration: float
+    node_id: str = ""
+
+
+ROUTE_FILE_REQUEST: Method[FileRequest, bytes | None] = Method("files.route", FileRequest, bytes | None)
+SERVE_FILE_REQUEST: Method[bytes, bytes | None] = Method("files.serve", bytes, bytes | None)
+PING_FILE_SERVER = Method("files.ping", None, None)

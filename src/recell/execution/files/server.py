@@ -1,0 +1,22 @@
+"""A worker's part."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+
+from recell.execution.files.messages import PING_FILE_SERVER, SERVE_FILE_REQUEST
+from recell.rpc.connection import Connection
+from recell.rpc.handlers import HandlerTable
+from recell.tracing.files.serving import serve_request
+
+# A check must not wait behind the ranges of a large file, of which a sender has fewer than this in flight.
+MAX_THREAD_COUNT = 96
+
+
+def register_file_server(handlers: HandlerTable) -> None:
+    executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "file-server")
+
+    async def serve(body: bytes, store: Connection) -> bytes | None:
+        return await asyncio.wrap_future(executor.submit(serve_request, body))
+
+    handlers.register(SERVE_FILE_REQUEST, serve)
+    handlers.register(PING_FILE_SERVER, lambda *_: None)

@@ -1,0 +1,205 @@
+"""The one owner of "what is this path now", for cell lookup, task matching and the serializer.
+
+On a local disk a `stat` takes a microsecond, so every question is put to the kernel. On a shared file system
+it is a round trip, and a run asks about each of 40,000 inputs many times. There a path is checked once per
+*period*, which is a whole `recell run` or one cell in Jupyter, and large sets are checked by the workers. An
+answer always comes from a check that began within the period, and after any change that the run itself made
+to that path.
+
+journal/shared-file-checks.md compares the alternatives.
+"""
+
+import collections
+import contextlib
+import functools
+import posix
+import threading
+import time
+from collections.abc import Iterable, Sequence
+
+from recell.formats.trace import Observation
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.activity import report_activity
+from recell.tracing.files.change_feed import ChangeFeed
+from recell.tracing.files.checks import (
+    UNAVAILABLE,
+    check_path,
+    check_paths,
+    check_shared_directories,
+    group_by_directory,
+    is_signature,
+)
+from recell.tracing.files.delegation import MIN_SHARD_LENGTH, check_on_workers
+from recell.tracing.files.hashing import FileVersion
+from recell.tracing.files.mounts import Mount, get_mount_table
+from recell.tracing.files.stamp_cache import StampCache
+from recell.tracing.files.status import StatusReader
+from recell.tracing.paths import is_utf8
+from recell.tracing.scope import state, suspend_tracing
+
+# Once separate calls have asked about this many names of a directory, and that is at least this fraction of
+# its entries, the others are checked too. Tasks finish a few at a time, and their inputs are then known.
+MIN_READ_AHEAD_COUNT = 64
+MIN_READ_AHEAD_FRACTION = 1 / 200
+
+
+class FileSnapshot:
+    """Blocking and batched. Any thread may use it. It remembers nothing until the first `begin_period`."""
+
+    def __init__(self, digests: FileDigests) -> None:
+        self.digests = digests
+        self._cache: StampCache | None = None
+        self._check_lock = threading.RLock()
+        # The generation of the cache, the time at which it began, and the reader for its checks.
+        self._generation = (-1, 0.0, StatusReader())
+        self._requested_counts = collections.Counter[str]()
+        self._listings: dict[str, list[str]] = {}
+        self._disagreements: set[Observation] = set()
+
+    def begin_period(self) -> None:
+        """Forget every stamp, and remember those on shared mounts from now on. No cell may be running."""
+        if get_mount_table(0).by_path:
+            self._cache = self._cache or StampCache(_open_change_feed())
+            self._cache.reset()
+            self._requested_counts, self._listings, self._disagreements = collections.Counter(), {}, set()
+            self._get_generation()
+
+    def invalidate(self, changed_paths: Iterable[str]) -> None:
+        """Report paths that were created, replaced or removed other than by a traced call of this process."""
+        if self._cache:
+            self._cache.invalidate(changed_paths)
+
+    def invalidate_all(self) -> None:
+        """Report work that may have changed any file."""
+        if self._cache:
+            self._cache.invalidate_all()
+
+    def discard_stamps(self, paths: Iterable[str]) -> None:
+        """Check `paths` again when they are next needed."""
+        if self._cache:
+            self._cache.discard_stamps(paths)
+
+    def select_remembered(self, paths: Iterable[str]) -> set[str]:
+        """Return those of `paths` for which `get_stamps` would repeat an earlier answer."""
+        stamps = self._cache.get_stamps() if self._cache else {}
+        return set(filter(stamps.__contains__, paths)) if stamps else set()
+
+    def select_new_disagreements(self, changes: Iterable[Observation]) -> list[Observation]:
+        """Return those of `changes` that no earlier call of this period has passed."""
+        if self._cache is None:
+            return []
+        new_changes = [item for item in changes if item not in self._disagreements]
+        self._disagreements.update(new_changes)
+        return new_changes
+
+    def get_reader(self) -> StatusReader:
+        """Return a reader whose directories are as fresh as the stamps."""
+        return self._get_generation()[2]
+
+    def get_stamps(self, paths: Sequence[str]) -> list[bytes]:
+        """Return the stamp (checks.py) of each of the absolute `paths`."""
+        with suspend_tracing():
+            if not get_mount_table().has_shared_mounts:
+                return check_paths(paths, StatusReader())
+            stamps = self._find_remembered(paths)
+            if len(stamps) < len(paths):
+                with report_activity("checking", len(paths) - len(stamps)), self._check_lock:
+                    stamps = self._find_remembered(paths)  # Another thread may have checked the same paths.
+                    stamps |= self._check_paths([path for path in paths if path not in stamps])
+            return list(map(stamps.__getitem__, paths))
+
+    def get_versions(self, paths: Sequence[str]) -> list[FileVersion | None]:
+        """Return each file's version, or None if it is absent, unreadable, irregular or being written."""
+        return self.find_versions(paths, self.get_stamps(paths))
+
+    def find_versions(self, paths: Sequence[str], stamps: Sequence[bytes]) -> list[FileVersion | None]:
+        """As `get_versions`, for a caller that has the `stamps` of `paths`."""
+        signatures = {path: stamp for path, stamp in zip(paths, stamps, strict=True) if is_signature(stamp)}
+        versions = self.digests.find_versions(signatures)
+        if changed_paths := [path for path in signatures if versions[path] is None]:
+            self.discard_stamps(changed_paths)
+            versions.update(zip(changed_paths, self.digests.get_versions(changed_paths), strict=True))
+        return list(map(versions.get, paths))
+
+    def _find_remembered(self, paths: Sequence[str]) -> dict[str, bytes]:
+        stamps = self._cache.get_stamps() if self._cache else {}
+        return {path: stamp for path in paths if (stamp := stamps.get(path)) is not None} if stamps else {}
+
+    def _get_generation(self) -> tuple[int, float, StatusReader]:
+        if self._cache is None:
+            return -1, time.monotonic(), StatusReader(refreshes_fuse_names=True)
+        self._cache.get_stamps()
+        if self._generation[0] != (generation := self._cache.generation):
+            self._generation = (generation, time.monotonic(), StatusReader(refreshes_fuse_names=True))
+        return self._generation
+
+    def _check_paths(self, paths: list[str]) -> dict[str, bytes]:
+        generation, start_time, reader = self._get_generation()
+        locator = StatusReader()
+        local_paths = [path for path in paths if not path.startswith("/")]
+        requests: dict[Mount, dict[str, list[str]]] = {}
+        aliases: dict[str, str] = {}
+        for directory, names in group_by_directory(paths).items():
+            location, mount = locator.locate_directory(directory)
+            if mount is None:
+                local_paths += [f"{directory}/{name}" for name in names]
+                continue
+            names += self._list_read_ahead(directory, names)
+            requests.setdefault(mount, {}).setdefault(location, []).extend(names)
+            if location != directory:
+                aliases.update((f"{directory}/{name}", f"{location}/{name}") for name in names)
+        stamps: dict[str, bytes] = {}
+        for mount, names_by_directory in requests.items():
+            stamps |= self._check_shared_paths(mount, names_by_directory, start_time, reader)
+        stamps |= {alias: stamps[path] for alias, path in aliases.items()}
+        if self._cache and stamps:
+            available = stamps
+            if UNAVAILABLE in stamps.values():
+                available = {path: stamp for path, stamp in stamps.items() if stamp != UNAVAILABLE}
+            self._cache.add_stamps(available, reader.link_components | locator.link_components, generation)
+        local_stamps = check_paths(local_paths, StatusReader(refreshes_fuse_names=True))
+        stamps.update(zip(local_paths, local_stamps, strict=True))
+        return stamps
+
+    def _check_shared_paths(
+        self, mount: Mount, names_by_directory: dict[str, list[str]], start_time: float, reader: StatusReader
+    ) -> dict[str, bytes]:
+        check_here = functools.partial(check_path, reader=reader)
+        stamps: dict[str, bytes] = {}
+        path_count = sum(map(len, names_by_directory.values()))
+        if (workers := self.digests.workers) and path_count >= MIN_SHARD_LENGTH:
+            stamps = check_on_workers(
+                workers, mount, names_by_directory, start_time, check_here, reader.link_components
+            )
+        if len(stamps) < path_count:
+            paths = (
+                f"{directory}/{name}" for directory, names in names_by_directory.items() for name in names
+            )
+            remaining = [path for path in dict.fromkeys(paths) if path not in stamps]
+            own_stamps = check_shared_directories(mount, group_by_directory(remaining), check_here)
+            stamps.update(zip(remaining, own_stamps, strict=True))
+        return stamps
+
+    def _list_read_ahead(self, directory: str, names: list[str]) -> list[str]:
+        """Return the other names of `directory` that are worth checking together with `names`."""
+        if self._cache is None:
+            return []
+        earlier_count = self._requested_counts[directory]
+        count = self._requested_counts[directory] = earlier_count + len(names)
+        if not earlier_count or count < MIN_READ_AHEAD_COUNT:
+            return []
+        if directory not in self._listings:
+            self._listings[directory] = []
+            with contextlib.suppress(OSError):
+                self._listings[directory] = list(filter(is_utf8, posix.listdir(directory)))
+        if count < len(entries := self._listings[directory]) * MIN_READ_AHEAD_FRACTION:
+            return []
+        self._listings[directory], stamps = [], self._cache.get_stamps()
+        return [name for name in set(entries).difference(names) if f"{directory}/{name}" not in stamps]
+
+
+@functools.cache
+def _open_change_feed() -> ChangeFeed:
+    feed = ChangeFeed()
+    state.change_feed_path = feed.path
+    return feed

@@ -1,0 +1,135 @@
+"""The stamps that a run remembers, and which of them its own writes invalidate.
+
+A file has many paths, and resolving each remembered one would cost the requests that remembering saves. But a
+write to one path can affect another only if the written name is a component of that path, or of the target of
+a symbolic link on the way, or if the file has several hard links. So names decide, and doubt forgets
+everything.
+"""
+
+import contextlib
+import fcntl
+import os
+import posix
+import stat
+import threading
+from collections.abc import Collection, Iterable
+
+from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
+from recell.tracing.files.change_feed import ChangeFeed, FileOpened, PathChanging, PeerContacted, WorkEnded
+
+
+class StampCache:
+    """Any thread may use it. `generation` changes whenever a check in progress may have become stale."""
+
+    def __init__(self, feed: ChangeFeed) -> None:
+        self.generation = 0
+        self._feed = feed
+        self._lock = threading.RLock()
+        self._stamps: dict[str, bytes] = {}
+        # Indexing by name is deferred until the first write, because most runs write nothing early.
+        self._unindexed_paths: list[str] = []
+        self._paths_by_name: dict[str, list[str]] = {}
+        self._directory_names: set[str] = set()
+        self._link_components: set[str] = set()
+        # The files that may be open for writing, so that they can change with no further event.
+        self._written_names: set[str] = set()
+        self._unexamined_writes: list[str] = []
+        self._has_written_hard_link = False
+
+    def get_stamps(self) -> dict[str, bytes]:
+        """Return the stamps that hold after the writes so far. The caller must not change the result."""
+        with self._lock:
+            self._apply_events()
+            return self._stamps
+
+    def add_stamps(self, stamps: dict[str, bytes], link_components: Collection[str], generation: int) -> None:
+        """Remember `stamps`, from a check that began in `generation` and followed `link_components`."""
+        with self._lock:
+            self._apply_events()
+            self._examine_writes()
+            is_aliased = self._has_written_hard_link or not self._written_names.isdisjoint(link_components)
+            if generation != self.generation or is_aliased:
+                return
+            if names := self._written_names:
+                stamps = {path: item for path, item in stamps.items() if path.rpartition("/")[2] not in names}
+            self._stamps.update(stamps)
+            self._unindexed_paths += stamps
+            self._link_components.update(link_components)
+
+    def discard_stamps(self, paths: Iterable[str]) -> None:
+        """Forget exactly `paths`."""
+        with self._lock:
+            self.generation += 1
+            for path in paths:
+                self._stamps.pop(path, None)
+
+    def invalidate(self, changed_paths: Iterable[str]) -> None:
+        """Forget every stamp that creating, replacing or removing `changed_paths` may affect."""
+        names = {path.rpartition("/")[2] for path in changed_paths}
+        with self._lock:
+            self._index_paths()
+            if not (names.isdisjoint(self._directory_names) and names.isdisjoint(self._link_components)):
+                self.invalidate_all()
+            self.discard_stamps(path for name in names for path in self._paths_by_name.pop(name, ()))
+
+    def invalidate_all(self) -> None:
+        with self._lock:
+            self.generation += 1
+            self._stamps, self._unindexed_paths, self._paths_by_name = {}, [], {}
+            self._directory_names, self._link_components = set(), set()
+
+    def reset(self) -> None:
+        """As `invalidate_all`, between two cells."""
+        with self._lock:
+            self.invalidate_all()
+            self._apply_events()
+            self._feed.truncate()
+
+    def _apply_events(self) -> None:
+        for event in self._feed.take_events():
+            match event:
+                case PathChanging(path):
+                    self._written_names.add(path.rpartition("/")[2])
+                    self._unexamined_writes.append(path)
+                    self.invalidate([path])
+                case FileOpened(path, signature) if not self._stamps.get(path, signature).startswith(
+                    signature
+                ):
+                    self.invalidate_all()  # Somebody is changing the inputs during the run.
+                case PeerContacted():
+                    self.invalidate_all()
+                case WorkEnded(is_volatile):
+                    open_paths = _list_open_outputs() if self._written_names else []
+                    self._written_names = {path.rpartition("/")[2] for path in open_paths}
+                    self._unexamined_writes, self._has_written_hard_link = open_paths, False
+                    if is_volatile:
+                        self.invalidate_all()
+        if self._stamps:
+            self._examine_writes()
+
+    def _examine_writes(self) -> None:
+        while self._unexamined_writes:
+            with contextlib.suppress(OSError):
+                status = stat_untraced(self._unexamined_writes.pop())
+                if stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
+                    self._has_written_hard_link = True
+                    self.invalidate_all()
+
+    def _index_paths(self) -> None:
+        directories = set()
+        while self._unindexed_paths:
+            path = self._unindexed_paths.pop()
+            directory, _, name = path.rpartition("/")
+            self._paths_by_name.setdefault(name, []).append(path)
+            directories.add(directory)
+        self._directory_names.update(name for directory in directories for name in directory.split("/"))
+
+
+def _list_open_outputs() -> list[str]:
+    """Return the paths of the files that this process has open for writing."""
+    paths = []
+    for name in posix.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if fcntl.fcntl(int(name), fcntl.F_GETFL) & os.O_ACCMODE:
+                paths.append(posix.readlink(f"/proc/self/fd/{name}", dir_fd=UNTRACED_DESCRIPTOR))
+    return paths

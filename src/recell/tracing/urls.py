@@ -1,4 +1,9 @@
-"""Versions of remote objects. A URL subject is the URL, then a newline and its non-secret options."""
+"""Versions of remote objects.
+
+The subject of an S3 URL has up to three lines: the URL, its non-secret options and, for a listing, its
+extent. The extent is "ls", or the arguments of `find`. A listing is checked by repeating it with the same
+extent.
+"""
 
 import contextlib
 import contextvars
@@ -11,6 +16,7 @@ from recell.formats.errors import RecellError
 from recell.tracing.scope import suspend_tracing
 
 ABSENT_VERSION = ""
+DELIMITED_EXTENT = "ls"
 REQUEST_TIMEOUT = 30.0
 
 _PUBLIC_OPTIONS = ("anon", "endpoint_url", "region_name", "profile", "requester_pays", "version_aware")
@@ -36,7 +42,7 @@ def account_network() -> Iterator[None]:
         is_network_accounted.reset(token)
 
 
-def make_url_subject(url: str, options: Mapping[str, Any]) -> str:
+def make_url_subject(url: str, options: Mapping[str, Any], extent: str = "") -> str:
     """Return the subject of `url` accessed with the fsspec storage `options`."""
     if not url.startswith("s3://"):
         return url
@@ -45,7 +51,7 @@ def make_url_subject(url: str, options: Mapping[str, Any]) -> str:
         public_options["client_kwargs"] = client_options
     encoded_options = json.dumps(public_options, sort_keys=True)
     _private_options[encoded_options] = options
-    return f"{url}\n{encoded_options}"
+    return "\n".join(filter(None, [url, encoded_options, extent]))
 
 
 def get_url(subject: str) -> str:
@@ -111,11 +117,16 @@ def _fetch_http_version(url: str) -> str:
 def _fetch_s3_version(url: str, encoded_options: str, is_listing: bool) -> str:
     import fsspec
 
+    encoded_options, _, extent = encoded_options.partition("\n")
     options = _private_options.get(encoded_options) or json.loads(encoded_options)
     overrides = {"asynchronous": False, "loop": None, "use_listings_cache": False}
     file_system = fsspec.filesystem("s3", **{**options, **overrides})
     if is_listing:
-        sizes = sorted((name, entry["size"]) for name, entry in file_system.find(url, detail=True).items())
+        if extent == DELIMITED_EXTENT:
+            entries = file_system.ls(url, detail=True)
+        else:
+            entries = file_system.find(url, detail=True, **json.loads(extent or "{}")).values()
+        sizes = sorted((item["name"] + "/" * (item["type"] == "directory"), item["size"]) for item in entries)
         return hash_parts(json.dumps(sizes).encode()).hex()
     details = file_system.info(url)
     return "directory" if details["type"] == "directory" else str(details["ETag"])

@@ -4,6 +4,7 @@ Every other connection is seen by the tracer and makes the work volatile.
 """
 
 import functools
+import json
 import os
 import re
 from contextlib import AbstractContextManager
@@ -16,6 +17,7 @@ from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.scope import add_note, is_recording, mark_volatile, state
 from recell.tracing.urls import (
+    DELIMITED_EXTENT,
     VersionUnavailableError,
     account_network,
     fetch_version,
@@ -32,6 +34,8 @@ _FILE_CLASSES = (
 _CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 _READ_METHODS = ("_cat_file", "_get_file", "_info", "_exists", "_isfile", "_isdir")
 _LISTING_METHODS = ("_ls", "_find")
+_FIND_PARAMETERS = ("path", "maxdepth", "withdirs", "detail", "prefix")
+_EXTENT_PARAMETERS = ("maxdepth", "withdirs", "prefix")
 
 
 def install_network_hooks() -> None:
@@ -44,7 +48,7 @@ def install_network_hooks() -> None:
     for module_name, class_name in _FILE_SYSTEMS:
         wrap_function(module_name, f"{class_name}._open", _open_object)
         for name in _READ_METHODS + _LISTING_METHODS:
-            wrapper = functools.partial(_read_object, name in _LISTING_METHODS)
+            wrapper = functools.partial(_read_object, name)
             wrap_function(module_name, f"{class_name}.{name}", wrapper)
         call_after_import(module_name, functools.partial(_rebind_blocking_methods, class_name))
     for module_name, class_name in _FILE_CLASSES:
@@ -106,13 +110,17 @@ def _account_request(method: str, url: str) -> AbstractContextManager[None]:
 
 
 async def _read_object(
-    is_listing: bool, original: Function, file_system: Any, /, *args: Any, **kwargs: Any
+    method_name: str, original: Function, file_system: Any, /, *args: Any, **kwargs: Any
 ) -> Any:
     import asyncio
 
     if not is_network_accounted.get():
         path = args[0] if args else next(kwargs[name] for name in ("path", "url", "rpath") if name in kwargs)
-        await asyncio.to_thread(_record_version, file_system, path, is_listing)
+        extent = DELIMITED_EXTENT if method_name == "_ls" else ""
+        if method_name == "_find":
+            arguments = dict(zip(_FIND_PARAMETERS, args, strict=False)) | kwargs
+            extent = json.dumps({name: arguments[name] for name in _EXTENT_PARAMETERS if arguments.get(name)})
+        await asyncio.to_thread(_record_version, file_system, path, extent)
     with account_network():
         return await original(file_system, *args, **kwargs)
 
@@ -122,7 +130,7 @@ def _open_object(
 ) -> Any:
     if mode != "rb" or is_network_accounted.get():
         return original(file_system, path, mode, *args, **kwargs)
-    version = _record_version(file_system, path, is_listing=False)
+    version = _record_version(file_system, path)
     with account_network():
         file = original(file_system, path, mode, *args, **kwargs)
     file._recell_version = version
@@ -131,14 +139,14 @@ def _open_object(
 
 def _read_open_object(original: Function, file: Any, *args: Any, **kwargs: Any) -> Any:
     if not is_network_accounted.get():
-        version = _record_version(file.fs, file.path, is_listing=False)
+        version = _record_version(file.fs, file.path)
         if getattr(file, "_recell_version", version) != version:
             mark_volatile(f"read {file.path} through a handle that was opened before the object changed")
     with account_network():
         return original(file, *args, **kwargs)
 
 
-def _record_version(file_system: Any, path: str, is_listing: bool) -> str | None:
+def _record_version(file_system: Any, path: str, listing_extent: str = "") -> str | None:
     """Make the present version of `path` an input, once per observation, and return it if there is one."""
     is_s3 = "s3" in file_system.protocol
     url = "s3://" + file_system._strip_protocol(path) if is_s3 else str(path)
@@ -147,14 +155,14 @@ def _record_version(file_system: Any, path: str, is_listing: bool) -> str | None
     if not is_s3 and (_CREDENTIAL.search(url) or file_system.kwargs.keys() & {"params", "headers", "auth"}):
         mark_volatile(f"read from {urlsplit(url).hostname} with credentials, headers or parameters")
         return None
-    kind = NoteKind.URL_LISTING if is_listing else NoteKind.URL
-    subject = make_url_subject(url, file_system.storage_options)
+    kind = NoteKind.URL_LISTING if listing_extent else NoteKind.URL
+    subject = make_url_subject(url, file_system.storage_options, listing_extent)
     versions = state.url_versions
     if (kind, subject) not in versions:
         # A listing cached by earlier work may be older than the version that is recorded now.
         file_system.dircache.clear()
         try:
-            versions[kind, subject] = version = fetch_version(subject, is_listing)
+            versions[kind, subject] = version = fetch_version(subject, bool(listing_extent))
             add_note(kind, subject, version)
         except VersionUnavailableError as error:
             versions[kind, subject] = None

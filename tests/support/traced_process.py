@@ -80,6 +80,9 @@ class MemoryFileStore:
         self.files[content] = Path(path).read_bytes()
         return content
 
+    def get(self, contents: list[bytes]) -> list[list[bytes]]:
+        return [[self.files[content]] for content in contents]
+
     def get_file(self, content: bytes, path: str) -> None:
         Path(path).write_bytes(self.files[content])
 

@@ -9,7 +9,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from recell.formats.trace import View
+from recell.formats.trace import Account, View
+from recell.tracing.accounts import UNREACHABLE_ROOT_NAME
 
 _SYSTEM_PATHS = (
     *("/proc", "/sys", "/dev", "/etc", "/run", "/var/run", "/var/cache", "/var/lib/sss", "/private/etc"),
@@ -66,6 +67,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
 
     `program_directories` are the entries of PATH that are outside the roots. Below
     `application_prefixes`, such as ~/.cache, the files of installed libraries are ignored, except data.
+    `account` and `staging_directory` are those of the view.
     """
 
     notebook_prefix: str
@@ -76,9 +78,13 @@ class PathPolicy(msgspec.Struct, frozen=True):
     program_directories: frozenset[str]
     application_prefixes: tuple[str, ...]
     library_prefixes: tuple[str, ...]
+    account: Account | None = None
+    staging_directory: str = ""
 
     def is_tracked(self, path: str) -> bool:
         path += "/"
+        if UNREACHABLE_ROOT_NAME in path:
+            return True
         if "/__pycache__/" in path or path.endswith(_IGNORED_SUFFIXES):
             return False
         if not path.startswith(self.ignored_prefixes):
@@ -154,6 +160,8 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         ),
         application_prefixes=tuple(_make_prefixes(list(filter(None, application_directories)))),
         library_prefixes=tuple(_make_prefixes(list(internal_directories))),
+        account=view.account,
+        staging_directory=view.staging_directory,
     )
 
 

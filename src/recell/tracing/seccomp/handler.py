@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from recell.tracing.access_log import Note, NoteKind
+from recell.tracing.accounts import AccountError
 from recell.tracing.programs import overwrites_outputs
 from recell.tracing.recorder import Recorder
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
@@ -54,6 +55,8 @@ class SyscallHandler:
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
+        except AccountError:
+            return -errno.EACCES
         except Exception as error:
             if not (isinstance(error, OSError) and error.errno == errno.EFAULT):
                 return self._release_unobserved(f"made a system call that could not be observed ({error!a})")
@@ -258,7 +261,7 @@ class SyscallHandler:
         return self._stage_change(open_file)
 
     def _list_staged(self, call: Call, path: str | None) -> int | None:
-        if path and self.has_staged_entries():
+        if path:
             directory = self.recorder.outputs.resolve_directory(path)
             if self._overlay.has_changed_entries(directory):
                 return self._streams.read_entries(call, directory)

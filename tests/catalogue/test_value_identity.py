@@ -21,6 +21,7 @@ DIFFERENT_PAIRS = {
     "s18_shape": ("np.zeros((2, 3))", "np.zeros((3, 2))"),
     "s18_dtype": ("np.zeros(2, 'i8')", "np.zeros(2, 'f8')"),
     "s19_column_name": ("pd.DataFrame({'a': [1]})", "pd.DataFrame({'b': [1]})"),
+    "s19_block_layout": ("pd.DataFrame({'a': [1], 'b': [2]})", "pd.DataFrame({'a': [1]}).assign(b=2)"),
     "s19_coordinate": ("xr.DataArray([1], {'x': [1]})", "xr.DataArray([1], {'x': [2]})"),
     "s20_number_and_string": ("1", "'1'"),
     "s20_container_type": ("[1, 2]", "(1, 2)"),
@@ -41,7 +42,6 @@ EQUAL_PAIRS = {
     "m8_field_order": ("Station({'z': 1, 'a': 2}, 3)", "Station(a=3, z={'z': 1, 'a': 2})"),
     "m9_string_identity": ("['ab', 'ab']", "['ab', ''.join('ab')]"),
     "m10_restored_value": ("xr.load_dataset('a.nc')", "recell.put(xr.load_dataset('a.nc')).result()"),
-    "m11_block_layout": ("pd.DataFrame({'a': [1], 'b': [2]})", "pd.DataFrame({'a': [1]}).assign(b=2)"),
     "m12_empty_attributes": ("xr.Variable((), 1)", "use(xr.Variable((), 1), 'attrs')"),
     "m13_registered_identity": ("Tokenizer('a')", "use(Tokenizer('a'), 'tokens')"),
     "m14_pattern": ("re.compile('a+')", "re.purge() or re.compile('a+')"),
@@ -113,7 +113,7 @@ def test_s16_s17_s18_s19_s20_s21_s22_s25_s27_s28_s29_different_arguments_rerun(t
     assert count_executions(tmp_path, DIFFERENT_PAIRS) == dict.fromkeys(DIFFERENT_PAIRS, 2)
 
 
-def test_m7_m8_m9_m10_m11_m12_m13_m14_m15_m16_equal_arguments_reuse(tmp_path):
+def test_m7_m8_m9_m10_m12_m13_m14_m15_m16_equal_arguments_reuse(tmp_path):
     assert count_executions(tmp_path, EQUAL_PAIRS) == dict.fromkeys(EQUAL_PAIRS, 1)
 
 

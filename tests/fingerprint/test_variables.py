@@ -109,7 +109,7 @@ def test_read_only_memory_map_is_saved_as_a_reference(tmp_path):
         "import numpy; value = numpy.memmap(path, mode='w+', shape=1)",
         "import tempfile; value = tempfile.TemporaryDirectory()",
         "value = globals()",
-        "class A:\n def __reduce__(self): return int, ('x',)\nvalue = A()",
+        "class A:\n def __reduce__(self): return int, ('x',)\nvalue = A(); value.rows = (i for i in '')",
     ],
 )
 def test_value_that_cannot_be_restored_is_refused(tmp_path, source):

@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import io
 import pickle
 import types
 from collections.abc import Callable, Iterator, Sequence
@@ -35,6 +36,11 @@ class EncodingContext(msgspec.Struct):
     array_layouts: dict[object, Any] = {}
     # ids of attribute dicts that the payload also reaches other than through their owner.
     shared_dict_ids: set[int] = set()
+    # For each class whose own pickle loses state, the attributes to save besides it, or None to save all
+    # attributes instead of it.
+    repairs: dict[type, frozenset[str] | None] = {}
+    # The unfamiliar types that a trial has loaded.
+    loadable_types: set[type] = set()
     # Caches by id. Each entry holds its object, so that the id is not reused.
     digests: dict[int, tuple[Digest, set[str], object]] = {}
     probes: dict[int, tuple[bool, object]] = {}
@@ -71,7 +77,11 @@ class Findings(msgspec.Struct):
     code_objects: list[types.CodeType] = []
     global_names: set[str] = set()
     global_values: dict[str, object] = {}
+    # The types that may fail to load.
     unfamiliar_types: set[type] = set()
+    # The objects that are saved by their own pickling methods, and whose types are not exact.
+    unchecked_objects: list[object] = []
+    has_finalizers: bool = False
     has_mutable_code_state: bool = False
 
     def copy(self) -> "Findings":
@@ -113,10 +123,18 @@ def copy_loaded_arrays() -> Iterator[None]:
         copies_arrays.reset(token)
 
 
-def decode_frames(frames: Sequence[Buffer], context: DecodingContext) -> Any:
+def decode_frames(
+    frames: Sequence[Buffer], context: DecodingContext, memo: dict[int, object] | None = None
+) -> Any:
+    """Return the value of a payload. `memo`, if given, receives the memoized objects by index."""
     token = _decoding_context.set(context)
     try:
-        value = pickle.loads(frames[0], buffers=frames[1:])
+        if memo is None:
+            value = pickle.loads(frames[0], buffers=frames[1:])
+        else:
+            unpickler: Any = pickle.Unpickler(io.BytesIO(frames[0]), buffers=frames[1:])
+            value = unpickler.load()
+            memo.update(unpickler.memo.copy())
         for finalize in reversed(context.finalizers):
             finalize()
         return value

@@ -13,6 +13,13 @@ import recell.fingerprint.classes  # noqa: F401  (both register reducers)
 from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.instance_state import (
+    find_native_base,
+    find_pickling_base,
+    has_trusted_pickle,
+    reduce_by_attributes,
+    reduce_with_attributes,
+)
 from recell.fingerprint.local_references import reduce_extension_reference
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
@@ -107,6 +114,10 @@ def reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
     cls = type(value)
     reducers: dict[type, Reducer] = encoder.context.reducers
     try:
+        if cls in encoder.context.repairs:
+            encoder.findings.unchecked_objects.append(value)
+            names = encoder.context.repairs[cls]
+            return reduce_by_attributes(value) if names is None else reduce_with_attributes(value, names)
         if cls not in reducers:
             reducers[cls] = find_reducer(cls) or _create_instance_reducer(cls)
         return reducers[cls](value, encoder)
@@ -138,8 +149,10 @@ def _create_instance_reducer(cls: Any) -> Reducer:
     can_be_record = issubclass(cls, tuple) or _is_frozen_dataclass(cls)
     has_default_state = _has_default_state(cls)
     is_familiar = not is_user_class and get_package(cls.__module__) in _FAMILIAR_PACKAGES
-    # Discarding a test-loaded copy would run `__del__`, which may release what the original owns.
-    needs_test_load = not is_familiar and _has_custom_pickling(cls) and not hasattr(cls, "__del__")
+    needs_test_load = not is_familiar and _has_custom_pickling(cls)
+    is_listed = has_trusted_pickle(cls)
+    needs_check = not (is_listed or _is_saved_whole(cls))
+    has_finalizer = hasattr(cls, "__del__") and not is_listed
 
     def reduce_instance(value: Any, encoder: Encoder) -> Reduction | Reference:
         if value is encoder.context.namespace:
@@ -157,6 +170,10 @@ def _create_instance_reducer(cls: Any) -> Reducer:
             reduction = reduction._replace(state=(vars(value),), state_setter=set_instance_dict)
         if needs_test_load:
             encoder.findings.unfamiliar_types.add(cls)
+        if needs_check:
+            encoder.findings.unchecked_objects.append(value)
+        if has_finalizer:
+            encoder.findings.has_finalizers = True
         return reduction
 
     return reduce_instance
@@ -176,6 +193,14 @@ def _has_default_state(cls: Any) -> bool:
         and not copyreg._slotnames(cls)  # type: ignore[attr-defined]
         and cls not in copyreg.dispatch_table
     )
+
+
+def _is_saved_whole(cls: Any) -> bool:
+    """Return whether the pickle of an instance holds all of its fields, because Python generated its code."""
+    pickling_base, native_base = find_pickling_base(cls), find_native_base(cls)
+    if native_base is tuple and "_fields" in vars(pickling_base):
+        return bool(cls.__new__ is pickling_base.__new__ and cls.__reduce__ is object.__reduce__)
+    return pickling_base is object and native_base is object
 
 
 def _check_reference(value: object, reference: Reference) -> Reduction | Reference:

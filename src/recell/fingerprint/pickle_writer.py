@@ -52,6 +52,10 @@ class PickleWriter:
     def has_encoded(self, value: object) -> bool:
         return id(value) in self._memo
 
+    def match_copies(self, loaded: dict[int, object]) -> dict[int, object]:
+        """Return the `loaded` objects, which are by memo index, by the ids of their originals."""
+        return {key: loaded[entry[0]] for key, entry in self._memo.items() if type(key) is int}
+
     def build_payload(self) -> Payload:
         return Payload([b"".join((self._output, pickle.STOP)), *self._buffers], b"".join(self.findings.links))
 

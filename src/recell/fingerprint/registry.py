@@ -111,6 +111,12 @@ def reduce_by_protocol(value: Any, sharing: Sharing = Sharing.ALIASED) -> Reduct
     return convert_reduction(value, reduce(value) if reduce else value.__reduce_ex__(5), sharing)
 
 
+def reduce_unchecked(value: Any, encoder: "Encoder") -> Reduction | Reference:
+    """Reduce `value` as pickle would, and have the result checked, because it may lose state."""
+    encoder.findings.unchecked_objects.append(value)
+    return reduce_by_protocol(value)
+
+
 def reduce_immutable(value: Any, encoder: "Encoder") -> Reduction | Reference:
     return reduce_by_protocol(value, Sharing.IGNORED)
 

@@ -18,10 +18,10 @@ from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.modules import is_user_module, replace_modules
-from recell.fingerprint.objects import encode_value, verify_loadable
 from recell.fingerprint.registry import Reduction
 from recell.fingerprint.task_patches import revert_patches
 from recell.fingerprint.values import hash_value, set_constant_classes
+from recell.fingerprint.verification import encode_verified
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.system_calls import create_anonymous_file
@@ -65,10 +65,8 @@ def snapshot_function(
 
     Globals that are locators are identified relative to `roots`.
     """
-    encoder = encode_value(function, EncodingContext(portable_roots=roots or {}))
+    encoder = encode_verified(function, EncodingContext(portable_roots=roots or {}))
     findings = encoder.findings
-    if findings.unfamiliar_types:
-        verify_loadable(encoder)
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment = get_environment(modules)
     identity = hash_parts(

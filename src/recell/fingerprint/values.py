@@ -19,7 +19,8 @@ from recell.fingerprint.atoms import (
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.objects import create_encoder, encode_value, verify_loadable
+from recell.fingerprint.objects import create_encoder, encode_value
+from recell.fingerprint.verification import encode_verified
 from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload
 from recell.formats.digest import Buffer, Digest
 
@@ -95,18 +96,15 @@ class _Batch:
     def __init__(self) -> None:
         self._context = EncodingContext()
         self._class_encoders: dict[type, Encoder | None] = {}
-        self._verified_types: set[type] = set()
 
     def serialize(self, value: object) -> Payload:
+        return encode_verified(value, self._context, self._encode_value).build_payload()
+
+    def _encode_value(self, value: object, context: EncodingContext) -> Encoder:
         cls = type(value)
-        if cls.__module__ != "builtins" and is_user_class(cls):
-            encoder = encode_value(value, self._context, lambda context: self._continue_from_class(cls))
-        else:
-            encoder = encode_value(value, self._context)
-        if not encoder.findings.unfamiliar_types <= self._verified_types:
-            verify_loadable(encoder)
-            self._verified_types |= encoder.findings.unfamiliar_types
-        return encoder.build_payload()
+        if context is self._context and cls.__module__ != "builtins" and is_user_class(cls):
+            return encode_value(value, context, lambda context: self._continue_from_class(cls))
+        return encode_value(value, context)
 
     def _continue_from_class(self, cls: type) -> Encoder:
         encoders = _constant_class_encoders if cls in _constant_class_encoders else self._class_encoders

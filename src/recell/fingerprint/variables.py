@@ -1,5 +1,6 @@
 """Serialization of notebook variables, whose functions stay bound to the live namespace."""
 
+import functools
 import sys
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -13,7 +14,8 @@ from recell.fingerprint.graph_names import normalize_graph_names
 from recell.fingerprint.library_objects import AddressFinder, encode_with_addresses
 from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import is_local_module
-from recell.fingerprint.objects import create_encoder, verify_loadable
+from recell.fingerprint.objects import create_encoder
+from recell.fingerprint.verification import encode_verified
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
@@ -52,14 +54,13 @@ def serialize_variables(
     The objects that `find_address` knows are saved as their address alone.
     """
     context = EncodingContext(namespace, frozenset(map(id, variables.values())))
-    encoder = encode_with_addresses(tuple(variables.items()), context, find_address)
+    encode = functools.partial(encode_with_addresses, find_address=find_address)
+    encoder = encode_verified(tuple(variables.items()), context, encode)
     findings = encoder.findings
     if id(namespace) in findings.objects:
         raise SerializationError("Cannot serialize a value that holds the notebook's namespace")
     for key in findings.default_ids:
         findings.objects.pop(key, None)
-    if findings.unfamiliar_types:
-        verify_loadable(encoder)
     local_modules = set(filter(is_local_module, findings.modules))
     payload = encoder.build_payload()
     return SerializedVariables(

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from recell.client.dask.sample_counts import SampleCounts, sample_counts
-from recell.tracing.import_hooks import call_after_import
+from recell.libraries.import_hooks import call_after_import
 
 
 class RandomState:

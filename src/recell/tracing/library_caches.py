@@ -7,9 +7,9 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.libraries.packages import is_audited
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_code
-from recell.tracing.library_state.packages import is_audited
 from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.paths import PathMapper
 from recell.tracing.scope import is_recording, make_absolute

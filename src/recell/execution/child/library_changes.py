@@ -15,13 +15,13 @@ from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.function_caches import is_mutable
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
+from recell.libraries.packages import AUDITED_PACKAGES, ENGINE_PACKAGES, SELF_CONTAINED_PACKAGES
 from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import FUNCTION_CACHE, MAPPING, SEQUENCE
 from recell.tracing.library_state.exemptions import is_cache, is_exempt_module
 from recell.tracing.library_state.native_settings import NUMBA_GENERATORS
 from recell.tracing.library_state.nodes import Node
-from recell.tracing.library_state.packages import AUDITED_PACKAGES, ENGINE_PACKAGES, SELF_CONTAINED_PACKAGES
 from recell.tracing.library_state.sections import Change, Section, create_sections, merge_small_sections
 from recell.tracing.library_state.setter_calls import call_counts, install_setter_hooks
 from recell.tracing.library_state.watch import INITIAL_EPOCH, LibraryWatch

@@ -8,13 +8,13 @@ from types import ModuleType
 
 from recell.execution.child.library_changes import library_watch, watch_loaded_libraries
 from recell.formats.module_names import get_package
-from recell.tracing.import_hooks import call_after_import
+from recell.libraries.import_hooks import call_after_import
+from recell.libraries.option_stores import OPTION_STORES, Options, subtract_options
+from recell.libraries.packages import AUDITED_PACKAGES, SELF_CONTAINED_PACKAGES
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import NAMESPACE
-from recell.tracing.library_state.packages import AUDITED_PACKAGES, SELF_CONTAINED_PACKAGES
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import INITIAL_EPOCH
-from recell.tracing.options.stores import OPTION_STORES, Options, subtract_options
 
 _patching_packages: set[str] = set()
 # While an import is watched, this holds the options that each library had before it.

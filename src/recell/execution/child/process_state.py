@@ -13,8 +13,8 @@ from recell.execution.child.library_changes import LibraryChanges
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.code import decoded_code
 from recell.formats.module_names import get_package
+from recell.libraries.option_stores import OPTION_STORES, copy_containers, is_equal
 from recell.tracing.library_graph import find_usage
-from recell.tracing.options.stores import OPTION_STORES, copy_containers, is_equal
 from recell.tracing.scope import suspend_tracing
 
 _DERIVED_LOGGER_ATTRIBUTES = frozenset({"name", "parent", "manager", "_cache"})

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from typing import Any
 
 from recell.fingerprint.modules import is_user_module
-from recell.tracing.import_hooks import call_after_import
+from recell.libraries.import_hooks import call_after_import
 
 _PREDICTION_LENGTH = 128
 

@@ -20,10 +20,14 @@ _MAX_OVERLAP_WORK: Any = 10_000
 
 
 class ArrayUse(NamedTuple):
-    """An array that a payload holds. If `is_borrowed`, its holder copies it before a shared write."""
+    """An array that a payload holds. If `is_borrowed`, its holder copies it before a shared write.
+
+    If `is_private`, it is never restored as a view.
+    """
 
     array: Array
     is_borrowed: bool
+    is_private: bool = False
 
 
 class SharedMemory(msgspec.Struct):
@@ -53,7 +57,7 @@ class SharedItems(msgspec.Struct):
 def find_memory_owner(array: Any) -> Any:
     while True:
         base = array.obj if isinstance(array, memoryview) else getattr(array, "base", None)
-        if base is None:
+        if base is None or base is array:  # A Cython array is its own base.
             return array
         array = base
 
@@ -82,8 +86,9 @@ def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory | SharedIt
             continue
         if len(candidates) < 2 or all(use.is_borrowed for use in candidates):
             continue
-        for group, start, stop in _group_by_bounds(_drop_shared_borrowers(candidates)):
-            if _has_overlap([use.array for use in group], stop - start):
+        for group, start, stop in _group_by_bounds(candidates):
+            is_exposed = not all(use.is_borrowed for use in group)
+            if is_exposed and _has_overlap([use.array for use in group], stop - start):
                 memory = _select_memory(group[0].array, start, stop)
                 layouts.update({make_layout_key(use): memory for use in group})
     return layouts
@@ -92,8 +97,8 @@ def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory | SharedIt
 def _select_memory(array: Array, start: int, stop: int) -> SharedMemory | SharedItems:
     """Return the addresses from `start` to `stop` of the memory that `array` views."""
     root: Any = array
-    base = root
-    while (base := getattr(base, "base", None)) is not None:
+    base, owner = root, find_memory_owner(array)
+    while base is not owner and (base := getattr(base, "base", None)) is not None:
         root = base if isinstance(base, numpy.ndarray) else root
     if not root.dtype.hasobject:
         return SharedMemory(array, start, stop)
@@ -121,16 +126,6 @@ def get_bounds(array: Array) -> tuple[int, int]:
     address = get_address(array)
     start = address + sum(extent for extent in extents if extent < 0)
     return start, address + sum(extent for extent in extents if extent > 0) + array.itemsize
-
-
-def _drop_shared_borrowers(uses: list[ArrayUse]) -> list[ArrayUse]:
-    """Restored borrowers do not know of each other, so those that overlap get private copies."""
-    groups = _group_by_bounds([use for use in uses if use.is_borrowed])
-    kept = [use for use in uses if not use.is_borrowed]
-    for group, start, stop in groups:
-        if not _has_overlap([use.array for use in group], stop - start):
-            kept += group
-    return kept
 
 
 def _group_by_bounds(uses: list[ArrayUse]) -> Iterator[tuple[list[ArrayUse], int, int]]:

@@ -1,10 +1,11 @@
-"""Pickles a geopandas array by geometry where its own pickle, WKB, would lose a ring or a precision grid."""
+"""Saves a geopandas array by geometry where its own pickle, WKB, would lose a ring or a precision grid."""
 
-import copyreg
 from typing import Any
 
 import shapely
 from geopandas.array import GeometryArray, from_shapely
+
+from recell.fingerprint.adapters.pandas import array_reducers
 
 
 def _reduce_geometry_array(array: Any) -> Any:
@@ -15,5 +16,4 @@ def _reduce_geometry_array(array: Any) -> Any:
     return array.__reduce_ex__(5)
 
 
-# The pandas adapter reduces extension arrays through the pickle protocol.
-copyreg.pickle(GeometryArray, _reduce_geometry_array)
+array_reducers[GeometryArray] = _reduce_geometry_array

@@ -28,8 +28,8 @@ from recell.fingerprint.registry import (
     Sharing,
     Unaliased,
     make_call,
-    reduce_by_protocol,
     reduce_immutable,
+    reduce_unchecked,
     register_reducer,
 )
 
@@ -83,7 +83,7 @@ def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
         getattr(cls, name) is not getattr(numpy.ndarray, name) for name in ("__reduce__", "__reduce_ex__")
     ):
         _report_memory(ArrayUse(array, False), encoder)
-        return reduce_by_protocol(array)
+        return reduce_unchecked(array, encoder)
     arguments = (numpy.ndarray.view(array, numpy.ndarray), cls)
     return Reduction(numpy.ndarray.view, arguments, object.__getstate__(array), state_setter=set_attributes)
 
@@ -109,7 +109,7 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharin
         _report_memory(use, encoder)
         encoder.findings.arrays.append(use)
     layouts = encoder.context.array_layouts
-    memory = layouts.get(make_layout_key(use)) if layouts else None
+    memory = layouts.get(make_layout_key(use)) if layouts and not use.is_private else None
     if memory is not None and array.dtype.kind == "T":  # Its items point into an arena of the dtype.
         if is_writable and not use.is_borrowed and encoder.context.namespace is not None:
             raise TypeError("overlapping views of a StringDType array cannot be restored as views")

@@ -1,9 +1,17 @@
-"""Reducers for pandas, by logical content: block layout, caches and copy-on-write sharing are left out."""
+"""Reducers for pandas, without its caches.
 
+A frame is saved block by block, because the layout shows in results: it decides the order of floating-point
+sums, which columns an operation upcasts together, and whether `.values` is a view.
+"""
+
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy
 import pandas
+from pandas._libs.internals import BlockPlacement, BlockValuesRefs
+from pandas.core.internals.blocks import new_block
+from pandas.core.internals.managers import BlockManager, SingleBlockManager
 
 from recell.fingerprint.adapters.array_memory import ArrayUse
 from recell.fingerprint.encoder import Encoder
@@ -12,6 +20,7 @@ from recell.fingerprint.registry import (
     Reference,
     Sharing,
     Unaliased,
+    convert_reduction,
     find_reducer,
     make_call,
     reduce_by_protocol,
@@ -20,9 +29,12 @@ from recell.fingerprint.registry import (
     register_reducer,
 )
 
-_HAS_COPY_ON_WRITE = int(pandas.__version__.partition(".")[0]) >= 3
+_MAJOR_VERSION = int(pandas.__version__.partition(".")[0])
 # pandas warns about fragmentation above 100 blocks, so wider frames are consolidated by a copy.
 _MAX_UNCONSOLIDATED_COLUMNS = 32
+
+# By class of extension array, the function that other adapters substitute for its `__reduce__`.
+array_reducers: dict[type, Callable[[Any], Any]] = {}
 
 find_reducer(numpy.ndarray)
 register_reducer(
@@ -36,12 +48,17 @@ register_reducer(
 )(reduce_immutable)
 
 
-def _borrow_values(values: Any) -> Any:
+def _has_copy_on_write() -> bool:
+    return _MAJOR_VERSION >= 3 or pandas.get_option("mode.copy_on_write") is True
+
+
+def _borrow_values(values: Any, is_private: bool = False) -> Any:
     """Return a stand-in for the arrays in `values`, which a pandas object holds."""
     if type(values) is numpy.ndarray:
-        return ArrayUse(values, _HAS_COPY_ON_WRITE)
+        return ArrayUse(values, _has_copy_on_write(), is_private)
     if isinstance(values, pandas.api.extensions.ExtensionArray):
-        return _reduce_parts(values, _borrow_values, Sharing.IGNORED)
+        find_reducer(type(values))  # Imports the adapter of its library.
+        return _reduce_parts(values, lambda part: _borrow_values(part, is_private), Sharing.IGNORED)
     return values
 
 
@@ -53,13 +70,16 @@ def _reduce_parts(value: Any, convert: Any, sharing: Sharing) -> Reduction | Ref
             return {key: visit(item) for key, item in part.items() if key not in ("_cache", "_readonly")}
         return type(part)(map(visit, part)) if type(part) in (tuple, list) else convert(part)
 
-    reduction = reduce_by_protocol(value, sharing)
+    reduce = array_reducers.get(type(value))
+    reduction = (
+        convert_reduction(value, reduce(value), sharing) if reduce else reduce_by_protocol(value, sharing)
+    )
     if isinstance(reduction, Reference):
         return reduction
     state = visit(reduction.state)
-    if isinstance(value, pandas._libs.arrays.NDArrayBacked) and type(state) is tuple and state[2:] == ({},):
-        # The instance dict is in the state only once something has created it.
-        state = state[:2]
+    if isinstance(value, pandas._libs.arrays.NDArrayBacked) and type(state) is tuple and not any(state[2:]):
+        # The instance dict is in the state only once something has created it. pandas 2 needs one to load.
+        state = state[:2] if _MAJOR_VERSION >= 3 else (*state[:2], {})
     return reduction._replace(arguments=visit(reduction.arguments), state=state)
 
 
@@ -79,29 +99,76 @@ def _reduce_extension_array(array: Any, encoder: Encoder) -> Reduction | Referen
 @register_reducer(pandas.Index, subclasses=True)
 def _reduce_index(index: Any, encoder: Encoder) -> Reduction | Reference:
     encoder.findings.indexes.append(index)
-    reduction = _reduce_parts(index, lambda part: Unaliased(_borrow_values(part)), Sharing.IGNORED)
+    reduction = _reduce_parts(index, lambda part: Unaliased(_borrow_values(part, True)), Sharing.IGNORED)
     if isinstance(reduction, Reduction) and type(index) is pandas.MultiIndex and index.name is not None:
         return reduction._replace(state={"_name": index.name})  # xarray sets it, and pandas drops it.
     return reduction
 
 
+def _reduce_block(block: Any, encoder: Encoder) -> tuple[Any, Any]:
+    """Return stand-ins for the array of `block`, and for its list of the blocks that share that array.
+
+    That list decides whether a write copies the array first. It shows only if the payload also holds the
+    memory outside pandas, and is None otherwise.
+    """
+    values, context = block.values, encoder.context
+    if type(values) is not numpy.ndarray:
+        encoder.findings.borrowed[id(values)] = values
+        if id(values) in context.variable_ids:
+            return values, block.refs
+    return _borrow_values(values), block.refs if context.array_layouts else None
+
+
+@register_reducer(BlockValuesRefs)
+def _reduce_block_references(references: Any, encoder: Encoder) -> Reduction:
+    return Reduction(BlockValuesRefs, (), sharing=Sharing.PRESERVED)  # Each new block adds itself.
+
+
 @register_reducer(pandas.Series)
 def _reduce_series(series: Any, encoder: Encoder) -> Reduction:
-    arguments = (_borrow_values(series._values), series.index, series.name)
+    arguments = _list_series_arguments(series._mgr, series.name, encoder)
     return Reduction(restore_series, arguments, _get_metadata(series), state_setter=set_metadata)
 
 
-def restore_series(values: Any, index: Any, name: Any) -> Any:
-    return pandas.Series(values, index, values.dtype, name, copy=False)
+def _list_series_arguments(manager: Any, name: object, encoder: Encoder) -> tuple[Any, ...]:
+    values, references = _reduce_block(manager.blocks[0], encoder)
+    return (values, manager.index, name) if references is None else (values, manager.index, name, references)
+
+
+def restore_series(values: Any, index: Any, name: Any, references: Any = None) -> Any:
+    block = new_block(values, BlockPlacement(slice(0, len(values))), ndim=1, refs=references)
+    series = pandas.Series._from_mgr(SingleBlockManager(block, index), [index])
+    series._name = name
+    return series
 
 
 @register_reducer(pandas.DataFrame)
 def _reduce_frame(frame: Any, encoder: Encoder) -> Reduction:
-    arguments = (tuple(map(_borrow_values, frame._iter_column_arrays())), frame.index, frame.columns)
-    return Reduction(restore_frame, arguments, _get_metadata(frame), state_setter=set_metadata)
+    blocks = tuple(
+        (*_reduce_block(block, encoder), _describe_positions(block.mgr_locs.as_array.tolist()))
+        for block in frame._mgr.blocks
+    )
+    arguments = (blocks, frame.index, frame.columns)
+    return Reduction(restore_blocks, arguments, _get_metadata(frame), state_setter=set_metadata)
+
+
+def _describe_positions(positions: list[int]) -> Sequence[int]:
+    run = range(positions[0], positions[0] + len(positions)) if len(positions) > 2 else ()
+    return run if positions == list(run) else tuple(positions)
+
+
+def restore_blocks(blocks: tuple[tuple[Any, Any, Sequence[int]], ...], index: Any, columns: Any) -> Any:
+    """Return the frame with `blocks`, each an array, its references and the positions of its columns."""
+    restored = tuple(
+        new_block(values, BlockPlacement(numpy.array(positions, numpy.intp)), ndim=2, refs=references)
+        for values, references, positions in blocks
+    )
+    manager = BlockManager(restored, [columns, index])
+    return pandas.DataFrame._from_mgr(manager, manager.axes)
 
 
 def restore_frame(arrays: tuple[Any, ...], index: Any, columns: Any) -> Any:
+    """Load a frame that release 0.1 saved column by column."""
     positions = pandas.RangeIndex(len(index))
     # The constructor would infer another dtype for a bare object array.
     data = {
@@ -119,7 +186,7 @@ def restore_frame(arrays: tuple[Any, ...], index: Any, columns: Any) -> Any:
 def _reduce_manager(manager: Any, encoder: Encoder) -> Reduction:
     """A subclass such as GeoDataFrame pickles its manager, whose own pickle loses copy-on-write."""
     if manager.ndim == 1:
-        values = make_call(restore_series, _borrow_values(manager.internal_values()), manager.index, None)
+        values = make_call(restore_series, *_list_series_arguments(manager, None, encoder))
     else:
         values = _reduce_frame(pandas.DataFrame._from_mgr(manager, manager.axes), encoder)
     return make_call(getattr, values._replace(sharing=Sharing.IGNORED), "_mgr")

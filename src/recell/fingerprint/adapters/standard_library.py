@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
+from recell.fingerprint.instance_state import has_trusted_pickle
 from recell.fingerprint.local_references import reduce_extension_reference
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
@@ -23,6 +24,7 @@ from recell.fingerprint.registry import (
     make_call,
     reduce_by_protocol,
     reduce_immutable,
+    reduce_unchecked,
     register_reducer,
 )
 
@@ -120,6 +122,8 @@ def _reduce_exception(error: Any, encoder: Encoder) -> Reduction:
         reduction = reduction._replace(function=NEW_OBJECT, arguments=(cls, *error.args))
     if cls.__module__ != "builtins":
         encoder.findings.unfamiliar_types.add(cls)
+    if not has_trusted_pickle(cls) and encoder.context.namespace is not None:
+        encoder.findings.unchecked_objects.append(error)
     return reduction._replace(state=reduction.state or None)
 
 
@@ -245,7 +249,9 @@ def _reduce_stream(stream: Any, encoder: Encoder) -> Reduction | Reference:
         is_text = isinstance(stream, io.TextIOBase)
         name = reduce_path(getattr(stream, "name", None))
         return make_call(create_closed_file, name, getattr(stream, "mode", None), is_text)
-    return reduce_by_protocol(stream)
+    return (
+        reduce_by_protocol(stream) if has_trusted_pickle(type(stream)) else reduce_unchecked(stream, encoder)
+    )
 
 
 def create_closed_file(name: object, mode: object, is_text: bool) -> io.IOBase:

@@ -1,23 +1,21 @@
-"""Replacing a function of a module or class by a wrapper."""
+"""Wrappers around library functions that take effect only while the tracer observes work."""
 
 import functools
 import inspect
-import os
-from collections.abc import Callable
-from types import ModuleType
+import sys
 from typing import Any
 
-from recell.tracing.import_hooks import call_after_import
+from recell.formats.module_names import get_package
+from recell.libraries.patching import Function as Function
+from recell.libraries.patching import replace_function
 from recell.tracing.scope import state, suspend_tracing
-
-Function = Callable[..., Any]
 
 
 def wrap_function(module_name: str, qualified_name: str, wrapper: Function) -> None:
     """Route calls during observations through `wrapper(original, *args, **kwargs)`.
 
-    It takes effect when the module is imported. A name that this version of the module lacks is
-    skipped. The wrapper of a coroutine function must be one too.
+    It takes effect when the module is imported. A third-party package that lacks the function leaves
+    the core. The wrapper of a coroutine function must be one too.
     """
     _patch_function(module_name, qualified_name, wrapper, is_permanent=False)
 
@@ -28,20 +26,10 @@ def wrap_permanently(module_name: str, qualified_name: str, wrapper: Function) -
 
 
 def _patch_function(module_name: str, qualified_name: str, wrapper: Function, is_permanent: bool) -> None:
-    def patch_module(module: ModuleType) -> None:
-        class_name, _, name = qualified_name.rpartition(".")
-        owner = getattr(module, class_name, None) if class_name else module
-        if original := getattr(owner, name, None):
-            replacement = _create_replacement(original, wrapper, is_permanent)
-            if inspect.isbuiltin(original):
-                # Pickling by name must find the replacement, not the original in the C module.
-                replacement.__module__ = module_name
-            for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
-                if original in functions:
-                    functions.add(replacement)
-            setattr(owner, name, replacement)
-
-    call_after_import(module_name, patch_module)
+    create = functools.partial(_create_replacement, wrapper=wrapper, is_permanent=is_permanent)
+    # The standard library's functions vary with the platform and the build.
+    is_optional = get_package(module_name) in sys.stdlib_module_names
+    replace_function(module_name, qualified_name, create, is_optional=is_optional)
 
 
 def call_untraced(original: Function, /, *args: Any, **kwargs: Any) -> Any:
@@ -59,5 +47,4 @@ def _create_replacement(original: Function, wrapper: Function, is_permanent: boo
     async def call_coroutine(*args: Any, **kwargs: Any) -> Any:
         return await call_function(*args, **kwargs)
 
-    replacement: Function = call_coroutine if inspect.iscoroutinefunction(original) else call_function
-    return functools.wraps(original)(replacement)
+    return call_coroutine if inspect.iscoroutinefunction(original) else call_function

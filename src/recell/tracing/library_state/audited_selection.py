@@ -14,12 +14,12 @@ from typing import Any
 from recell.fingerprint.addresses import iterate_ids
 from recell.fingerprint.classes import IMMUTABLE_TYPE_FLAG
 from recell.formats.module_names import get_package
+from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, FIELDS, NAMESPACE, Accessor
 from recell.tracing.library_state.exemptions import is_cache, is_exempt_class, is_exempt_module
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.owners import get_class_bases, get_class_module, get_class_package
-from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.selection import find_accessor, find_container_accessor
 
 # A larger container is a table, such as a colormap, whose rows are constant.

@@ -6,7 +6,7 @@ import functools
 import types
 
 from recell.formats.module_names import get_package
-from recell.tracing.library_state.known_caches import KNOWN_CACHES
+from recell.libraries.known_caches import KNOWN_CACHES
 from recell.tracing.library_state.owners import (
     find_defining_package,
     get_class_bases,

@@ -5,6 +5,7 @@ import sys
 import types
 from typing import Any, NamedTuple
 
+from recell.libraries.packages import is_audited
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, FIELDS, NAMESPACE, Accessor, Items
 from recell.tracing.library_state.exemptions import (
@@ -14,7 +15,6 @@ from recell.tracing.library_state.exemptions import (
     is_lazy_registry,
 )
 from recell.tracing.library_state.owners import find_defining_package, get_class_bases, is_unaudited_code
-from recell.tracing.library_state.packages import is_audited
 
 ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 

@@ -7,8 +7,8 @@ import types
 from typing import Any
 
 from recell.formats.module_names import get_package
+from recell.libraries.packages import is_audited
 from recell.tracing.library_state.containers import get_attribute_dict
-from recell.tracing.library_state.packages import is_audited
 
 get_class_bases = vars(type)["__mro__"].__get__
 get_class_name = vars(type)["__name__"].__get__

@@ -11,12 +11,12 @@ import types
 from typing import Any
 
 from recell.fingerprint.classes import IMMUTABLE_TYPE_FLAG
+from recell.libraries.packages import is_audited
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import NAMESPACE, Accessor
 from recell.tracing.library_state.exemptions import BOOKKEEPING_NAMES
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_defining_package, get_class_bases, get_class_package
-from recell.tracing.library_state.packages import is_audited
 from recell.tracing.library_state.unit_registries import UNIT_REGISTRY
 
 _MAX_COPIED_ARRAY_SIZE = 2**18

@@ -12,11 +12,11 @@ from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
+from recell.libraries.packages import is_audited
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.owners import is_unaudited_code
-from recell.tracing.library_state.packages import is_audited
 
 SETTERS = {
     "abc": "ABCMeta.register",

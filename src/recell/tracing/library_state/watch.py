@@ -10,6 +10,7 @@ from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any
 
 from recell.formats.module_names import get_package
+from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.audited_selection import iterate_audited_children
 from recell.tracing.library_state.containers import (
     FUNCTION_CACHE,
@@ -23,7 +24,6 @@ from recell.tracing.library_state.exemptions import TRACKED_ELSEWHERE
 from recell.tracing.library_state.native_settings import create_settings_accessor
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node, compute_difference
 from recell.tracing.library_state.owners import find_defining_package
-from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.sections import Change, Section, create_sections
 from recell.tracing.library_state.selection import has_unreadable_state, select_accessor
 

@@ -11,11 +11,11 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from recell.formats.module_names import get_package
+from recell.libraries.import_hooks import call_after_import
+from recell.libraries.option_stores import OPTION_STORES
+from recell.libraries.packages import is_audited
 from recell.tracing.hooks.callers import is_library_import, list_calling_libraries
 from recell.tracing.hooks.patching import Function, wrap_function
-from recell.tracing.import_hooks import call_after_import
-from recell.tracing.library_state.packages import is_audited
-from recell.tracing.options.stores import OPTION_STORES
 from recell.tracing.scope import is_recording
 
 # The options that were used since these sets were last cleared, as (package, key).

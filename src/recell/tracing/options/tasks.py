@@ -13,10 +13,8 @@ import msgspec
 
 from recell.formats.errors import SerializationError
 from recell.formats.trace import ObservationKind, PackedOptions
-from recell.tracing.import_hooks import call_after_import
-from recell.tracing.library_state.owners import is_unaudited_code
-from recell.tracing.options import monitor
-from recell.tracing.options.stores import (
+from recell.libraries.import_hooks import call_after_import
+from recell.libraries.option_stores import (
     OPTION_STORES,
     Options,
     OptionStore,
@@ -24,6 +22,8 @@ from recell.tracing.options.stores import (
     is_equal,
     subtract_options,
 )
+from recell.tracing.library_state.owners import is_unaudited_code
+from recell.tracing.options import monitor
 
 # Importing dask.dataframe sets this, so it would depend on what the client and the worker have loaded.
 _FIXED_OPTIONS: dict[str, Options] = {"pandas": {"compute.use_numexpr": False}}

@@ -1,0 +1,56 @@
+"""The core: the libraries whose values and settings recell is tested with, and the versions tested.
+
+Reducers and hooks read private attributes, so they are evidence only for the releases that the tests ran on.
+Any other release is handled like an unknown library, which costs checks and replays but not correctness.
+"""
+
+import functools
+import re
+import sys
+
+# The first and the last tested release series of each package.
+TESTED_VERSIONS = {
+    "cftime": ((1, 6), (1, 6)),
+    "dask": ((2025, 5), (2027, 1)),
+    "matplotlib": ((3, 9), (3, 11)),
+    "numpy": ((2, 0), (2, 5)),
+    "pandas": ((2, 2), (3, 1)),
+    "pyarrow": ((18, 1), (27, 0)),
+    "scipy": ((1, 14), (1, 18)),
+    "xarray": ((2024, 11), (2026, 9)),
+}
+_PARENT_PACKAGES = {"mpl_toolkits": "matplotlib", "pylab": "matplotlib"}
+
+_packages_with_missing_targets: set[str] = set()
+
+
+def is_core(package: str) -> bool:
+    """Return whether the top-level `package` has a tested version, and every hook found its target in it."""
+    package = _PARENT_PACKAGES.get(package, package)
+    if package in _packages_with_missing_targets:
+        return False
+    if package in TESTED_VERSIONS:
+        return _has_tested_version(package)
+    return package in sys.stdlib_module_names or package == "recell"
+
+
+def exclude_from_core(package: str) -> None:
+    """Record that the installed version of `package` lacks something that a hook relies on."""
+    _packages_with_missing_targets.add(package)
+
+
+@functools.cache
+def _has_tested_version(package: str) -> bool:
+    first, last = TESTED_VERSIONS[package]
+    return first <= tuple(map(int, re.findall(r"\d+", _find_version(package))[:2])) <= last
+
+
+def _find_version(package: str) -> str:
+    if version := getattr(sys.modules.get(package), "__version__", ""):
+        return str(version)
+    import importlib.metadata
+
+    try:
+        return importlib.metadata.version(package)
+    except importlib.metadata.PackageNotFoundError:
+        return ""

@@ -5,9 +5,11 @@ import os
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
 from recell.server.batch.scaling import ScalingPolicy
+from recell.server.batch.schedulers import JobResources, Slurm
 from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
 from tests.support.slurm import is_slurm_available, run_slurm
 
@@ -49,6 +51,21 @@ def test_jobs_that_never_connect_count_as_failed():
     policy.record_submission("2")
     policy.decide_changes(0, {"2": "running"}, ["2"])
     assert policy.failed_job_count == 0
+
+
+def test_suspended_jobs_are_no_capacity_but_count_towards_the_limit():
+    policy = ScalingPolicy(slots_per_job=1, min_job_count=0, max_job_count=2)
+    policy.record_submission("1")
+    assert policy.decide_changes(1, {"1": "suspended"}, []) == (1, [])
+    assert policy.decide_changes(9, {"1": "suspended", "2": "suspended"}, []) == (0, [])
+    assert policy.failed_job_count == 0
+
+
+def test_wrapper_receives_the_command_of_the_worker(tmp_path):
+    run_recell("cluster", "init", "--dir", tmp_path)
+    options = ["--cluster", tmp_path / "cluster.toml", "--wrapper", "echo 'an image'", "--print-script"]
+    output = subprocess.check_output("bash", input=run_recell("workers", "slurm", *options).stdout, text=True)
+    assert output.startswith(f"an image {sys.executable} -P -m recell node ")
 
 
 def test_pbs_script_requests_the_resources(tmp_path):
@@ -111,6 +128,29 @@ def run_each_task_once(cluster_file, directory, count, duration):
 
 def list_job_states():
     return subprocess.check_output(["squeue", "--noheader", "--states=all", "--format=%T"], text=True).split()
+
+
+def test_slurm_commands_ignore_the_defaults_of_the_shell(slurm, tmp_path, monkeypatch):
+    scheduler = Slurm()
+    resources = JobResources(
+        name="w", cpu_count=1, memory_bytes=1 << 28, time_limit=600, log_directory=str(tmp_path)
+    )
+    script = scheduler.render_script(resources, ["sleep 120"])
+    with monkeypatch.context() as shell:
+        for name in ("SBATCH_JOB_NAME", "SQUEUE_PARTITION", "SCANCEL_PARTITION"):
+            shell.setenv(name, "other")
+        for name in ("SBATCH_TIMELIMIT", "SBATCH_MEM_PER_CPU", "SBATCH_WAIT"):
+            shell.setenv(name, "1")
+        started_id = scheduler.submit_job(resources, script)
+        pending_id = scheduler.submit_job(msgspec.structs.replace(resources, directives=("--hold",)), script)
+        wait_until(lambda: scheduler.list_jobs("w") == {started_id: "running", pending_id: "pending"})
+        scheduler.cancel_pending_jobs("w", [started_id, pending_id])
+        assert scheduler.list_jobs("w") == {started_id: "running"}
+    assert subprocess.check_output(["squeue", "--noheader", "--format=%l %m"]) == b"10:00 256M\n"
+    subprocess.run(["scontrol", "suspend", started_id], check=True)
+    assert scheduler.list_jobs("w") == {started_id: "suspended"}
+    scheduler.cancel_jobs([started_id])
+    wait_until(lambda: set(list_job_states()) == {"CANCELLED"})
 
 
 def test_slurm_jobs_scale_up_from_zero_and_back(slurm, create_cluster, tmp_path):

@@ -31,6 +31,7 @@ from recell.server.batch.worker_jobs import JobScaler, WorkerSettings, compute_j
 @click.option("--account", help="Account to charge.")
 @click.option("--directive", "directives", multiple=True, help="Additional #SBATCH or #PBS line. Repeatable.")
 @click.option("--setup", "setup_commands", multiple=True, help="Shell command that runs first. Repeatable.")
+@click.option("--wrapper", default="", help="Command that runs the worker, such as `apptainer exec IMAGE`.")
 @click.option("--interval", type=DURATION, default="10s", help="Time between scaling decisions.")
 @click.option("--print-script", is_flag=True, help="Print the job script and exit.")
 @click.option("--cancel", is_flag=True, help="Cancel the jobs of this cluster and environment, and exit.")
@@ -49,6 +50,7 @@ def command(
     account: str | None,
     directives: tuple[str, ...],
     setup_commands: tuple[str, ...],
+    wrapper: str,
     interval: float,
     print_script: bool,
     cancel: bool,
@@ -84,6 +86,7 @@ def command(
         drain_time=drain_time,
         idle_timeout=idle_timeout,
         setup_commands=setup_commands,
+        wrapper=wrapper,
     )
     if print_script:
         click.echo(render_worker_script(scheduler, resources, settings), nl=False)

@@ -37,7 +37,9 @@ class ScalingPolicy:
         self.failed_job_count += len(self._unconnected_job_ids - jobs.keys())
         # A draining worker has disconnected, but it must not count as capacity that is about to arrive.
         self._connected_job_ids = self._connected_job_ids.union(connected_job_ids) & jobs.keys()
-        target_count = len(self._connected_job_ids) + math.ceil(queued_task_count / self._slots_per_job)
+        suspended_job_ids = {job_id for job_id, state in jobs.items() if state == "suspended"}
+        occupied_count = len(self._connected_job_ids | suspended_job_ids)
+        target_count = occupied_count + math.ceil(queued_task_count / self._slots_per_job)
         shortfall = min(max(target_count, self._min_job_count), self._max_job_count) - len(jobs)
         newest_pending = [job_id for job_id, state in jobs.items() if state == "pending"][::-1]
         cancel_job_ids = newest_pending[: max(0, -shortfall)]

@@ -2,6 +2,7 @@
 
 import getpass
 import os
+import shlex
 import subprocess
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -13,7 +14,15 @@ from recell.formats.errors import InvalidInputError, RecellError
 
 _COMMAND_TIMEOUT = 120.0
 
-JobState = Literal["pending", "running"]
+# sbatch prefers its command line to its environment, and that to the script. These variables have no
+# counterpart on the command lines below: they would hide jobs, multiply them, block or conflict with --mem.
+_REMOVED_VARIABLE_PREFIXES = (
+    *("SQUEUE_", "SCANCEL_", "SBATCH_MEM_PER_"),
+    *("SBATCH_ARRAY_INX=", "SBATCH_CLUSTERS=", "SBATCH_ERROR=", "SBATCH_WAIT="),
+)
+_SLURM_FINISHED_STATES = frozenset({"BF", "CA", "CD", "CG", "DL", "F", "NF", "OOM", "PR", "RV", "SO", "TO"})
+
+JobState = Literal["pending", "running", "suspended"]
 
 
 class SchedulerError(RecellError):
@@ -38,12 +47,11 @@ class Scheduler(ABC):
     job_id_variable: str
 
     def render_script(self, resources: JobResources, commands: Sequence[str]) -> str:
-        directives = [*self._list_directives(resources), *resources.directives]
-        header = [f"{self.directive_prefix} {directive}" for directive in directives if directive]
+        header = [f"{self.directive_prefix} {directive}" for directive in self._collect_directives(resources)]
         return "\n".join(["#!/bin/bash", *header, "set -e", *commands, ""])
 
     @abstractmethod
-    def submit_job(self, script: str) -> str:
+    def submit_job(self, resources: JobResources, script: str) -> str:
         """Return the new job's id."""
 
     @abstractmethod
@@ -53,6 +61,15 @@ class Scheduler(ABC):
     @abstractmethod
     def cancel_jobs(self, job_ids: Sequence[str]) -> None: ...
 
+    def cancel_pending_jobs(self, name: str, job_ids: Sequence[str]) -> None:
+        """Cancel those of `job_ids` that have not started since they were listed."""
+        states = self.list_jobs(name)
+        if pending_ids := [job_id for job_id in job_ids if states.get(job_id) == "pending"]:
+            self.cancel_jobs(pending_ids)
+
+    def _collect_directives(self, resources: JobResources) -> list[str]:
+        return list(filter(None, [*self._list_directives(resources), *resources.directives]))
+
     @abstractmethod
     def _list_directives(self, resources: JobResources) -> list[str | None]: ...
 
@@ -61,19 +78,22 @@ class Slurm(Scheduler):
     directive_prefix = "#SBATCH"
     job_id_variable = "SLURM_JOB_ID"
 
-    def submit_job(self, script: str) -> str:
-        return _run_command(["sbatch", "--parsable"], script).partition(";")[0]
+    def submit_job(self, resources: JobResources, script: str) -> str:
+        options = shlex.split("\n".join(self._collect_directives(resources)), comments=True)
+        return _run_command(["sbatch", "--parsable", *options], script).partition(";")[0]
 
     def list_jobs(self, name: str) -> dict[str, JobState]:
-        options = [
-            f"--user={os.getuid()}",
-            f"--name={name}",
-            "--states=PD,CF,R",
-            "--sort=i",
-            "--format=%i %t",
-        ]
-        rows = map(str.split, _run_command(["squeue", "--noheader", *options]).splitlines())
-        return {job_id: "running" if state == "R" else "pending" for job_id, state in rows}
+        options = [f"--user={os.getuid()}", f"--name={name}", "--all", "--states=all", "--sort=i"]
+        rows = map(str.split, _run_command(["squeue", "--noheader", "--format=%i %t", *options]).splitlines())
+        states: dict[str, JobState] = {"PD": "pending", "CF": "running", "R": "running"}
+        return {
+            job_id: states.get(code, "suspended")
+            for job_id, code in rows
+            if code not in _SLURM_FINISHED_STATES
+        }
+
+    def cancel_pending_jobs(self, name: str, job_ids: Sequence[str]) -> None:
+        _run_command(["scancel", "--quiet", "--state=PENDING", *job_ids])
 
     def cancel_jobs(self, job_ids: Sequence[str]) -> None:
         _run_command(["scancel", *job_ids])
@@ -97,12 +117,12 @@ class Pbs(Scheduler):
     directive_prefix = "#PBS"
     job_id_variable = "PBS_JOBID"
 
-    def submit_job(self, script: str) -> str:
+    def submit_job(self, resources: JobResources, script: str) -> str:
         return _run_command(["qsub"], script)
 
     def list_jobs(self, name: str) -> dict[str, JobState]:
         # Pending jobs are listed first, so that a job that starts between the two commands is not missed.
-        states: dict[JobState, str] = {"pending": "QHWT", "running": "R"}
+        states: dict[JobState, str] = {"pending": "QHWT", "running": "R", "suspended": "SU"}
         return {
             job_id: state
             for state, letters in states.items()
@@ -135,9 +155,19 @@ def _format_time_limit(seconds: int) -> str:
 
 
 def _run_command(command: list[str], standard_input: str = "") -> str:
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not f"{name}=".startswith(_REMOVED_VARIABLE_PREFIXES)
+    }
     try:
         result = subprocess.run(
-            command, input=standard_input, capture_output=True, text=True, timeout=_COMMAND_TIMEOUT
+            command,
+            env=environment,
+            input=standard_input,
+            capture_output=True,
+            text=True,
+            timeout=_COMMAND_TIMEOUT,
         )
     except FileNotFoundError:
         raise InvalidInputError(f"{command[0]} is not on PATH; run this command on a login node") from None

@@ -32,6 +32,8 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True):
     drain_time: float
     idle_timeout: float
     setup_commands: tuple[str, ...]
+    wrapper: str
+    """Shell words that precede the worker's command, such as `apptainer exec IMAGE`."""
 
 
 def compute_job_name(config: ClusterConfig) -> str:
@@ -52,10 +54,11 @@ def render_worker_script(scheduler: Scheduler, resources: JobResources, settings
         f"--idle-timeout={settings.idle_timeout:.0f}s",
         *(["--owner-only"] if settings.owner_only else []),
     ]
+    invocation = f"{settings.wrapper} {shlex.join(command)}".lstrip()
     commands = [
         *settings.setup_commands,
         *(f"export {name}={settings.thread_count}" for name in THREAD_VARIABLES),
-        f'exec {shlex.join(command)} --name="{_WORKER_ID_PREFIX}${scheduler.job_id_variable}"',
+        f'exec {invocation} --name="{_WORKER_ID_PREFIX}${scheduler.job_id_variable}"',
     ]
     return scheduler.render_script(resources, commands)
 
@@ -110,10 +113,10 @@ class JobScaler:
                 f"see their logs in {self._resources.log_directory}"
             )
         if cancel_job_ids:
-            await asyncio.to_thread(self._scheduler.cancel_jobs, cancel_job_ids)
+            await asyncio.to_thread(self._scheduler.cancel_pending_jobs, self._resources.name, cancel_job_ids)
             self._report(f"Cancelled pending jobs {', '.join(cancel_job_ids)}")
         for _ in range(submit_count):
-            job_id = await asyncio.to_thread(self._scheduler.submit_job, self._script)
+            job_id = await asyncio.to_thread(self._scheduler.submit_job, self._resources, self._script)
             self._has_submitted = True
             self._policy.record_submission(job_id)
             self._report(f"Submitted job {job_id} (queued tasks: {queued_count})")

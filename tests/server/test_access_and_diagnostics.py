@@ -61,6 +61,22 @@ def test_doctor_reports_each_kind_of_warning(cluster, tmp_path):
         assert expected in report
 
 
+def test_doctor_reports_the_platform(cluster, tmp_path):
+    site_directory = tmp_path / "lib/python3/site-packages"
+    (site_directory / "scipy-1.9.0.dist-info").mkdir(parents=True)
+    (tmp_path / "conda-meta").mkdir()
+    (tmp_path / "conda-meta/libblas-3.9.0-mkl.json").write_text("{}")
+    _, report = run_doctor(cluster.cluster_file, PYTHONPATH=site_directory, RECELL_TRACER="ptrace")
+    for expected in (
+        "libblas=3.9.0=mkl",
+        "libraries warning: scipy 1.9.0 is not supported",
+        "accounts ok: workers run under your account",
+        "timestamps",
+        "seccomp ok: file access is observed by ptrace",
+    ):
+        assert expected in report
+
+
 def test_doctor_reports_a_stopped_cluster(tmp_path):
     run_recell("cluster", "init", "--dir", tmp_path)
     exit_status, report = run_doctor(tmp_path / "cluster.toml")

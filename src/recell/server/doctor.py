@@ -4,9 +4,6 @@ import collections
 import datetime
 import os
 from collections.abc import Iterator, Sequence
-from typing import Literal
-
-import msgspec
 
 from recell.cluster.config import ClusterConfig
 from recell.cluster.credentials import get_expiry
@@ -17,17 +14,18 @@ from recell.notebook.dependencies import join_phrases
 from recell.server.administration import call_all_stores
 from recell.server.cluster_status import get_cluster_status
 from recell.server.node_description import get_release
+from recell.server.platform_checks import (
+    Finding,
+    check_accounts,
+    check_conda,
+    check_file_systems,
+    check_libraries,
+    check_tracer,
+)
 from recell.server.status import LIST_ENVIRONMENTS, NodeStatus
-from recell.tracing.tracer import start_tracer
 
 _EXPIRY_WARNING = datetime.timedelta(days=30)
 _LOW_DISK_BYTES = 2 << 30
-
-
-class Finding(msgspec.Struct, frozen=True):
-    check: str
-    level: Literal["ok", "warning", "error"]
-    message: str
 
 
 def run_checks() -> Iterator[Finding]:
@@ -40,15 +38,15 @@ def run_checks() -> Iterator[Finding]:
         yield from _check_nodes(nodes)
         yield from _check_storage(config, [node for node in nodes if "store" in node.roles and node.metrics])
         yield _check_environments(config)
+        yield from check_accounts(nodes)
     except RecellError as error:
         yield Finding(
             "credential" if isinstance(error, AuthenticationError) else "cluster", "error", str(error)
         )
-    tracer = start_tracer()
-    if tracer.transport is None:
-        yield Finding("seccomp", "warning", f"unavailable ({tracer.fallback_reason}); no new work is reused")
-    else:
-        yield Finding("seccomp", "ok", f"file access is observed at the system call, by {tracer.transport}")
+    yield check_conda()
+    yield from check_libraries()
+    yield from check_file_systems()
+    yield check_tracer()
 
 
 def _check_cluster_file() -> Iterator[Finding]:

@@ -82,6 +82,7 @@ class Node:
             pid=os.getpid(),
             data_dir=node.data_dir,
             user=self._config.credential.user,
+            user_id=os.geteuid(),
             version=get_release(),
             volume=create_data_directory(node.data_dir),
         )

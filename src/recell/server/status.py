@@ -47,6 +47,8 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     metrics: dict[str, float] = {}
     """Names that end in `_total` are counters. The rest are gauges."""
     volume: Volume | None = None
+    user_id: int | None = None
+    """The Unix account that the node runs under."""
 
 
 REPORT_STATUS = Method("node.report_status", NodeStatus, frozenset[str])

@@ -13,7 +13,7 @@ from recell.server.doctor import run_checks
 @cluster_option
 @json_option
 def command(as_json: bool) -> None:
-    """Check credentials, nodes, storage, environments and seccomp."""
+    """Check credentials, nodes, storage, environments, accounts, file systems and seccomp."""
     findings = list(run_checks())
     if as_json:
         print_json({"findings": findings})

@@ -21,6 +21,16 @@ class SerializationError(RecellError):
     """A value cannot be serialized or deserialized."""
 
 
+class InputChangedError(RecellError):
+    """A saved lazy value needs the recorded version of a file, whose path is the argument."""
+
+    def __str__(self) -> str:
+        return (
+            f"Cannot read {self.args[0]}: it is missing, or may have changed since the value that reads it "
+            "was saved. Provide that input, or run the cell that opens it again"
+        )
+
+
 class CorruptDataError(RecellError):
     """Bytes do not match their digest or do not parse."""
 

@@ -40,7 +40,6 @@ def _reduce_parquet_fragment(fragment: Any, encoder: Encoder) -> Reduction:
 
 def _reduce_graph(graph: Any, encoder: Encoder) -> Reduction:
     """Dependencies are saved as positions, because the order of a set depends on the names in it."""
-    encoder.findings.layer_names += filter(lambda name: type(name) is str, graph.layers)
     positions = {name: position for position, name in enumerate(graph.layers)}
     try:
         dependencies = tuple(
@@ -63,8 +62,6 @@ def _reduce_layer(layer: Any, encoder: Encoder) -> Reduction:
     from recell.client.dask.internals import get_layer_state
 
     state = get_layer_state(layer)
-    if type(token := state.get("token")) is str:
-        encoder.findings.layer_names.append(f"-{token}")
     is_array_layer = "chunksize" in (layer.collection_annotations or ())
     if is_array_layer and len(state.get("mapping", ())) >= MIN_PACKED_TASK_COUNT:
         from recell.client.dask.packed_tasks import pack_tasks

@@ -1,0 +1,52 @@
+"""Binds the lazy values of a checkpoint to the versions of the files that its run saw.
+
+A notebook run needs no binding: it restores a variable only after checking the inputs of its cell, and later
+reads give what a fresh run would. `load_checkpoint` checks nothing, so its values must check their own reads.
+"""
+
+import contextlib
+import contextvars
+from collections.abc import Iterator
+from typing import Protocol
+
+
+class RecordedDirectory(Protocol):
+    """The recorded state of a directory whose files are read one by one. It is serializable."""
+
+    def get_replacement(self, root: str, relative_path: str, /) -> bytes | None:
+        """Return the saved content of a file that has changed, or None if the present one may be read.
+
+        The content of a file that was absent is b"". Raises InputChangedError if there is no saved content.
+        """
+
+
+class InputBinding(Protocol):
+    def locate_file(self, path: str, /) -> str:
+        """Return a file with the recorded content of `path`, or raise InputChangedError."""
+
+    def find_directory(self, path: str, /) -> RecordedDirectory | None:
+        """Return what restricts the reads under the directory `path`, if anything does."""
+
+
+_binding: contextvars.ContextVar[InputBinding | None] = contextvars.ContextVar("binding")
+_process_binding: InputBinding | None = None
+
+
+def get_binding() -> InputBinding | None:
+    return _binding.get(_process_binding)
+
+
+def set_process_binding(binding: InputBinding | None) -> None:
+    """Bind every value that this process loads from now on."""
+    global _process_binding
+    _process_binding = binding
+
+
+@contextlib.contextmanager
+def bind_inputs(binding: InputBinding | None) -> Iterator[None]:
+    """Bind the values that the calling thread loads meanwhile, in place of the binding of the process."""
+    token = _binding.set(binding)
+    try:
+        yield
+    finally:
+        _binding.reset(token)

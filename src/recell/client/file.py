@@ -101,6 +101,11 @@ def restore_file(packed_members: bytes, links: Links) -> File:
     return file
 
 
+def copy_saved_file(name: str, content: Content) -> str:
+    """Return the path of a read-only local file with the given `name` and `content`."""
+    return _materialize_members([_Member(name, content, False)])
+
+
 def _materialize_members(members: list[_Member]) -> str:
     """Return the path of a verified copy in this user's cache."""
     from recell.cluster.embedded import get_home_directory

@@ -13,6 +13,7 @@ from recell.client.fetching import fetch_values, load_value
 from recell.client.read_ahead import record_read
 from recell.client.results import ResultColumn, Segment, wait_for_segments
 from recell.cluster.process_store import get_process_store
+from recell.fingerprint.input_binding import bind_inputs, get_binding
 from recell.formats.content import Content, Links, get_digest, get_size, pack_links
 from recell.formats.errors import SerializationError
 from recell.tracing.scope import mark_volatile
@@ -107,7 +108,8 @@ class RefList(Sequence[Ref]):
         """Return the values in order, or raise the exception of the first task in the list that fails."""
         if timeout is not None:
             _require_done(self, timeout)
-        return fetch_values(self._iterate_blocks())
+        with bind_inputs(self.segments[0][0].binding if self.segments else None):
+            return fetch_values(self._iterate_blocks())
 
     def wait(self, timeout: float | None = None) -> bool:
         """Block until every task is saved or has failed, fetching nothing. Return False on timeout."""
@@ -195,11 +197,17 @@ class RefList(Sequence[Ref]):
 
 
 def restore_ref(content: Content, links: Links) -> Ref:
-    return Ref(ResultColumn("", [content]), 0)
+    return Ref(_restore_column([content]), 0)
 
 
 def restore_ref_list(packed_contents: bytes, links: Links) -> RefList:
-    return RefList.from_contents(msgspec.msgpack.decode(packed_contents, type=list[Content]))
+    return RefList.from_column(_restore_column(msgspec.msgpack.decode(packed_contents, type=list[Content])))
+
+
+def _restore_column(contents: list[Content]) -> ResultColumn:
+    column = ResultColumn("", contents)
+    column.binding = get_binding()
+    return column
 
 
 def _require_done(refs: RefList, timeout: float | None) -> None:

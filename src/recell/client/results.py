@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, TypeAlias
 
 from recell.execution.task_context import get_task_context
+from recell.fingerprint.input_binding import InputBinding
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
@@ -40,6 +41,8 @@ class ResultColumn:
     def __init__(self, name: str, results: Sequence[Content | None], parent: "Ref | None" = None) -> None:
         self.name = name
         self.parent = parent
+        # The checkpoint to whose files the lazy values among the results are bound, if any.
+        self.binding: InputBinding | None = None
         self.results = list(results)
         self.errors: dict[int, BaseException] = {}
         self.pending_count = self.results.count(None)

@@ -47,6 +47,8 @@ class TaskSummary(msgspec.Struct):
 class TaskLog:
     def __init__(self, session: "Session") -> None:
         self.batches: list[Batch] = []
+        # Index entries that the work used, other than those of its tasks.
+        self.tables: list[TaskTable] = []
         self._session = session
 
     def get_counts(self) -> TaskCounts:
@@ -78,7 +80,7 @@ class TaskLog:
             task_reasons.update(["failed"] if batch.errors.keys() - batch.withdrawn_indices else [])
             reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
         observations.update(observe_versions(versions))
-        tables = [_build_table(name, batches) for name, batches in batches_by_name.items()]
+        tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
         return TaskSummary(
             self._session.store.put([encode_record(tables)])[0] if tables else NO_CONTENT,
             list(observations),

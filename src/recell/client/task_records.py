@@ -23,6 +23,11 @@ def list_records(kind: str, text: str) -> list[list[Any]]:
     return [json.loads(fields) for record_kind, fields in _RECORD.findall(text) if record_kind == kind]
 
 
+def has_only_warnings(text: str) -> bool:
+    """Return whether each record in a task's standard error is a warning."""
+    return all(kind == "warning" for kind, _ in _RECORD.findall(text))
+
+
 @contextmanager
 def forward_warnings() -> Iterator[None]:
     """Record the warnings of the body. Earlier tasks of this process suppress none of them."""

@@ -1,13 +1,76 @@
-"""Reducer for Zarr's directory store. It keeps no file open, so each chunk read is observed."""
+"""Reducer for Zarr's directory store. It keeps no file open, so each chunk read is observed.
 
+Zarr reads an absent chunk as fill values, so a loaded store must not read from a directory that is gone, or
+that is not the one that its checkpoint recorded (input_binding.py).
+"""
+
+import asyncio
+import os
+from pathlib import Path
 from typing import Any
+
+from zarr.core.buffer import default_buffer_prototype
+from zarr.storage import LocalStore
+from zarr.storage._utils import _normalize_byte_range_index
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
-from recell.fingerprint.registry import Reduction, Sharing, make_call, reduce_with_state, register_reducer
+from recell.fingerprint.input_binding import RecordedDirectory, get_binding
+from recell.fingerprint.registry import Reduction, Sharing, register_reducer
+from recell.formats.errors import InputChangedError
 
 
-@register_reducer("zarr.storage._local.LocalStore")
+class BoundStore(LocalStore):
+    """A read-only store that checks each read. Without `recorded`, it checks only that its root exists."""
+
+    recorded: RecordedDirectory | None = None
+
+    def with_read_only(self, read_only: bool = False) -> "BoundStore":
+        return self
+
+    async def get(self, key: str, prototype: Any = None, byte_range: Any = None) -> Any:
+        if (data := await asyncio.to_thread(self._get_replacement, key)) is None:
+            return await super().get(key, prototype, byte_range)
+        return _select_range(data, prototype, byte_range)
+
+    def get_sync(self, key: str, *, prototype: Any = None, byte_range: Any = None) -> Any:
+        if (data := self._get_replacement(key)) is None:
+            return super().get_sync(key, prototype=prototype, byte_range=byte_range)
+        return _select_range(data, prototype, byte_range)
+
+    async def get_partial_values(self, prototype: Any, key_ranges: Any) -> Any:
+        return [await self.get(key, prototype, byte_range) for key, byte_range in key_ranges]
+
+    def _get_replacement(self, key: str) -> bytes | None:
+        data = self.recorded.get_replacement(str(self.root), key) if self.recorded else None
+        if data is None and not self.root.is_dir():
+            raise InputChangedError(str(self.root))
+        return data
+
+    def _check_writable(self) -> None:
+        raise PermissionError(f"Cannot write to {self.root} through a saved value; open the store again")
+
+
+def _select_range(data: bytes, prototype: Any, byte_range: Any) -> Any:
+    """Empty `data` stands for an absent file."""
+    if not data:
+        return None
+    buffer = (prototype or default_buffer_prototype()).buffer.from_bytes(data)
+    return buffer[slice(*_normalize_byte_range_index(buffer, byte_range))]
+
+
+@register_reducer(LocalStore, BoundStore)
 def _reduce_local_store(store: Any, encoder: Encoder) -> Reduction:
-    root = make_call(type(store.root), reduce_path(str(store.root)))
-    return reduce_with_state(store, {**vars(store), "root": root}, Sharing.PRESERVED)
+    fields = tuple(item for item in sorted(vars(store).items()) if item[0] != "root")
+    return Reduction(restore_local_store, (reduce_path(str(store.root)), fields), sharing=Sharing.PRESERVED)
+
+
+def restore_local_store(root: str, fields: tuple[tuple[str, Any], ...]) -> LocalStore:
+    state = dict(fields, root=Path(root))
+    binding = None if "recorded" in state else get_binding()
+    if binding and (recorded := binding.find_directory(root)):
+        state["recorded"] = recorded
+    is_bound = "recorded" in state or (state["_is_open"] and not os.path.isdir(root))
+    store: LocalStore = object.__new__(BoundStore if is_bound else LocalStore)
+    vars(store).update(state)
+    return store

@@ -1,0 +1,210 @@
+"""The versions of files that a checkpoint or an import recorded, as bindings (fingerprint/input_binding.py).
+
+Opening a netCDF file observes all of it, but opening a Zarr store observes only its metadata, and Zarr reads
+an absent chunk as fill values. Hashing every chunk when a store is opened would cost far more than a notebook
+that reads a few. So each read of a chunk is checked instead. A chunk that the run read or wrote must have its
+recorded content. Any other chunk, and the directories above it, must not have changed since the commit.
+"""
+
+import functools
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple
+
+from recell.client.file import copy_saved_file
+from recell.cluster.catalog_messages import Run
+from recell.cluster.process_store import get_process_store
+from recell.fingerprint.files import get_file_states, hash_file
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry
+from recell.formats.errors import InputChangedError
+from recell.formats.records import load_record
+from recell.formats.task_tree import TaskTable
+from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
+from recell.tracing.file_states import ABSENT, get_status, list_directory
+from recell.tracing.paths import PathMapper, is_covered, iterate_ancestors
+from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
+
+if TYPE_CHECKING:
+    from recell.client.session import Session
+
+_NANOSECONDS = 1_000_000_000
+
+
+class _Version(NamedTuple):
+    """`state` is a digest or ABSENT. `content` is set if the notebook wrote the file."""
+
+    state: bytes
+    content: Content = NO_CONTENT
+
+
+_UNKNOWN_VERSION = _Version(b"unknown")
+
+
+@dataclass
+class _RecordedDirectory:
+    """The paths are relative. `versions` has every file under the `complete_directories`."""
+
+    versions: dict[str, _Version]
+    complete_directories: set[str]
+    commit_time: float
+
+    def get_replacement(self, root: str, relative_path: str) -> bytes | None:
+        path, name = os.path.join(root, relative_path), f"./{relative_path}"
+        version = self.versions.get(name)
+        if version is None and is_covered(name, self.complete_directories):
+            version = _Version(ABSENT)
+        if version is None:
+            if all(
+                self._predates_commit(os.path.join(root, item)) for item in (name, *iterate_ancestors(name))
+            ):
+                return None
+            raise InputChangedError(path)
+        if (get_digest(hash_file(path)) if os.path.isfile(path) else ABSENT) == version.state:
+            return None if version.state else b""
+        if version.state != ABSENT and not version.content:
+            raise InputChangedError(path)
+        mark_volatile(f"read a saved version of {root}")
+        return bytes(get_process_store().get([version.content])[0][0]) if version.content else b""
+
+    def _predates_commit(self, path: str) -> bool:
+        """An absent path does, because its removal would have changed the directory above it."""
+        with suspend_tracing():
+            status = get_status(path)
+        if status is None:
+            return bool(self.commit_time)
+        is_rounded = status.st_ctime_ns % _NANOSECONDS == 0
+        return status.st_ctime_ns / _NANOSECONDS + is_rounded < self.commit_time
+
+
+class CheckpointInputs:
+    """The files as they were after `cells`, which are the entries of the first cells of `run`."""
+
+    def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
+        self._session, self._store, self._mapper = session, session.store, PathMapper(session.get_view())
+        later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
+        self._cells, self._cell_count = (
+            [*cells, *(cell for cell in later_cells if cell not in cells)],
+            len(cells),
+        )
+        # The times of this site's files say nothing about a run at another site.
+        self._commit_time = 0.0 if run.namespace else run.committed_at
+        self._complete_directories: set[str] = set()
+        self._deleted_later: set[str] = set()
+
+    @functools.cached_property
+    def task_results(self) -> dict[tuple[Digest, bytes], Content]:
+        """The result of each task of the checkpoint, by fingerprint and variant."""
+        return {row[:2]: row[2] for table in self._task_tables for row in table.iterate_rows()}
+
+    def list_task_variants(self, name: str, fingerprint: Digest) -> list[tuple[bytes, Content]]:
+        """Return the variant and result of each use of the task `fingerprint` in the tables `name`."""
+        rows = (row for table in self._task_tables if table.name == name for row in table.iterate_rows())
+        return [row[1:] for row in rows if row[0] == fingerprint]
+
+    def locate_file(self, path: str) -> str:
+        version = self._versions.get(path) or self._versions.get(os.path.realpath(path))
+        if version is None or get_file_states([path]) == [version.state]:
+            return path  # Only an ignored path can be open without having been observed.
+        if not version.content:
+            raise InputChangedError(path)
+        return copy_saved_file(os.path.basename(path), version.content)
+
+    def find_directory(self, path: str) -> _RecordedDirectory | None:
+        path = os.path.normpath(make_absolute(path))
+        versions = _select_versions(self._versions, path) or _select_versions(
+            self._versions, os.path.realpath(path)
+        )
+        directories = {
+            f".{item.removeprefix(path)}" for item in self._complete_directories if is_covered(item, {path})
+        }
+        if is_covered(path, self._complete_directories):
+            directories = {"."}
+        # Times cannot show a change that the later cells made before the commit.
+        is_deleted = is_covered(path, self._deleted_later) or any(
+            is_covered(item, {path}) for item in self._deleted_later
+        )
+        commit_time = 0.0 if is_deleted else self._commit_time
+        return _RecordedDirectory(versions, directories, commit_time) if versions else None
+
+    @functools.cached_property
+    def _task_tables(self) -> list[TaskTable]:
+        return [
+            table for cell in self._cells for table in load_record(self._store, cell.tasks, list[TaskTable])
+        ]
+
+    @functools.cached_property
+    def _versions(self) -> dict[str, _Version]:
+        """By absolute path. What a later cell read is what there was before, unless a later cell wrote it."""
+        versions: dict[str, _Version] = {}
+        for index, cell in enumerate(self._cells):
+            is_later = index >= self._cell_count
+            observations = load_record(self._store, cell.observations, list[Observation])
+            for path, version in _list_versions(observations, self._mapper).items():
+                if path not in versions or (versions[path].state != version.state and not is_later):
+                    versions[path] = version
+            for effect in load_record(self._store, cell.effects, Effects).files:
+                if (path := self._mapper.to_path(effect.path) or "") and not is_later:
+                    self._apply_effect(versions, path, effect)
+                elif path:
+                    versions.setdefault(path, _UNKNOWN_VERSION)
+                    self._deleted_later.update([path] * (effect.kind is EffectKind.DELETE))
+        return versions
+
+    def _apply_effect(self, versions: dict[str, _Version], path: str, effect: FileEffect) -> None:
+        if effect.kind is EffectKind.WRITE:
+            versions[path] = _Version(get_digest(effect.content), effect.content)
+        elif effect.kind is EffectKind.DELETE:
+            deleted = (
+                [path]
+                if versions.get(path, _Version(ABSENT)).state
+                else [item for item in versions if item.startswith(f"{path}/")]
+            )
+            versions.update(dict.fromkeys(deleted, _Version(ABSENT)))
+        # An export may have left out some of the written files.
+        if effect.kind in (EffectKind.DELETE, EffectKind.MAKE_DIRECTORY) and self._commit_time:
+            self._complete_directories.add(path)
+
+
+class AssumedInputs:
+    """Restricts a directory to its recorded files if the site lacks one that an import assumes."""
+
+    def __init__(self, view: View, assumed: Sequence[Observation]) -> None:
+        self._mapper, self._assumed = PathMapper(view), assumed
+
+    @functools.cached_property
+    def _versions(self) -> dict[str, _Version]:
+        return _list_versions(self._assumed, self._mapper)
+
+    def locate_file(self, path: str) -> str:
+        return path
+
+    def find_directory(self, path: str) -> _RecordedDirectory | None:
+        path = os.path.normpath(make_absolute(path))
+        versions = _select_versions(self._versions, path)
+        parents = {os.path.join(path, os.path.dirname(name)) for name in versions}
+        with suspend_tracing():
+            present = {os.path.join(parent, name) for parent in parents for name in list_directory(parent)}
+        is_complete = all(os.path.join(path, name) in present for name in versions)
+        return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
+
+
+def _list_versions(observations: Sequence[Observation], mapper: PathMapper) -> dict[str, _Version]:
+    return {
+        path: _Version(item.state)
+        for item in observations
+        if (
+            item.kind is ObservationKind.FILE or (item.kind is ObservationKind.PROBE and item.state == ABSENT)
+        )
+        and (path := mapper.to_path(item.subject))
+    }
+
+
+def _select_versions(versions: dict[str, _Version], directory: str) -> dict[str, _Version]:
+    prefix = f"{directory}/"
+    return {
+        f"./{path.removeprefix(prefix)}": item for path, item in versions.items() if path.startswith(prefix)
+    }

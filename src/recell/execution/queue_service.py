@@ -8,6 +8,7 @@ from typing import Protocol, cast
 
 from recell.execution import protocol
 from recell.execution.blob_tracker import BlobTracker
+from recell.execution.files.router import FileRequestRouter
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
 from recell.formats.digest import hash_parts
@@ -43,6 +44,7 @@ class QueueService:
         self._is_flush_scheduled = False
 
     def register(self, server: HandlerTable) -> None:
+        FileRequestRouter(self._queue.workers, self._queue.counters).register(server)
         server.register(protocol.SUBMIT, self._submit_batches)
         server.register(protocol.CANCEL, self._cancel_batches)
         server.register(protocol.REGISTER_WORKER, self._register_worker)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from recell.cluster.node_connections import NodeConnections
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
+from recell.execution.files.server import register_file_server
 from recell.execution.protocol import Lease, TaskId
 from recell.execution.worker.claims import Claims
 from recell.formats.content import Content
@@ -70,6 +71,7 @@ class QueueLinks:
         # A busy worker waits for no wake-up, and probing two connections per store node would slow its tasks.
         pool.is_expecting_push = lambda: listener.has_free_slot() and not self._pulls
         store.pool.is_expecting_push = lambda: False
+        register_file_server(pool)
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.PREEMPT, self._handle_preemption)
         pool.register(protocol.GRANT, self._handle_grant)

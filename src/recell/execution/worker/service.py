@@ -87,7 +87,9 @@ class Worker:
             client, ConnectionPool(client.config.credential), info, listener, random.Random()
         )
         self._peers = PeerBlobs(client, options.address, self._counters)
-        store = StoreAccess(client, self._peers, self._disk, self._counters, self._announce_cache)
+        store = StoreAccess(
+            client, options.node_id, self._peers, self._disk, self._counters, self._announce_cache
+        )
         self._resources = WorkerResources(
             store,
             self._links.claims,

@@ -11,6 +11,7 @@ from recell.cluster.content_client import BlobStore
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.execution.child import channel
+from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.protocol import MIN_CACHED_SIZE, GroupId
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
 from recell.execution.worker.input_cache import Input, InputCache, describe_input
@@ -18,6 +19,7 @@ from recell.execution.worker.uploads import Uploader
 from recell.formats.content import Content, get_size
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.rpc.background import BackgroundTasks
+from recell.tracing.file_digests import FileDigests
 
 # Each takes a descriptor. Keeping a few spares the tasks of a lease the download of their shared inputs.
 MAX_MEMORY_FILE_COUNT = 4
@@ -42,6 +44,7 @@ class StoreAccess(EventLoopStore):
     def __init__(
         self,
         client: StoreClient,
+        node_id: str,
         peers: BlobStore,
         disk: DiskCache,
         counters: Counter[str],
@@ -49,6 +52,7 @@ class StoreAccess(EventLoopStore):
     ) -> None:
         super().__init__(client, asyncio.get_running_loop())
         self.inputs = InputCache(self.contents, self.create_content_client(peers), disk, counters)
+        self.digests = FileDigests(self, ClusterFileWorkers(self, node_id))
         self.uploader = Uploader(client)
         self._disk = disk
         self._on_cached_result = on_cached_result

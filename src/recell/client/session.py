@@ -25,10 +25,12 @@ from recell.cluster.process_store import set_process_store_factory
 from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
+from recell.fingerprint.input_binding import set_process_binding
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import InvalidInputError
+from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.error_modes import capture_error_modes
 from recell.tracing.file_digests import FileDigests
@@ -69,6 +71,7 @@ class Session:
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
         self._task_outputs: list[tuple[int, int, Batch]] = []
         self._install_file_resolver()
+        set_process_binding(None)
         self.resume()
 
     @functools.cached_property
@@ -106,6 +109,9 @@ class Session:
         self.namespace = namespace
         details = self.store.run(load_import_details(self.catalog, self.store.contents, namespace))
         self.assumed_inputs, self.site_inputs = details.assumed_inputs, details.site_inputs
+        from recell.client.recorded_inputs import AssumedInputs
+
+        set_process_binding(AssumedInputs(self._cached_view[0], self.assumed_inputs))
         self._install_file_resolver()
 
     def is_superseded(self, task_tree: Content) -> bool:
@@ -155,6 +161,11 @@ class Session:
             self._log.batches.append(batch)
             batch.is_logged = True
         self.evaluator.add_batch(batch)
+
+    def add_task_table(self, table: TaskTable) -> None:
+        """Make the running cell reference the index entries in `table`, without counting them as tasks."""
+        if self._log and table not in self._log.tables[-1:]:
+            self._log.tables.append(table)
 
     def is_random_task(self, fingerprint: Digest) -> bool:
         return fingerprint in self._random_fingerprints

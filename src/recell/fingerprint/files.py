@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Any, Protocol
 
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.input_binding import get_binding
 from recell.fingerprint.registry import Reduction, make_call
 from recell.formats.errors import SerializationError
 
@@ -95,4 +96,5 @@ def restore_file(logical_path: str, expected_state: bytes | None) -> str:
     path = restore_path(logical_path)
     if expected_state is not None and get_file_states([path])[0] != expected_state:
         raise SerializationError(f"Cannot load a value backed by {path}: the file changed or is missing")
-    return path
+    binding = get_binding() if expected_state is None else None
+    return binding.locate_file(path) if binding else path

@@ -29,6 +29,7 @@ class NoteKind(enum.IntEnum):
     SUBMISSION = 17  # the work submitted tasks, which must see the files that it wrote
     LIBRARY_INPUT = 18  # the subject is an input of the ObservationKind named in `detail`
     SUBPROCESS_IMPORT = 19  # a subprocess imported the installed package
+    OWN_ACCOUNT = 20  # only the user's own account can use the path as the task needs to
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):
@@ -39,14 +40,18 @@ class Note(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Write(msgspec.Struct, array_like=True, frozen=True):
-    """A final change to `path`. `source` is where a written file's bytes are, or a link's target."""
+    """A final change to `path`. `source` is where a written file's bytes are, or a link's target.
+
+    `mode` is that of its FileEffect.
+    """
 
     kind: EffectKind
     path: str
     source: str = ""
+    mode: int = 0
 
 
-class AccessLog(msgspec.Struct):
+class AccessLog(msgspec.Struct, omit_defaults=True):
     """`inputs` lacks the states of FILE observations; their signatures date from the first open.
 
     `anchors` maps paths outside every root to the name of the root that they were derived from; a key
@@ -56,6 +61,11 @@ class AccessLog(msgspec.Struct):
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
     `dual_paths` were named both as literals and relative to a root.
     `new_paths` were created by a cell, and `temporary_trees` are those that it removed again from TMPDIR.
+    Removing `staged_paths` discards a task's files, and `staging_failure` says why they cannot be trusted.
+    `denied_path` is one that a task could use only under its user's own account.
+    For a cell, `overwritten_paths` were changed by another process after the cell closed them, and
+    `closed_versions` has the versions that the others may have (outputs/close_watch.py). `probe_times` has
+    the monotonic time of the first probe of each path, and `change_times` that of its last change.
     `failure` is the error that prevented completing the log.
     """
 
@@ -75,6 +85,13 @@ class AccessLog(msgspec.Struct):
     new_paths: list[str] = []
     temporary_trees: list[str] = []
     staging_directory: str = ""
+    staged_paths: list[str] = []
+    staging_failure: str = ""
+    denied_path: str = ""
+    overwritten_paths: set[str] = set()
+    closed_versions: dict[str, list[tuple[int, int, int] | None]] = {}
+    probe_times: dict[str, float] = {}
+    change_times: dict[str, float] = {}
     failure: str = ""
 
     def mark_volatile(self, reason: str) -> None:

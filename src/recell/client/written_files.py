@@ -1,0 +1,108 @@
+"""Checks that a cell and its tasks, when they read a file that one of them wrote, saw what was written.
+
+Two users may write different bytes to one path at the same time. A cell that writes the path and reads it
+back then gets the other user's bytes, as any program would. But that answer must not be saved: it would be
+restored whenever the file again holds the other user's version, although a fresh run overwrites the file
+first. Reading a file and then overwriting it is fine, so the order decides.
+
+The client publishes the files of tasks, and so knows that order. A task's observation must agree with what
+was published before the task's result arrived, unless the cell itself changed the path in between. A file
+that the cell wrote must be unchanged since the cell closed it (tracing/outputs/close_watch.py), which covers
+its readers too.
+"""
+
+import math
+import time
+from collections.abc import Iterable, Iterator
+
+from recell.formats.content import NO_CONTENT, Content, get_digest, get_size
+from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
+from recell.tracing.access_log import AccessLog
+from recell.tracing.file_states import ABSENT
+from recell.tracing.paths import PathMapper, iterate_ancestors
+
+MAX_DESCRIBED_PATHS = 3
+
+
+class WrittenFiles:
+    """The files of one cell, or of one task with nested tasks. Times are monotonic."""
+
+    def __init__(self) -> None:
+        # When each path was last published, and its content if it is a regular file.
+        self._published: dict[str, tuple[float, Content]] = {}
+        self._deletion_times: dict[str, float] = {}
+        self._cell_change_times: dict[str, float] = {}
+        # The paths that a task found different from a version, with the time when that was published.
+        self._mismatches: dict[str, float] = {}
+        self._mappers: dict[int, tuple[View, PathMapper]] = {}
+
+    def add_task_writes(self, effects: Iterable[FileEffect], view: View) -> None:
+        """Record `effects`, which have just been published."""
+        mapper = self._get_mapper(view)
+        for effect in effects:
+            path = mapper.require_path(effect.path)
+            if effect.kind is EffectKind.DELETE:
+                self._deletion_times[path] = time.monotonic()
+            else:
+                content = effect.content if effect.kind is EffectKind.WRITE else NO_CONTENT
+                self._published[path] = time.monotonic(), content
+
+    def add_task_reads(self, observations: Iterable[Observation], view: View) -> None:
+        self._mismatches.update((path, when) for _, path, when in self._find_mismatches(observations, view))
+
+    def describe_task_conflicts(self) -> list[str]:
+        """Return a volatile reason if a task saw another process's version of a file of another task."""
+        changed = self._cell_change_times
+        return _describe_paths(
+            path for path, when in list(self._mismatches.items()) if changed.get(path, -math.inf) < when
+        )
+
+    def describe_cell_conflicts(
+        self, log: AccessLog | None, observations: Iterable[Observation], view: View
+    ) -> list[str]:
+        """As `describe_task_conflicts`, for what the cell itself read and wrote. Its files must be saved."""
+        if log is None:
+            return []
+        self._cell_change_times = log.change_times
+        paths = [
+            path
+            for kind, path, when in self._find_mismatches(observations, view)
+            if log.change_times.get(path, -math.inf) < when
+            and (kind is ObservationKind.FILE or log.probe_times.get(path, -math.inf) > when)
+        ]
+        if log.overwritten_paths or log.closed_versions:
+            from recell.tracing.outputs.close_watch import find_overwritten_paths
+
+            paths += find_overwritten_paths(log, [*self._published, *self._deletion_times])
+        return _describe_paths(paths)
+
+    def _find_mismatches(
+        self, observations: Iterable[Observation], view: View
+    ) -> Iterator[tuple[ObservationKind, str, float]]:
+        for item in observations if self._published else ():
+            if item.kind is not ObservationKind.FILE and item.kind is not ObservationKind.PROBE:
+                continue
+            path = self._get_mapper(view).to_path(item.subject) or ""
+            when, content = self._published.get(path, (0.0, NO_CONTENT))
+            if content and item.state != _get_state(item.kind, content):
+                deletion_times = (
+                    self._deletion_times.get(tree, 0.0) for tree in (path, *iterate_ancestors(path))
+                )
+                if item.state != ABSENT or max(deletion_times) <= when:
+                    yield item.kind, path, when
+
+    def _get_mapper(self, view: View) -> PathMapper:
+        if id(view) not in self._mappers:
+            self._mappers[id(view)] = view, PathMapper(view)
+        return self._mappers[id(view)][1]
+
+
+def _get_state(kind: ObservationKind, content: Content) -> bytes:
+    return get_digest(content) if kind is ObservationKind.FILE else b"f%d" % get_size(content)
+
+
+def _describe_paths(paths: Iterable[str]) -> list[str]:
+    return [
+        f"wrote {path}, which another process then changed"
+        for path in sorted(set(paths))[:MAX_DESCRIBED_PATHS]
+    ]

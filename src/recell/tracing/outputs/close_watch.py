@@ -1,0 +1,218 @@
+"""Notices that another process changed a file after a cell had written it.
+
+A cell writes in place, and its files are saved when it ends, which can be hours after it closed them. If a
+colleague's notebook writes the same path meanwhile, the cell reads the colleague's bytes, and they would be
+saved as its own. Detecting that needs the file's version at the moment when the cell closed it. Intercepting
+`close` would slow down every read, so inotify reports that moment instead. A later change from any machine
+then shows as another version.
+
+Without inotify no version is known, and nothing is detected. Neither is a process on another machine that
+writes into the same inode while the cell still has it open.
+"""
+
+import contextlib
+import functools
+import os
+import posix
+import select
+import struct
+import threading
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from recell.formats.system_calls import check_result, libc
+from recell.tracing.access_log import AccessLog
+from recell.tracing.paths import is_covered
+from recell.tracing.scope import suspend_thread, suspend_tracing
+
+# All processes of a user share a limit, which was 8,192 before Linux 5.11.
+MAX_WATCH_COUNT = 1024
+
+_EVENT_HEADER = struct.Struct("iIII")  # watch descriptor, mask, cookie, size of the name
+_IN_ATTRIB, _IN_CLOSE_WRITE, _IN_CREATE, _IN_Q_OVERFLOW = 0x4, 0x8, 0x100, 0x4000
+
+# Inode, size and modification time. The change time would also differ after the cell's own rename or chmod.
+_Version = tuple[int, int, int] | None
+
+
+@dataclass
+class _File:
+    """`versions` are those that the cell's own operations explain, once its `open_count` is zero."""
+
+    open_count: int = 0
+    inode: int | None = None
+    versions: set[_Version] = field(default_factory=set)
+
+
+class CloseWatch:
+    """Watches the files of one cell. It is told of each operation before that happens, by physical path."""
+
+    def __init__(self) -> None:
+        self._files: dict[str, _File] = {}
+        self._overwritten_paths: set[str] = set()
+        self._links: dict[int | None, set[str]] = {}
+        self._watches: dict[str, int] = {}
+        self._directories: dict[int, str] = {}
+        self._events = _start_event_reader(os.getpid())
+        self._events.watch = self
+
+    def add_open(self, path: str) -> None:
+        """Record an open of `path` for writing."""
+        with self._events:
+            if not self._watch_directory(os.path.dirname(path)):
+                self._files.pop(path, None)
+                return
+            version = self._check_file(path)
+            file = self._files.setdefault(path, _File())
+            file.open_count += 1
+            file.inode, file.versions = version and version[0], set()
+            for alias in self._links.pop(file.inode, set()) - {path}:
+                self._files.pop(alias, None)
+
+    def add_removal(self, path: str) -> None:
+        """Record that `path` is removed, or changed in a way that cannot be followed."""
+        with self._events:
+            self._check_file(path)
+            self._files.pop(path, None)
+
+    def add_link(self, source: str, destination: str) -> None:
+        """Record that `destination` becomes another name of the file `source`, unless that fails."""
+        with self._events:
+            replaced_version = self._check_file(destination)
+            self._files.pop(destination, None)
+            file = self._files.get(source)
+            if file and file.versions and self._watch_directory(os.path.dirname(destination)):
+                self._files[destination] = _File(
+                    versions={*file.versions, replaced_version}, inode=file.inode
+                )
+                self._links.setdefault(file.inode, set()).add(destination)
+        self.add_removal(source)
+
+    def add_rename(self, source: str, destination: str, tree: Mapping[str, bool]) -> None:
+        """`tree` maps the suffix of each path at or below `source` to whether it is a directory."""
+        for suffix, is_directory in tree.items():
+            if is_directory:
+                self.forget_directory(source + suffix)
+                self.forget_directory(destination + suffix)
+            else:
+                self.add_link(source + suffix, destination + suffix)
+
+    def close(self) -> tuple[set[str], dict[str, list[_Version]]]:
+        """Return the paths that were overwritten, and the versions that each closed file may have."""
+        with self._events:
+            self._events.watch = None
+            for watch_descriptor in self._directories:
+                libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)
+        versions = {path: list(file.versions) for path, file in self._files.items() if file.versions}
+        return self._overwritten_paths, versions
+
+    def handle_event(self, watch_descriptor: int, mask: int, name: str) -> None:
+        if mask & _IN_Q_OVERFLOW:
+            self._files.clear()
+        path = os.path.join(self._directories.get(watch_descriptor, ""), name)
+        if (file := self._files.get(path)) is None:
+            return
+        version = read_version(path)
+        inode = version and version[0]
+        if mask & _IN_CREATE:
+            file.inode = file.inode or inode
+        elif mask & _IN_ATTRIB:  # `utime` gives the same bytes another version.
+            if version and any(known and known[:2] == version[:2] for known in file.versions):
+                file.versions.add(version)
+        elif not file.open_count or file.inode not in (None, inode):
+            self._overwritten_paths.add(path)
+        else:
+            file.open_count -= 1
+            file.versions = set() if file.open_count else {version}
+
+    def _check_file(self, path: str) -> _Version:
+        version, file = read_version(path), self._files.get(path)
+        if file and file.versions and version not in file.versions:
+            self._overwritten_paths.add(path)
+        return version
+
+    def _watch_directory(self, directory: str) -> bool:
+        descriptor = self._events.descriptor
+        if directory not in self._watches and descriptor >= 0:
+            if len(self._watches) >= MAX_WATCH_COUNT:
+                oldest = self._watches.pop(next(iter(self._watches)))
+                self._directories.pop(oldest, None)
+                libc.inotify_rm_watch(descriptor, oldest)
+            mask = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_CREATE
+            if (watch_descriptor := libc.inotify_add_watch(descriptor, os.fsencode(directory), mask)) >= 0:
+                self._watches[directory], self._directories[watch_descriptor] = watch_descriptor, directory
+        return directory in self._watches
+
+    def forget_directory(self, directory: str) -> None:
+        """Record that `directory` is removed or renamed. A watch follows its inode, not its path."""
+        with self._events:
+            if (watch_descriptor := self._watches.pop(directory, None)) is not None:
+                self._directories.pop(watch_descriptor, None)
+                libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)
+
+
+class _EventReader:
+    """An inotify instance, kept because closing it is slow. Entering it locks it and handles all events."""
+
+    def __init__(self) -> None:
+        self.watch: CloseWatch | None = None
+        self.descriptor = -1
+        self._lock = threading.Lock()
+        with contextlib.suppress(AttributeError, OSError):
+            self.descriptor = check_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
+            threading.Thread(target=self._read_forever, name="recell-inotify", daemon=True).start()
+
+    def __enter__(self) -> None:
+        self._lock.acquire()
+        with contextlib.suppress(OSError):  # No more events, or no instance.
+            while data := os.read(self.descriptor, 65536):
+                offset = 0
+                while self.watch and offset < len(data):
+                    watch_descriptor, mask, _, name_size = _EVENT_HEADER.unpack_from(data, offset)
+                    offset += _EVENT_HEADER.size + name_size
+                    name = os.fsdecode(data[offset - name_size : offset].rstrip(b"\0"))
+                    self.watch.handle_event(watch_descriptor, mask, name)
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._lock.release()
+
+    def _read_forever(self) -> None:
+        suspend_thread()
+        poller = select.poll()
+        poller.register(self.descriptor, select.POLLIN)
+        while poller.poll():
+            with self:
+                pass
+
+
+@functools.cache
+def _start_event_reader(process_id: int) -> _EventReader:
+    return _EventReader()
+
+
+def read_version(path: str) -> _Version:
+    try:
+        status = posix.lstat(path)
+    except OSError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def find_overwritten_paths(log: AccessLog, task_paths: Iterable[str]) -> set[str]:
+    """Return the files of a finished cell that were changed since, other than those of its own tasks."""
+    from recell.tracing.files.threads import map_file_operation  # The supervisor does not need it.
+
+    paths = list(log.closed_versions)
+    versions = zip(paths, map_file_operation(read_version, paths), strict=True)
+    changed = log.overwritten_paths | {
+        path for path, item in versions if item not in log.closed_versions[path]
+    }
+    if not changed:
+        return changed
+    with suspend_tracing():
+        resolve_directory = functools.cache(os.path.realpath)
+        task_trees = {
+            os.path.join(resolve_directory(os.path.dirname(path)), os.path.basename(path))
+            for path in task_paths
+        }
+    return {path for path in changed if not is_covered(path, task_trees)}

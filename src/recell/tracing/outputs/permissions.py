@@ -1,0 +1,69 @@
+"""Gives a published file the owner, group, mode and ACL that the user's own process would give it.
+
+The kernel derives those of a new file from the creating process and the directory: the umask, the setgid bit
+and the default ACL. None of that is imitated here. A file is either created in its final directory, or takes
+the attributes of an empty file that was. A file that replaces another takes that one's attributes, because
+the work itself would have written into the existing inode.
+"""
+
+import contextlib
+import errno
+import os
+import posix
+import stat
+
+# In `FileEffect.mode`: the work set these permissions with chmod. Otherwise they are an argument of `open`.
+EXACT_MODE = 1 << 16
+
+
+def infer_creation_mode(status: os.stat_result) -> int:
+    """Return the mode to create a copy with: executable and private as `status` is, before the umask."""
+    return (0o777 if status.st_mode & stat.S_IXUSR else 0o666) & (0o777 if status.st_mode & 0o077 else 0o700)
+
+
+def create_file(path: str, mode: int) -> int:
+    """Create `path` with the `mode` of a FileEffect, and return a descriptor for writing."""
+    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode & 0o777)
+
+
+def copy_permissions(source: str, destination: str) -> None:
+    """Copy the owner and group as far as this process may, then the ACL, other attributes and the mode."""
+    status, present = os.stat(source), os.stat(destination)
+    if (status.st_uid, status.st_gid) != (present.st_uid, present.st_gid):
+        with contextlib.suppress(PermissionError):
+            os.chown(destination, -1, status.st_gid)
+            os.chown(destination, status.st_uid, -1)
+    attributes, present_attributes = _read_attributes(source), _read_attributes(destination)
+    for name in attributes.keys() | present_attributes.keys():
+        try:
+            if name not in attributes:
+                posix.removexattr(destination, name)
+            elif attributes[name] != present_attributes.get(name):
+                posix.setxattr(destination, name, attributes[name])
+        except OSError as error:
+            # Some attributes are the file system's own, such as Lustre's layout.
+            if name.startswith("system.") and error.errno != errno.ENOTSUP:
+                raise
+    if status.st_mode != (os.stat(destination) if attributes else present).st_mode:
+        os.chmod(destination, stat.S_IMODE(status.st_mode))
+
+
+def adjust_mode(path: str, mode: int, status: os.stat_result | None) -> None:
+    """Apply the `mode` of a FileEffect to `path`. If it replaced a file, it has that file's `status`."""
+    present_mode = final_mode = stat.S_IMODE(status.st_mode) if status else -1
+    if mode & EXACT_MODE:
+        final_mode = mode & 0o7777
+    elif status:
+        final_mode |= (present_mode & 0o444) >> 2 & mode
+        final_mode &= 0o7777 if mode & 0o077 else 0o7700
+    if final_mode != present_mode and (status is None or posix.geteuid() in (0, os.stat(path).st_uid)):
+        os.chmod(path, final_mode)
+
+
+def _read_attributes(path: str) -> dict[str, bytes]:
+    attributes = {}
+    with contextlib.suppress(AttributeError, OSError):  # The platform or file system has none.
+        for name in posix.listxattr(path):
+            with contextlib.suppress(OSError):
+                attributes[name] = posix.getxattr(path, name)
+    return attributes

@@ -1,0 +1,264 @@
+"""Puts saved files at their destinations. It runs in the client, under the user's own account.
+
+Workers never do this. So no worker can change an output after the run has returned, however long it was
+paused, and the kernel gives each file the user's owner, group, umask and default ACL. handoff.py spares the
+client the bytes of large files where it can.
+
+A file appears complete, by a rename. The exception is an existing file that a rename would take away from its
+owner, or whose directory the user may not change: it is overwritten in place, as the work itself would do.
+"""
+
+import contextlib
+import os
+import posix
+import shutil
+import stat
+from collections.abc import Callable
+
+from recell.formats.batches import split_by_size
+from recell.formats.content import ContentStore, get_digest, get_size
+from recell.formats.digest import Buffer, Digest
+from recell.formats.trace import EffectKind, FileEffect
+from recell.tracing.accounts import describe_user
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, list_directory, read_link
+from recell.tracing.files.threads import map_file_operation
+from recell.tracing.outputs.handoff import (
+    MAX_ATTEMPT_COUNT,
+    MIN_HANDOFF_SIZE,
+    Handoffs,
+    create_entry,
+    is_revoked,
+    remove_entries,
+)
+from recell.tracing.outputs.permissions import EXACT_MODE, adjust_mode, copy_permissions, create_file
+from recell.tracing.paths import iterate_ancestors
+
+DOWNLOAD_BATCH_SIZE = 64 * 2**20
+MAX_BATCHED_FILE_SIZE = 4 * 2**20
+
+_swept_directories: set[str] = set()
+
+
+class Publisher:
+    """`before_removal` receives the sizes, by path, of the regular files that are about to be lost."""
+
+    def __init__(
+        self, store: ContentStore, digests: FileDigests, before_removal: Callable[[dict[str, int]], None]
+    ) -> None:
+        self._store = store
+        self._digests = digests
+        self._before_removal = before_removal
+        self._large_files: list[tuple[str, os.stat_result, Digest]] = []
+
+    def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
+        """Make each path of `entries` what its effect describes, and remove all else in `deleted_trees`."""
+        if deleted_trees:
+            kept_paths = {*entries, *(parent for path in entries for parent in iterate_ancestors(path))}
+            self._remove_trees(sorted(deleted_trees), kept_paths)
+        files = {path: effect for path, effect in entries.items() if effect.kind == EffectKind.WRITE}
+        others = sorted(item for item in entries.items() if item[0] not in files)
+        for path, effect in others:
+            if effect.kind == EffectKind.SYMLINK:
+                self._publish_link(path, effect.content[1:])
+            elif not os.path.isdir(path):
+                self._remove_trees([path] if os.path.isfile(path) else [], set())
+                os.makedirs(path, effect.mode & 0o777 | 0o700 if effect.mode else 0o777, exist_ok=True)
+        if files:
+            self._publish_files(files)
+        for path, effect in reversed(others):  # A directory may become read-only.
+            if effect.mode & EXACT_MODE:
+                adjust_mode(path, effect.mode, os.stat(path))
+
+    def _publish_link(self, path: str, target: bytes) -> None:
+        if read_link(path) != target:
+            self._remove_trees([] if os.path.islink(path) else [path], set())
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            os.symlink(os.fsdecode(target), temporary_path := _make_temporary_path(path))
+            os.replace(temporary_path, path)
+
+    def _publish_files(self, effects: dict[str, FileEffect]) -> None:
+        sizes = {path: get_size(effect.content) for path, effect in effects.items()}
+        with Handoffs(effects, may_have_offers=max(sizes.values()) >= MIN_HANDOFF_SIZE) as handoffs:
+            replaced = self._find_different_files(effects)
+            for directory in {path.rpartition("/")[0] or "/" for path in replaced}:
+                _prepare_directory(directory)
+            offers = {
+                path: offer
+                for path in replaced
+                if sizes[path] >= MIN_HANDOFF_SIZE
+                and (offer := handoffs.find_offer(path, get_digest(effects[path].content)))
+            }
+            data: dict[str, Buffer] = {}
+
+            def is_batched(path: str) -> bool:
+                return sizes[path] <= MAX_BATCHED_FILE_SIZE and path not in offers
+
+            def publish_file(path: str) -> None:
+                try:
+                    self._publish_file(path, effects[path], replaced[path], offers.get(path), data.get(path))
+                except OSError as error:
+                    error.filename, error.filename2 = path, None
+                    error.add_note(f"While publishing this output as {describe_user(posix.geteuid())}")
+                    raise
+
+            for batch in split_by_size(
+                replaced, lambda path: sizes[path] * is_batched(path), DOWNLOAD_BATCH_SIZE
+            ):
+                paths = list(filter(is_batched, batch))
+                frame_lists = self._store.get([effects[path].content for path in paths])
+                data = {path: frames[0] for path, frames in zip(paths, frame_lists, strict=True)}
+                map_file_operation(publish_file, batch)
+        self._digests.add_installed_files(self._large_files)
+
+    def _find_different_files(self, effects: dict[str, FileEffect]) -> dict[str, os.stat_result | None]:
+        """Return the paths that lack their content, with the status of any regular file there."""
+        statuses = dict(zip(effects, map_file_operation(get_status, list(effects)), strict=True))
+        existing = {path: status for path, status in statuses.items() if status}
+        candidates = [path for path in existing if existing[path].st_size == get_size(effects[path].content)]
+        for path, version in zip(candidates, self._digests.get_versions(candidates), strict=True):
+            if version and version.digest == get_digest(effects[path].content):
+                if effects[path].mode & EXACT_MODE:
+                    adjust_mode(path, effects[path].mode, existing[path])
+                del statuses[path], existing[path]
+        for path, status in list(existing.items()):
+            if os.path.islink(path) or not stat.S_ISREG(status.st_mode):
+                self._remove_trees([path], set())
+                statuses[path] = None
+                del existing[path]
+        self._before_removal({path: status.st_size for path, status in existing.items()})
+        return statuses
+
+    def _publish_file(
+        self,
+        path: str,
+        effect: FileEffect,
+        replaced: os.stat_result | None,
+        offer: str | None,
+        data: Buffer | None,
+    ) -> None:
+        if replaced and _must_overwrite_in_place(path, replaced):
+            self._write_content(os.open(path, os.O_WRONLY | os.O_TRUNC), path, effect, data)
+            adjust_mode(path, effect.mode, replaced)
+            return
+        if offer:
+            with contextlib.suppress(OSError):  # The offer was revoked, or cannot take the attributes.
+                return self._accept_offer(offer, path, effect, replaced)
+        for remaining_count in reversed(range(MAX_ATTEMPT_COUNT)):
+            try:
+                return self._download_file(path, effect, replaced, data)
+            except OSError as error:  # Another client of this user may have taken ours for a killed one's.
+                if not remaining_count or not is_revoked(error):
+                    raise
+                os.makedirs(os.path.dirname(path), exist_ok=True)
+
+    def _accept_offer(
+        self, offer: str, path: str, effect: FileEffect, replaced: os.stat_result | None
+    ) -> None:
+        status = os.lstat(offer)
+        if (status.st_uid, status.st_size) != (posix.geteuid(), get_size(effect.content)):
+            raise PermissionError(f"{offer} is not a complete file of this user")
+        if not replaced:
+            os.close(create_file(template_path := _make_temporary_path(path), effect.mode))
+            try:
+                copy_permissions(template_path, offer)
+            finally:
+                os.unlink(template_path)
+        self._move_into_place(offer, path, effect, replaced)
+
+    def _download_file(
+        self, path: str, effect: FileEffect, replaced: os.stat_result | None, data: Buffer | None
+    ) -> None:
+        descriptors: list[int] = []
+        # Until it has the attributes of the file that it replaces, a file must be no more accessible.
+        mode = 0o600 if replaced else effect.mode | (0o600 if data is None else 0)
+
+        def create_temporary_file(temporary_path: str) -> None:
+            descriptors.append(create_file(temporary_path, mode))
+
+        if data is None:  # If this process is killed, the next to publish `path` finds the partial file.
+            temporary_path = create_entry(os.path.dirname(path), path, create_temporary_file)
+        else:
+            create_temporary_file(temporary_path := _make_temporary_path(path))
+        try:
+            self._write_content(descriptors[0], temporary_path, effect, data)
+            if not replaced and (added_bits := mode & ~effect.mode):
+                os.chmod(temporary_path, os.stat(temporary_path).st_mode & ~added_bits)
+            self._move_into_place(temporary_path, path, effect, replaced)
+        except BaseException:
+            remove_entries([temporary_path])
+            raise
+        remove_entries([temporary_path] if data is None else [])
+
+    def _write_content(self, descriptor: int, path: str, effect: FileEffect, data: Buffer | None) -> None:
+        """Fill the empty file `path`, and close its `descriptor`."""
+        try:
+            if data is None:
+                self._store.get_file(effect.content, path)
+            remaining = memoryview(data or b"")
+            while remaining:
+                remaining = remaining[os.write(descriptor, remaining) :]
+        finally:
+            os.close(descriptor)
+
+    def _move_into_place(
+        self, source: str, path: str, effect: FileEffect, replaced: os.stat_result | None
+    ) -> None:
+        if replaced:
+            with contextlib.suppress(FileNotFoundError):
+                copy_permissions(path, source)
+        adjust_mode(source, effect.mode, replaced)
+        if get_size(effect.content) < MAX_BATCHED_FILE_SIZE:
+            os.replace(source, path)
+            return
+        with open(source, "rb", buffering=0) as file:
+            # Any later write moves the modification time forward, even within the present timestamp tick.
+            modification_time = os.fstat(file.fileno()).st_mtime_ns - 1
+            os.utime(source, ns=(modification_time, modification_time))
+            os.replace(source, path)
+            self._large_files.append((path, os.fstat(file.fileno()), get_digest(effect.content)))
+
+    def _remove_trees(self, roots: list[str], kept_paths: set[str]) -> None:
+        statuses: dict[str, os.stat_result] = {}
+        while roots:
+            found = zip(roots, map_file_operation(_get_link_status, roots), strict=True)
+            level = {path: status for path, status in found if status}
+            roots = [
+                os.path.join(path, name)
+                for path, status in level.items()
+                if stat.S_ISDIR(status.st_mode)
+                for name, is_directory in list_directory(path).items()
+                if not name.startswith(TEMPORARY_PREFIX)
+                and (is_directory or os.path.join(path, name) not in kept_paths)
+            ]
+            statuses |= {path: status for path, status in level.items() if path not in kept_paths}
+        self._before_removal(
+            {path: item.st_size for path, item in statuses.items() if stat.S_ISREG(item.st_mode)}
+        )
+        for path, status in reversed(statuses.items()):
+            with contextlib.suppress(FileNotFoundError):
+                (shutil.rmtree if stat.S_ISDIR(status.st_mode) else os.unlink)(path)
+
+
+def _get_link_status(path: str) -> os.stat_result | None:
+    return get_status(path, follow_symlinks=False)
+
+
+def _must_overwrite_in_place(path: str, status: os.stat_result) -> bool:
+    can_replace = posix.geteuid() in (0, status.st_uid) and posix.access(os.path.dirname(path), os.W_OK)
+    return not can_replace and posix.access(path, os.W_OK)
+
+
+def _make_temporary_path(path: str) -> str:
+    return f"{path.rpartition('/')[0]}/{TEMPORARY_PREFIX}{posix.geteuid()}-{os.urandom(8).hex()}"
+
+
+def _prepare_directory(directory: str) -> None:
+    """Create `directory`, and once per process remove the temporary files that killed clients left there."""
+    if not os.path.isdir(directory):
+        os.makedirs(directory, exist_ok=True)
+    elif directory not in _swept_directories:
+        prefix = f"{TEMPORARY_PREFIX}{posix.geteuid()}-"
+        with contextlib.suppress(PermissionError):
+            remove_entries(f"{directory}/{name}" for name in os.listdir(directory) if name.startswith(prefix))
+    _swept_directories.add(directory)

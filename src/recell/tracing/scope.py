@@ -161,8 +161,9 @@ def locate_output(path: str | os.PathLike[str]) -> str:
     if not state.staging_directory:
         return os.fspath(path)
     with suspend_tracing():
-        staged_path = state.staging_directory + os.path.realpath(path)
-        return staged_path if os.path.exists(staged_path) else os.fspath(path)
+        from recell.tracing.outputs.staging_area import find_staged_file
+
+        return find_staged_file(state.staging_directory, os.path.realpath(path)) or os.fspath(path)
 
 
 def make_absolute(path: AnyPath) -> str:

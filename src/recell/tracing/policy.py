@@ -11,6 +11,7 @@ import msgspec
 
 from recell.formats.trace import Account, View
 from recell.tracing.accounts import UNREACHABLE_ROOT_NAME
+from recell.tracing.scope import state
 
 _SYSTEM_PATHS = (
     *("/proc", "/sys", "/dev", "/etc", "/run", "/var/run", "/var/cache", "/var/lib/sss", "/private/etc"),
@@ -70,6 +71,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     `account` and `staging_directory` are those of the view.
     """
 
+    change_feed_path: str
     notebook_prefix: str
     working_directory: str
     temporary_prefix: str
@@ -146,6 +148,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
     search_path = {os.path.normpath(entry) for entry in os.get_exec_path(view.environ) if entry[:1] == "/"}
     temporary_prefix = os.path.join(os.path.realpath(tempfile.gettempdir()), "")
     return PathPolicy(
+        change_feed_path=state.change_feed_path,
         notebook_prefix=os.path.join(view.directory, ""),
         working_directory=view.working_directory,
         temporary_prefix=temporary_prefix,

@@ -80,6 +80,7 @@ class MountTable:
         self.disk_devices = {device for device, mount in self.by_device.items() if mount.type in plain_types}
         mounts = self.by_path.values()
         self.has_name_caches = any(mount.caches_names or mount.type == "autofs" for mount in mounts)
+        self.has_absence_caches = any(mount.is_fuse and not mount.is_moosefs for mount in mounts)
         self.has_shared_mounts = self.has_name_caches or any(mount.is_shared for mount in mounts)
 
     def find_mount(self, real_path: str) -> Mount:

@@ -88,9 +88,11 @@ class StatusReader:
                     return status
             return fetch_status(path)
         except OSError as error:
-            if error.errno in ABSENCE_ERRORS:
-                return None
-            raise
+            if error.errno not in ABSENCE_ERRORS:
+                raise
+        if table.has_absence_caches and not self._refreshes_fuse_names:
+            return StatusReader(refreshes_fuse_names=True).get_status(path)
+        return None
 
     def resolve_path(self, path: str, link_depth: int = 0) -> ResolvedPath:
         """Follow the absolute `path` as the kernel would, with no cached name. Raises OSError."""

@@ -68,7 +68,12 @@ class Findings(msgspec.Struct):
     repeated_dict_ids: set[int] = set()
     # ids of mutable library defaults, which unrelated values share.
     default_ids: set[int] = set()
-    layer_names: list[str] = []
+    # The segments of Dask graphs that are already in the payload, by digest.
+    segments: dict[Digest, Any] = {}
+    # Encoded atoms, each with what stands for it in a variable's identity.
+    substitutions: dict[bytes, bytes] = {}
+    # Called once a variable is encoded, to store the contents that it links to.
+    finalizers: set[Callable[["Findings"], None]] = set()
     links: dict[Digest, None] = {}
     modules: set[str] = set()
     module_objects: set[str] = set()
@@ -104,6 +109,8 @@ class DecodingContext(msgspec.Struct):
     # ids of live definitions that were reused and must keep their attributes.
     reused_ids: set[int] = set()
     resolved_tokens: set[Digest] = set()
+    # The indexes of the segments of Dask graphs, by digest.
+    segments: dict[Digest, Any] = {}
     # Called after the rest of the payload has loaded.
     finalizers: list[Callable[[], None]] = []
 

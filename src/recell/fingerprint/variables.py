@@ -10,7 +10,6 @@ import msgspec
 from recell.fingerprint.code import encode_sidecar, load_sidecar
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
-from recell.fingerprint.graph_names import normalize_graph_names
 from recell.fingerprint.library_objects import AddressFinder, encode_with_addresses
 from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import is_local_module
@@ -62,6 +61,8 @@ def serialize_variables(
     for key in findings.default_ids:
         findings.objects.pop(key, None)
     local_modules = set(filter(is_local_module, findings.modules))
+    for finalize in findings.finalizers:
+        finalize(findings)
     payload = encoder.build_payload()
     return SerializedVariables(
         payload,
@@ -73,7 +74,7 @@ def serialize_variables(
         findings.modules - local_modules,
         local_modules,
         findings.indexes,
-        normalize_graph_names(bytes(payload.frames[0]), findings),
+        _substitute_atoms(payload.frames[0], findings.substitutions) if findings.substitutions else None,
     )
 
 
@@ -90,6 +91,16 @@ def hash_class(cls: type, namespace: dict[str, Any]) -> bytes:
         return hash_definition(cls, create_encoder(EncodingContext(namespace)), namespace)
     except (RuntimeError, SerializationError):
         return b""
+
+
+def _substitute_atoms(pickle: Buffer, substitutions: dict[bytes, bytes]) -> bytes:
+    """Each key of `substitutions` occurs once in `pickle`, and they are in order."""
+    data, parts, position = bytes(pickle), [], 0
+    for atom, replacement in substitutions.items():
+        start = data.index(atom, position)
+        parts += [data[position:start], replacement]
+        position = start + len(atom)
+    return b"".join([*parts, data[position:]])
 
 
 def _list_submodules(package_names: set[str]) -> list[str]:

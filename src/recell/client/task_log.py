@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from recell.client.results import Segment, wait_for_segments
+from recell.client.written_files import WrittenFiles
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.records import encode_record
@@ -49,6 +50,7 @@ class TaskLog:
         self.batches: list[Batch] = []
         # Index entries that the work used, other than those of its tasks.
         self.tables: list[TaskTable] = []
+        self.written_files = WrittenFiles()
         self._session = session
 
     def get_counts(self) -> TaskCounts:
@@ -68,7 +70,7 @@ class TaskLog:
         observations: set[Observation] = set()
         versions: set[tuple[str, str]] = set()
         effects: list[FileEffect] = []
-        reasons: list[str] = []
+        reasons = self.written_files.describe_task_conflicts()
         batches_by_name: dict[str, list[Batch]] = {}
         for batch in self.batches:
             batches_by_name.setdefault(batch.name, []).append(batch)

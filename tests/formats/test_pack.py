@@ -58,8 +58,8 @@ def test_every_truncation_is_detected(record):
 
 
 def test_newer_version_is_refused():
-    with pytest.raises(FormatVersionError, match="version 2"):
-        list(read_pack(io.BytesIO(PACK_HEADER[:-4] + struct.pack("<I", 2))))
+    with pytest.raises(FormatVersionError, match="version 3"):
+        list(read_pack(io.BytesIO(PACK_HEADER[:-4] + struct.pack("<I", 3))))
 
 
 SIZES = st.integers(0, 128) | st.integers(0, 2**32 - 1)

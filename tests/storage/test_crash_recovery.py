@@ -150,7 +150,7 @@ def test_lost_index_after_compaction_changes_the_disk_identity(disk):
 
 def test_newer_pack_format_is_refused_and_left_alone(disk):
     write_groups(disk.open_engine(), 2)
-    disk.packs[max(disk.packs)][len(PACK_HEADER) - 4] = 2
+    disk.packs[max(disk.packs)][len(PACK_HEADER) - 4] = 3
     sizes = disk.list_packs()
     with pytest.raises(FormatVersionError):
         disk.open_engine()

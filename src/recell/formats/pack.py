@@ -16,7 +16,7 @@ from recell.formats.compression import Codec
 from recell.formats.digest import DIGEST_SIZE, Buffer
 from recell.formats.errors import CorruptDataError, FormatVersionError
 
-PACK_VERSION = 1
+PACK_VERSION = 2
 _PACK_MAGIC = b"recell-pack\n"
 PACK_HEADER = _PACK_MAGIC + PACK_VERSION.to_bytes(4, "little")
 READABLE_PACK_HEADERS = {

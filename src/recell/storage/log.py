@@ -13,7 +13,7 @@ import msgspec
 from blake3 import blake3
 
 from recell.formats.digest import Buffer
-from recell.formats.pack import PACK_HEADER
+from recell.formats.pack import PACK_HEADER, READABLE_PACK_HEADERS
 from recell.storage.files import PackFiles
 
 BLOCK_SIZE = 4096
@@ -65,7 +65,7 @@ def _read_group(files: PackFiles, start: LogPosition, pack_size: int) -> Group |
     magic, records_size, changes_size, checksum = _GROUP_HEADER.unpack(header)
     changes_offset = start.offset + GROUP_HEADER_SIZE + records_size
     end_offset = changes_offset + changes_size
-    if magic != PACK_HEADER or end_offset > pack_size:
+    if magic not in READABLE_PACK_HEADERS or end_offset > pack_size:
         return None
     (encoded,) = files.read(start.pack, [(changes_offset, changes_size)])
     if _compute_checksum(start, records_size, encoded) != checksum:

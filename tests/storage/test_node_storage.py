@@ -132,9 +132,11 @@ def test_corrupt_blobs_are_misses_and_can_be_stored_again(tmp_path):
     run_with_storage(tmp_path, scenario)
 
 
-def test_corrupt_index_row_stops_the_node_and_is_rebuilt(tmp_path):
+@pytest.mark.parametrize("is_read_at_startup", [False, True])
+def test_corrupt_index_row_stops_the_node_and_is_rebuilt(tmp_path, is_read_at_startup):
     async def write_record(storage):
-        storage.engine.put_records([(KEY, b"original")])
+        # A starting node verifies the last record, as the neighbor of the rows that it scans.
+        storage.engine.put_records([(KEY, b"original"), *([] if is_read_at_startup else [(KEY + b"0", b"")])])
         await storage.sync()
         await storage.flush_index()
 
@@ -147,7 +149,8 @@ def test_corrupt_index_row_stops_the_node_and_is_rebuilt(tmp_path):
     run_with_storage(tmp_path, write_record)
     index_file = tmp_path / "index" / "data.mdb"
     index_file.write_bytes(index_file.read_bytes().replace(b"original", b"modified"))
-    run_with_storage(tmp_path, read_corrupt_record)
+    if not is_read_at_startup:
+        run_with_storage(tmp_path, read_corrupt_record)
     with contextlib.closing(NodeStorage(tmp_path)) as storage:
         assert storage.engine.get_records([KEY]) == [b"original"]
 

@@ -3,6 +3,7 @@
 import dataclasses
 import logging
 import math
+import sys
 import time
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -20,6 +21,7 @@ from recell.storage.recovery import recover_table
 from recell.storage.rows import (
     ALL_PREFIXES,
     BLOB_PREFIX,
+    CORRUPT_BLOB_PREFIX,
     DISK_ID_KEY,
     LOCATION,
     LOG_POSITION,
@@ -73,9 +75,9 @@ class StorageEngine:
         self.write_position = 0
         self.durable_position = 0
         self.on_write: Callable[[], None] = lambda: None
-        # Blobs that failed verification and were dropped, until they are stored again.
-        self.corrupt_digests: set[Digest] = set()
         self.table = recover_table(files, index)
+        # Blobs that failed verification and were dropped. Another node may have them intact.
+        self.corrupt_digests = set(self.scan_corrupt_digests(limit=sys.maxsize))
         self._open_group = PendingGroup(LogPosition(self.table.durable_position.pack + 1, 0))
         self._sealed_group: PendingGroup | None = None
         self._is_pack_ending = False
@@ -161,7 +163,8 @@ class StorageEngine:
             group.buffers += (header, blob.data)
             group.size += size
             group.blobs[blob.digest] = blob
-            self.corrupt_digests.discard(blob.digest)
+            if blob.digest in self.corrupt_digests:
+                self.clear_corrupt_digests([blob.digest])
         self._apply_changes(changes)
 
     def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
@@ -203,11 +206,23 @@ class StorageEngine:
                 _logger.error("Dropping blob %s, which is corrupt at %s", digest.hex(), location)
                 self.delete_blobs([digest])
                 self.corrupt_digests.add(digest)
+                self._apply_changes({CORRUPT_BLOB_PREFIX + digest: b"1"})
                 self._damaged_packs.add(location.pack)
+
+    def clear_corrupt_digests(self, digests: Iterable[Digest]) -> None:
+        cleared = sorted(self.corrupt_digests.intersection(digests))
+        self.corrupt_digests.difference_update(cleared)
+        self._apply_changes({CORRUPT_BLOB_PREFIX + digest: None for digest in cleared})
+
+    def scan_corrupt_digests(
+        self, prefixes: range = ALL_PREFIXES, after: Digest = b"", limit: int = SCAN_LIMIT
+    ) -> list[Digest]:
+        rows = self._scan_rows(CORRUPT_BLOB_PREFIX, prefixes, CORRUPT_BLOB_PREFIX + after, limit)
+        return [key[1:] for key, _ in rows]
 
     def delete_blobs(self, digests: Iterable[Digest]) -> None:
         digests = list(digests)
-        self.corrupt_digests.difference_update(digests)
+        self.clear_corrupt_digests(digests)
         self._apply_changes({BLOB_PREFIX + digest: None for digest in digests})
 
     def scan_digests(
@@ -223,10 +238,10 @@ class StorageEngine:
         rows = self._scan_rows(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)
         return {key[1:]: decode_location(value) for key, value in rows}
 
-    def check_free_space(self) -> None:
-        """Raise StorageFullError if the node must refuse new data."""
+    def check_free_space(self, *, may_use_reserve: bool = False) -> None:
+        """Raise StorageFullError if the node must refuse new data. A repair `may_use_reserve`, up to half."""
         free_bytes = self.files.get_free_bytes() - self.pending_bytes
-        if free_bytes < RESERVED_BYTES:
+        if free_bytes < (RESERVED_BYTES // 2 if may_use_reserve else RESERVED_BYTES):
             raise StorageFullError(
                 f"A store node's disk has {max(free_bytes, 0) >> 20} MiB free and needs "
                 f"{RESERVED_BYTES >> 20} MiB; run `recell gc`, free disk space or add a store node"

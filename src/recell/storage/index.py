@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import itertools
+import operator
 import shutil
 from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
@@ -69,13 +70,26 @@ class LmdbIndex:
     def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
         with self._open_environment() as environment, environment.begin() as transaction:
             values = list(map(transaction.get, keys))
+            if None in values:
+                cursor = transaction.cursor()
+                for key in itertools.compress(keys, map(operator.not_, values)):
+                    _verify_gap(cursor, key, key + b"\0")
         return [
             value if value is None else _strip_crc(key, value)
             for key, value in zip(keys, values, strict=True)
         ]
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        return [(key, _strip_crc(key, value)) for key, value in self._read_raw_rows(start, limit, stop)]
+        rows: list[tuple[bytes, bytes]] = []
+        with self._open_environment() as environment, environment.begin() as transaction:
+            cursor = transaction.cursor()
+            _verify_gap(cursor, start, start)
+            for key, value in itertools.islice(cursor, limit) if cursor.set_range(start) else ():
+                value = _strip_crc(key, value)  # A damaged key could look like the end of the range.
+                if key >= stop:
+                    break
+                rows.append((key, value))
+        return rows
 
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
         with self._open_environment() as environment:
@@ -156,13 +170,13 @@ class LmdbIndex:
             yield rows
             rows = self._read_raw_rows(rows[-1][0] + b"\0", COPIED_ROWS_PER_STEP)
 
-    def _read_raw_rows(self, start: bytes, limit: int, stop: bytes = b"\xff") -> list[tuple[bytes, bytes]]:
-        """Like `scan`, but the values end with their unchecked CRC."""
+    def _read_raw_rows(self, start: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        """Return the rows from `start` on. The values end with their unchecked CRC."""
         with self._open_environment() as environment, environment.begin() as transaction:
             cursor = transaction.cursor()
             if not cursor.set_range(start):
                 return []
-            return list(itertools.takewhile(lambda row: row[0] < stop, itertools.islice(cursor, limit)))
+            return list(itertools.islice(cursor, limit))
 
     @contextlib.contextmanager
     def _open_environment(self) -> Iterator["lmdb.Environment"]:
@@ -197,6 +211,22 @@ def _grow_map(environment: "lmdb.Environment") -> None:
 
 def _get_used_size(environment: "lmdb.Environment") -> int:
     return int((environment.info()["last_pgno"] + 1) * environment.stat()["psize"])
+
+
+def _verify_gap(cursor: "lmdb.Cursor", key: bytes, min_next_key: bytes) -> None:
+    """Raise CorruptDataError unless a search for `key` ends between two intact rows that enclose it.
+
+    A damaged key hides its own row, and can misdirect the search for others, with no CRC being read. A binary
+    search that goes wrong ends next to the damaged row, or, after a damaged branch page, in the wrong leaf.
+    """
+    if has_next := cursor.set_range(key):
+        next_key, value = cursor.item()
+        if bytes(next_key) < min_next_key or crc32(value, crc32(next_key)) != _CRC_RESIDUE:
+            raise CorruptDataError(f"The index row that follows {key.hex()} is damaged")
+    if cursor.prev() if has_next else cursor.last():
+        previous_key, value = cursor.item()
+        if bytes(previous_key) >= key or crc32(value, crc32(previous_key)) != _CRC_RESIDUE:
+            raise CorruptDataError(f"The index row that precedes {key.hex()} is damaged")
 
 
 def _strip_crc(key: bytes, value: bytes) -> bytes:

@@ -79,6 +79,8 @@ class AsyncStorage:
 
         After StorageFullError the writes stay visible, and become durable when there is space.
         """
+        if self.engine.table.corruption is not None:
+            raise self.engine.table.corruption  # It may have interrupted a write.
         if self.engine.durable_position < self.engine.write_position:
             future = asyncio.get_running_loop().create_future()
             self._waiters.append((self.engine.write_position, future))
@@ -239,6 +241,9 @@ class NodeStorage(AsyncStorage):
         with contextlib.ExitStack() as resources:
             files = resources.enter_context(contextlib.closing(PackDirectory(Path(directory, "packs"))))
             self._index = resources.enter_context(contextlib.closing(LmdbIndex(Path(directory, "index"))))
+            self._corruption_marker = Path(directory, "index", "corrupt")
+            if self._corruption_marker.exists():
+                self._index.clear()
             super().__init__(StorageEngine(files, self._index))
             self._resources = resources.pop_all()
         self._executor = ThreadPoolExecutor(DISK_THREAD_COUNT, "recell-disk")
@@ -249,10 +254,13 @@ class NodeStorage(AsyncStorage):
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
 
     def close(self) -> None:
-        """Release the directory, after `run` has ended. A corrupt index is left to be rebuilt."""
+        """Release the directory, after `run` has ended. A corrupt index is rebuilt at the next start."""
         self._executor.shutdown()
         if self.engine.table.corruption is not None:
-            self._index.clear()
+            try:
+                self._corruption_marker.touch()
+            except OSError:
+                self._index.clear()
         self._resources.close()
 
 

@@ -2,13 +2,22 @@
 
 import contextlib
 import logging
+import sys
 
 from recell.formats.errors import CorruptDataError
 from recell.formats.pack import PACK_HEADER, check_pack_header, parse_record
 from recell.storage.files import PackFiles
 from recell.storage.index import Index
 from recell.storage.log import Group, LogPosition, read_groups
-from recell.storage.rows import BLOB_PREFIX, DISK_ID_KEY, LOG_POSITION, LOG_POSITION_KEY, decode_location
+from recell.storage.rows import (
+    BLOB_PREFIX,
+    CORRUPT_BLOB_PREFIX,
+    DISK_ID_KEY,
+    LOG_POSITION,
+    LOG_POSITION_KEY,
+    METADATA_PREFIX,
+    decode_location,
+)
 from recell.storage.table import Table
 
 GROUPS_PER_SALVAGE_COMMIT = 256
@@ -24,7 +33,7 @@ def recover_table(files: PackFiles, index: Index) -> Table:
     """
     _check_format_version(files)
     try:
-        table = _replay_log(files, index)
+        table = _load_table(files, index)
     except CorruptDataError as error:
         _logger.error("Storage is damaged; keeping its blobs under a new disk identity: %s", error)
         table = _salvage_blobs(files, index)
@@ -43,6 +52,15 @@ def _check_format_version(files: PackFiles) -> None:
             check_pack_header(files.read(max(packs), [(0, len(PACK_HEADER))])[0])
 
 
+def _load_table(files: PackFiles, index: Index) -> Table:
+    try:
+        return _replay_log(files, index)
+    except CorruptDataError as error:
+        _logger.error("Rebuilding the index from the log: %s", error)
+        index.clear()
+        return _replay_log(files, index)
+
+
 def _replay_log(files: PackFiles, index: Index) -> Table:
     position, _ = index.get([LOG_POSITION_KEY, DISK_ID_KEY])
     table = Table(index, LogPosition(*LOG_POSITION.unpack(position)) if position else LogPosition(0, 0))
@@ -54,6 +72,9 @@ def _replay_log(files: PackFiles, index: Index) -> Table:
         previous = group
     if _has_intact_blobs(files, previous):
         _apply_group(table, previous)
+    # The engine reads these rows at every start, so damage in them must be handled here.
+    for prefix in (CORRUPT_BLOB_PREFIX, METADATA_PREFIX):
+        table.scan(prefix, prefix + b"\xff" * 33, sys.maxsize)
     return table
 
 

@@ -8,6 +8,8 @@ import struct
 from typing import NamedTuple
 
 BLOB_PREFIX = b"b"
+# Marks a blob that was dropped as corrupt, until it is repaired or known to be lost.
+CORRUPT_BLOB_PREFIX = b"c"
 METADATA_PREFIX = b"m"
 DISK_ID_KEY = b"s/disk-id"
 # In a group: the end of the preceding group. In the index: the log position that its rows reflect.

@@ -1,10 +1,11 @@
 """The index rows as callers see them: recent changes in memory over the on-disk index."""
 
+import contextlib
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
-from recell.formats.errors import CorruptDataError
+from recell.formats.errors import ClusterUnavailableError, CorruptDataError
 from recell.storage.index import Index, Steps
 from recell.storage.log import Changes, LogPosition
 from recell.storage.recent_rows import RecentRows
@@ -17,6 +18,10 @@ STEPS_PER_COMMIT = 16
 MAX_CACHED_ROWS = 16 * 1024
 
 _UNCHANGED = object()
+
+
+class CorruptIndexError(ClusterUnavailableError, CorruptDataError):
+    """This node's index is damaged and the node is about to exit, so a client retries on another replica."""
 
 
 class Table:
@@ -41,11 +46,8 @@ class Table:
         stored_keys = [key for key, value in zip(keys, values, strict=True) if value is _UNCHANGED]
         if not stored_keys:
             return values
-        try:
+        with self._detect_corruption():
             stored_values = self._index.get(stored_keys)
-        except CorruptDataError as error:
-            self.corruption = error
-            raise
         if len(self._cached_rows) > MAX_CACHED_ROWS:
             self._cached_rows = {}
         self._cached_rows.update(zip(stored_keys, stored_values, strict=True))
@@ -58,11 +60,8 @@ class Table:
         """Return the first `limit` rows with start <= key < stop."""
         rows: list[tuple[bytes, bytes]] = []
         while start < stop and len(rows) < limit:
-            try:
+            with self._detect_corruption():
                 stored = self._index.scan(start, stop, limit)
-            except CorruptDataError as error:
-                self.corruption = error
-                raise
             end = stored[-1][0] + b"\0" if len(stored) == limit else stop
             candidate_keys = {
                 key for recent in self._durable for key in recent.select_keys(start, end, limit)
@@ -107,7 +106,8 @@ class Table:
                 keys = list(itertools.islice(remaining_keys, self._compute_step_size()))
                 if not keys:
                     break
-                self._index.stage(list(zip(keys, map(flushed.changes.__getitem__, keys), strict=True)))
+                with self._detect_corruption():
+                    self._index.stage(list(zip(keys, map(flushed.changes.__getitem__, keys), strict=True)))
                 yield None if step % STEPS_PER_COMMIT else self._index.commit
             self._index.stage([(LOG_POSITION_KEY, LOG_POSITION.pack(*position))])
             yield self._index.commit
@@ -117,6 +117,14 @@ class Table:
         del self._durable[0]
         self._cached_rows = {}
         self.flushed_position = position
+
+    @contextlib.contextmanager
+    def _detect_corruption(self) -> Iterator[None]:
+        try:
+            yield
+        except CorruptDataError as error:
+            self.corruption = CorruptIndexError(str(error))
+            raise self.corruption from error
 
     def _get_from_memory(self, keys: Sequence[bytes], defaults: Iterable[Any]) -> list[Any]:
         """Return the value in memory of each key, or its item of `defaults`."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -15,6 +16,7 @@ from recell.cluster.coordinator import open_coordinator
 from recell.formats.content import make_stored_content
 from recell.formats.errors import ContentMissingError
 from tests.support.bundles import FILE_COUNT, build_cells, create_partner
+from tests.support.cluster import wait_until
 
 COMMAND = """
 from recell.bundle import importer, writer
@@ -98,3 +100,30 @@ def test_removed_attached_bundle_does_not_turn_unrelated_misses_into_errors(
         assert store.find_missing([content]) == [content]
         with pytest.raises(ContentMissingError):
             store.get([content])
+
+
+@pytest.mark.parametrize(
+    "expression", ["block.result()[:8]", "recell.task(lambda data: data[:8]).submit(block).result()"]
+)
+def test_run_waits_for_an_absent_attached_bundle(author, create_cluster, bundle_path, tmp_path, expression):
+    cells = ["import os, recell", "block = recell.task(lambda: os.urandom(30_000_000)).submit()"]
+    author.run(cells)
+    author.run_command("export", author.name, bundle_path)
+    cells.append(f"open('started', 'w').close()\nprint({expression})")
+    expected = author.run(cells).texts[-1]
+    cluster = create_cluster(stores=1, workers=1)
+    partner = create_partner(author, cluster)
+    shutil.copytree(bundle_path, tmp_path / "intact")
+    path = max(bundle_path.glob("packs/*"), key=lambda item: item.stat().st_size)
+    path.write_bytes(bytes(path.stat().st_size))  # Keeps the bundle attached.
+    partner.run_command("import", bundle_path, "--attach", "--name", partner.name)
+    cluster.stop()
+    shutil.rmtree(bundle_path)
+    cluster.start()
+
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(partner.run, cells)
+        wait_until((partner.directory / "started").exists)
+        assert not wait([run], timeout=5).done
+        (tmp_path / "intact").rename(bundle_path)
+    assert run.result().texts[-1] == expected

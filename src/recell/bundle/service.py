@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import logging
 
 from recell.bundle import transfer
 from recell.bundle.attachment import Attachment, find_import
-from recell.bundle.errors import InvalidBundleError
 from recell.bundle.location import BundleLocation, run_request
 from recell.bundle.manifest import MARKER_NAME
 from recell.bundle.packs import WrittenPack
@@ -18,7 +18,14 @@ from recell.cluster.catalog_tables import IMPORTS
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.content_client import BlobSource
 from recell.cluster.coordinator import Coordinator
-from recell.cluster.imports import FIND_ATTACHED_BLOBS, GET_ATTACHED_BLOBS, INDEX_IMPORT, get_driver_name
+from recell.cluster.gc.roots import read_roots
+from recell.cluster.imports import (
+    FIND_ATTACHED_BLOBS,
+    GET_ATTACHED_BLOBS,
+    INDEX_IMPORT,
+    AttachedRequest,
+    get_driver_name,
+)
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
@@ -32,6 +39,19 @@ _MAX_RESPONSE_SIZE = 32 * CHUNK_SIZE
 _MAX_CACHED_READERS = 16
 
 _logger = logging.getLogger(__name__)
+
+
+@dataclasses.dataclass
+class _Search:
+    """The readable attached bundles, and the sizes of the requested blobs that they hold.
+
+    `error` is set if another one is unreadable. A blob that was not found must then not be reported as
+    absent, or its task would run again and replace the author's result.
+    """
+
+    readers: list[BundleReader] = dataclasses.field(default_factory=list)
+    sizes: dict[Digest, int] = dataclasses.field(default_factory=dict)
+    error: ClusterUnavailableError | None = None
 
 
 class BundleService:
@@ -108,34 +128,54 @@ class BundleService:
     async def _check_access(self, request: tuple[str, str], peer: Connection) -> None:
         await run_request(self._open_reader, *request)
 
-    async def _get_attached_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob | None]:
+    async def _get_attached_blobs(self, request: AttachedRequest, peer: Connection) -> list[Blob | None]:
+        digests = request.digests
         if not (imports := await self._list_imports()):
             return [None] * len(digests)
-        readers, sizes = await _locate_blobs(await self._open_attached(imports), digests)
+        search = await self._locate_blobs(imports, digests)
         digests = next(
-            split_by_size(digests, lambda digest: sizes.get(digest, CHUNK_SIZE), _MAX_RESPONSE_SIZE), []
+            split_by_size(digests, lambda digest: search.sizes.get(digest, CHUNK_SIZE), _MAX_RESPONSE_SIZE),
+            [],
         )
         async with self._clients.borrow_client() as store:
             # An import may have become durable since the caller's own read missed.
-            return await _search_sources([store.get_blobs, *(item.get_blobs for item in readers)], digests)
+            sources: list[BlobSource] = [store.get_blobs, *(item.get_blobs for item in search.readers)]
+            blobs = await _search_sources(sources, digests)
+        if search.error and request.uses_import and not all(blobs):
+            raise search.error
+        return blobs
 
-    async def _find_attached_blobs(self, digests: list[Digest], peer: Connection) -> list[bool]:
+    async def _find_attached_blobs(self, request: AttachedRequest, peer: Connection) -> list[bool]:
+        digests = request.digests
         if not (imports := await self._list_imports()):
             return [False] * len(digests)
-        _, sizes = await _locate_blobs(await self._open_attached(imports), digests)
-        return [digest in sizes for digest in digests]
+        search = await self._locate_blobs(imports, digests)
+        async with self._clients.borrow_client() as store:
+            missing = set(await store.confirm_blobs([item for item in digests if item not in search.sizes]))
+        if search.error and request.uses_import and missing:
+            raise search.error
+        return [digest not in missing for digest in digests]
 
     async def _list_imports(self) -> list[ImportRecord]:
         return list(IMPORTS.get_records(await self._coordinator.read(IMPORTS.prefix)).values())
 
-    async def _open_attached(self, imports: list[ImportRecord]) -> list[BundleReader]:
-        """One unreadable bundle must not turn every user's misses into errors, so it is skipped."""
-        readers = []
-        for record in imports:
-            if record.is_attached:
-                with contextlib.suppress(RecellError):
-                    readers.append(await run_request(self._open_reader, record.location, record.namespace))
-        return readers
+    async def _locate_blobs(self, imports: list[ImportRecord], digests: list[Digest]) -> _Search:
+        search = _Search()
+        for record in (record for record in imports if record.is_attached):
+            try:
+                reader = await run_request(self._open_reader, record.location, record.namespace)
+                rows = filter(None, await reader.locate_blobs(digests))
+            except RecellError as error:
+                runs = (await read_roots(self._coordinator)).runs
+                if names := sorted({run.name for run in runs if run.namespace == record.namespace}):
+                    search.error = ClusterUnavailableError(
+                        f"a result may be in the attached bundle {record.location}, which is unreadable: "
+                        f"{error}; restore the bundle, or give it up with `recell delete {names[0]}`"
+                    )
+            else:
+                search.sizes |= {item.digest: item.size for _, item in rows}
+                search.readers.append(reader)
+        return search
 
     async def _open_attachment(self, record: ImportRecord) -> Attachment:
         reader = await run_request(self._open_reader, record.location, record.namespace)
@@ -174,16 +214,3 @@ async def _search_sources(sources: list[BlobSource], digests: list[Digest]) -> l
         blobs = await get_blobs([digest for digest in digests if digest not in found])
         found |= {blob.digest: blob for blob in blobs if blob}
     return list(map(found.get, digests))
-
-
-async def _locate_blobs(
-    readers: list[BundleReader], digests: list[Digest]
-) -> tuple[list[BundleReader], dict[Digest, int]]:
-    """Return the `readers` whose tables of contents are still intact, and the sizes that they list."""
-    intact_readers, sizes = [], dict[Digest, int]()
-    for reader in readers:
-        with contextlib.suppress(InvalidBundleError):
-            rows = filter(None, await reader.locate_blobs(digests))
-            sizes |= {record.digest: record.size for _, record in rows}
-            intact_readers.append(reader)
-    return intact_readers, sizes

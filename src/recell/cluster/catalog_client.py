@@ -39,7 +39,7 @@ class CatalogClient:
 
     def __init__(self, store: CatalogTransport) -> None:
         self.session: SessionToken | None = None
-        self._store = store
+        self.transport = store
         self._renewal: asyncio.Task[None] | None = None
         self._client_id = os.urandom(8).hex()
         self._commit_numbers = itertools.count(1)
@@ -50,7 +50,7 @@ class CatalogClient:
         GC spares what the store client writes or confirms from now until the session closes or expires.
         After SessionExpiredError, call this again and reconfirm everything that a commit will reference.
         """
-        session = await self._store.call_any(messages.OPEN_SESSION, os.urandom(16).hex())
+        session = await self.transport.call_any(messages.OPEN_SESSION, os.urandom(16).hex())
         previous = self._replace_session(session)
         await self._unregister_session(previous)
 
@@ -76,27 +76,29 @@ class CatalogClient:
         run = Run(
             name, run_id, checkpoint, namespace, self._client_id, next(self._commit_numbers), cell_outcomes
         )
-        await self._store.call_any(messages.COMMIT, messages.CommitRequest(self.session, run, import_record))
+        await self.transport.call_any(
+            messages.COMMIT, messages.CommitRequest(self.session, run, import_record)
+        )
 
     async def check_writable(self, name: str) -> None:
         """Raise the error that a commit would raise if `name` is invalid or belongs to another user."""
-        await self._store.call_any(messages.CHECK_WRITABLE, name)
+        await self.transport.call_any(messages.CHECK_WRITABLE, name)
 
     async def get_head(self, name: str) -> Run | None:
-        return await self._store.call_any(messages.GET_HEAD, name)
+        return await self.transport.call_any(messages.GET_HEAD, name)
 
     async def get_log(self, name: str) -> list[Run]:
         """Return the runs of `name`, newest first. The list is empty if there is no such notebook."""
-        return await self._store.call_any(messages.GET_LOG, name)
+        return await self.transport.call_any(messages.GET_LOG, name)
 
     async def list_notebooks(self) -> list[NotebookRef]:
-        return await self._store.call_any(messages.LIST_NOTEBOOKS, None)
+        return await self.transport.call_any(messages.LIST_NOTEBOOKS, None)
 
     async def prune(self, name: str, keep_count: int) -> int:
         """Drop all but the last `keep_count` runs and return how many were dropped. 0 deletes `name`."""
         if await self.get_head(name) is None:
             raise NotebookNotFoundError(f"There is no notebook named {name!r}; see `recell list`")
-        return await self._store.call_any(messages.PRUNE, messages.PruneRequest(name, keep_count))
+        return await self.transport.call_any(messages.PRUNE, messages.PruneRequest(name, keep_count))
 
     async def pin(
         self, pin_id: str, kind: PinKind, name: str, checkpoint: Content = NO_CONTENT, location: str = ""
@@ -105,29 +107,29 @@ class CatalogClient:
 
         Raises NotebookNotFoundError unless a run of `name` still has that checkpoint.
         """
-        return await self._store.call_any(
+        return await self.transport.call_any(
             messages.PIN, messages.PinRequest(pin_id, kind, name, checkpoint, location)
         )
 
     async def unpin(self, pin_id: str, outcome: str = "finished") -> None:
         """Remove a pin if it exists. `outcome` goes into an export's audit event."""
-        await self._store.call_any(messages.UNPIN, messages.UnpinRequest(pin_id, outcome))
+        await self.transport.call_any(messages.UNPIN, messages.UnpinRequest(pin_id, outcome))
 
     async def list_pins(self) -> list[Pin]:
-        return await self._store.call_any(messages.LIST_PINS, None)
+        return await self.transport.call_any(messages.LIST_PINS, None)
 
     async def list_imports(self) -> list[ImportRecord]:
-        return await self._store.call_any(messages.LIST_IMPORTS, None)
+        return await self.transport.call_any(messages.LIST_IMPORTS, None)
 
     async def list_audit_events(self) -> list[AuditEvent]:
         """Return the recorded deletions, exports, imports and GC cycles, oldest first."""
-        return await self._store.call_any(messages.LIST_AUDIT_EVENTS, None)
+        return await self.transport.call_any(messages.LIST_AUDIT_EVENTS, None)
 
     def _replace_session(self, session: SessionToken | None) -> SessionToken | None:
         if self._renewal is not None:
             self._renewal.cancel()
         previous, self.session = self.session, session
-        self._store.gc_epoch = session.epoch if session else NO_SESSION_EPOCH
+        self.transport.gc_epoch = session.epoch if session else NO_SESSION_EPOCH
         self._renewal = asyncio.create_task(self._renew_session(session)) if session else None
         return previous
 
@@ -136,7 +138,7 @@ class CatalogClient:
             # A session that cannot be closed expires after SESSION_TIMEOUT.
             with contextlib.suppress(ClusterError, TimeoutError):
                 await asyncio.wait_for(
-                    self._store.call_any(messages.CLOSE_SESSION, session.session_id), CLOSE_TIMEOUT
+                    self.transport.call_any(messages.CLOSE_SESSION, session.session_id), CLOSE_TIMEOUT
                 )
 
     async def _renew_session(self, session: SessionToken) -> None:
@@ -145,4 +147,4 @@ class CatalogClient:
             while True:
                 await asyncio.sleep(messages.SESSION_RENEWAL_INTERVAL)
                 with contextlib.suppress(ClusterUnavailableError):
-                    await self._store.call_any(messages.RENEW_SESSION, session)
+                    await self.transport.call_any(messages.RENEW_SESSION, session)

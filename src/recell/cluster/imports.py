@@ -12,13 +12,22 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.trace import FileEffect, Observation
 from recell.rpc.method import Method, Response
 
+
+class AttachedRequest(msgspec.Struct, array_like=True):
+    """While a bundle is unreadable, only a client that `uses_import` gets errors instead of misses."""
+
+    digests: list[Digest]
+    uses_import: bool
+
+
 # Both search the attached bundles. The first answers for a prefix of the digests, to bound its size.
-GET_ATTACHED_BLOBS = Method("bundle.get_attached_blobs", list[Digest], list[Blob | None])
-FIND_ATTACHED_BLOBS = Method("bundle.find_attached_blobs", list[Digest], list[bool])
+GET_ATTACHED_BLOBS = Method("bundle.get_attached_blobs", AttachedRequest, list[Blob | None])
+FIND_ATTACHED_BLOBS = Method("bundle.find_attached_blobs", AttachedRequest, list[bool])
 # Takes a namespace, and returns once the index has the task entries of its import.
 INDEX_IMPORT = Method("bundle.index_import", str, None)
 
 _indexed_namespaces: weakref.WeakKeyDictionary[StoreClient, set[str]] = weakref.WeakKeyDictionary()
+_import_users: weakref.WeakSet[CatalogTransport] = weakref.WeakSet()
 
 
 class ImportDetails(msgspec.Struct, omit_defaults=True):
@@ -37,6 +46,8 @@ class ImportDetails(msgspec.Struct, omit_defaults=True):
 async def load_import_details(
     catalog: CatalogClient, contents: ContentClient, namespace: str
 ) -> ImportDetails:
+    if namespace:
+        _import_users.add(catalog.transport)
     for record in await catalog.list_imports():
         if record.namespace == namespace and record.details:
             return (await contents.load_records([record.details], ImportDetails))[0]
@@ -61,19 +72,31 @@ async def wait_for_task_entries(client: StoreClient, namespace: str) -> None:
     Raises the cause if the bundle's entries are unreadable or unsafe.
     """
     if namespace and namespace not in _indexed_namespaces.setdefault(client, set()):
+        _import_users.add(client)
         await call_driver(client, INDEX_IMPORT, namespace)
         _indexed_namespaces[client].add(namespace)
+
+
+def uses_import(store: CatalogTransport) -> bool:
+    """Return whether the client `store` has opened the namespace of an import."""
+    return store in _import_users
 
 
 async def get_attached_blobs(store: CatalogTransport, digests: list[Digest]) -> list[Blob | None]:
     """A fallback for ContentClient, which reads through a store node from the attached bundles."""
     blobs: list[Blob | None] = []
     while len(blobs) < len(digests):
-        blobs += await store.call_any(GET_ATTACHED_BLOBS, digests[len(blobs) :])
+        blobs += await store.call_any(
+            GET_ATTACHED_BLOBS, AttachedRequest(digests[len(blobs) :], uses_import(store))
+        )
     return blobs
 
 
 async def exclude_attached(store: CatalogTransport, digests: list[Digest]) -> list[Digest]:
     """Return those of the missing `digests` that no attached bundle holds either."""
-    is_found = await store.call_any(FIND_ATTACHED_BLOBS, digests) if digests else []
+    is_found = (
+        await store.call_any(FIND_ATTACHED_BLOBS, AttachedRequest(digests, uses_import(store)))
+        if digests
+        else []
+    )
     return [digest for digest, is_attached in zip(digests, is_found, strict=True) if not is_attached]

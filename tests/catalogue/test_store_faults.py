@@ -70,6 +70,34 @@ async def test_c7_corrupt_copy_is_bypassed_and_repaired(replica_index):
         assert not await client.confirm_blobs([blob.digest])
 
 
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("replica_index", [0, 1])
+@simulated
+async def test_corrupt_copy_is_no_miss_while_the_other_replica_is_down(replica_index, is_removed):
+    async with SimulatedCluster(store_count=4) as cluster:
+        client = await cluster.connect_client()
+        blob = create_blob(cluster.random)
+        await client.put_blobs([blob])
+        await asyncio.sleep(5)
+        replicas = cluster.get_replicas(blob.digest)
+        damaged, intact = replicas[replica_index], replicas[1 - replica_index]
+        corrupt_blob(damaged, blob)
+        intact.crash()
+        client.retry_timeout = 5
+        for _ in range(2):
+            await asyncio.sleep(10)
+            await expect_unavailable(client.get_blobs([blob.digest]), client.get_children([blob.digest]))
+            damaged.crash()
+            damaged.start()
+        await asyncio.sleep(10)
+        if is_removed:
+            await client.change_member(intact.id, "remove")
+        else:
+            intact.start()
+        await cluster.wait_until_stable()
+        assert await client.get_blobs([blob.digest]) == [None if is_removed else blob]
+
+
 @simulated
 async def test_c12_blob_without_an_intact_copy_is_a_miss_until_it_is_stored_again():
     async with SimulatedCluster() as cluster:

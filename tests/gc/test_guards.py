@@ -450,7 +450,7 @@ GUARDS = {
     ),
     "degraded_partition_aborts": (
         Races.collect_during_recovery,
-        (collector.Collector, "_fetch_clean_placement", fetch_any_placement),
+        (collector.Collector, "_fetch_indexed_placement", fetch_any_placement),
     ),
     "readers_resolve_again": (
         Races.compact_during_read,

@@ -8,16 +8,12 @@ from typing import TypeVar
 from recell.cluster.embedded import resolve_cluster
 from recell.cluster.store_client import StoreClient
 
-# Long enough for a failover.
-RETRY_TIMEOUT = 30.0
-
 T = TypeVar("T")
 
 
 def run_with_store(operation: Callable[[StoreClient], Awaitable[T]]) -> T:
     async def run_operation() -> T:
         with contextlib.closing(await StoreClient.connect(config)) as client:
-            client.retry_timeout = RETRY_TIMEOUT
             return await operation(client)
 
     config = resolve_cluster(None)

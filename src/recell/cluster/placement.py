@@ -9,6 +9,9 @@ NodeId: TypeAlias = str
 # An index key or a blob digest. Both end with a digest, whose first two bytes select the partition.
 ObjectName: TypeAlias = bytes
 
+# The value in `Partition.holders` of a node whose blobs still count, but whose records do not.
+BLOBS_ONLY = -1
+
 _PREFIX_BITS = 16
 
 
@@ -42,6 +45,24 @@ class Partition(msgspec.Struct, array_like=True, frozen=True):
     """The nodes in `history`, each with the epoch since which it has been there without interruption."""
     is_clean: bool = False
     """Whether every replica holds every committed write."""
+    are_records_recovered: bool = False
+    """Whether the recovery of records has been finished ahead of that of blobs, for GC."""
+
+    @property
+    def has_all_records(self) -> bool:
+        """Whether every replica holds every committed record, and no other node's records can return."""
+        return self.is_clean or self.are_records_recovered
+
+    @property
+    def has_absent_holder(self) -> bool:
+        return len(self.holders) > len(self.replicas) + len(self.sources)
+
+    @property
+    def record_peers(self) -> tuple[NodeId, ...]:
+        return tuple(filter(self.holds_records, self.peers))
+
+    def holds_records(self, node_id: NodeId) -> bool:
+        return self.holders.get(node_id, BLOBS_ONLY) != BLOBS_ONLY
 
     @property
     def primary(self) -> NodeId | None:

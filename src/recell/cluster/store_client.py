@@ -7,6 +7,7 @@ from typing import Self, TypeVar
 from recell.cluster import store_messages as messages
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.config import ClusterConfig
+from recell.cluster.gc.guard import NO_SESSION_EPOCH
 from recell.cluster.placement import NodeId, ObjectName, Placement
 from recell.cluster.store_router import DISCOVERY_TIMEOUT, StoreRouter
 from recell.formats.batches import split_by_length, split_by_size
@@ -179,7 +180,8 @@ class StoreClient(StoreRouter):
                     except SessionExpiredError:
                         if self.gc_epoch == gc_epoch and self.on_session_expired is not None:
                             await self.on_session_expired()
-                        if self.gc_epoch <= gc_epoch:
+                        # The new epoch is lower if the coordinator has been restored from a backup.
+                        if self.gc_epoch in (gc_epoch, NO_SESSION_EPOCH):
                             raise
 
         return await run_concurrently(map(send_request, batches))

@@ -19,6 +19,7 @@ from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.election import Election
 from recell.cluster.replication.heartbeats import send_heartbeats
 from recell.cluster.replication.holdings import claim_disk
+from recell.cluster.replication.maintenance import MaintenanceWindow
 from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.planner import plan_member_change
@@ -75,6 +76,7 @@ class StoreService:
         self._lookup_count = self._publish_count = self._received_blob_bytes = 0
         self.node_id = node.id
         self.storage = storage
+        self.maintenance = MaintenanceWindow(tracker)
         self.guard = tracker.guard
         self.client = StoreClient(config, create_pool(), rng)
         """Reaches the whole store while `run` is running."""
@@ -120,7 +122,9 @@ class StoreService:
                     part.run()
                     for part in (self._tracker, self._peers, self._election, self._backfill, generation)
                 ),
-                send_heartbeats(self._tracker, self._election, self._peers, generation, self._backfill),
+                send_heartbeats(
+                    self._tracker, self._election, self._peers, generation, self._backfill, self.maintenance
+                ),
                 self._repair_corrupt_blobs(),
             ]
         )
@@ -190,7 +194,7 @@ class StoreService:
             return [None] * len(batch)
 
         await self.client.route_items(digests, digests, send_batch)
-        self.storage.engine.corrupt_digests.difference_update(digests)
+        self.storage.engine.clear_corrupt_digests(digests)
 
     async def _repair_corrupt_blobs(self) -> None:
         while True:

@@ -28,7 +28,7 @@ from tests.support.simulation.store_workload import check_replicas_equal, create
 def stalled_backfill(monkeypatch):
     """Keeps every partition in recovery, as a large one would be."""
 
-    async def refuse_recovery(self, index):
+    async def refuse_recovery(self, *arguments):
         raise ClusterUnavailableError("stalled by the test")
 
     monkeypatch.setattr(Backfill, "_recover_partition", refuse_recovery)

@@ -3,6 +3,7 @@
 import asyncio
 import uuid
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -29,6 +30,7 @@ from recell.formats.content import get_digest
 from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
+from recell.rpc.method import Request, Response
 
 # Each phase marks its survivors for the next, so referrers are swept before what they reference.
 SWEEP_PHASES = (Phase.SWEEP_CELL_ENTRIES, Phase.SWEEP_TASK_ENTRIES, Phase.SWEEP_BLOBS)
@@ -46,19 +48,28 @@ class Collector:
         self._metrics = {"gc_cycles_total": 0.0, "gc_reclaimed_bytes_total": 0.0}
 
     def register(self, server: HandlerTable) -> None:
-        server.register(messages.COLLECT, self._collect_garbage)
-        server.register(messages.CHECK, self._check_store)
-        server.register(messages.MEASURE_USAGE, self._measure_usage)
+        server.register(messages.COLLECT, self._wrap_in_window(self._collect_garbage))
+        server.register(messages.CHECK, self._wrap_in_window(self._check_store))
+        server.register(messages.MEASURE_USAGE, self._wrap_in_window(self._measure_usage))
         server.register(messages.PING, lambda request, peer: None)
 
     def get_metrics(self) -> dict[str, float]:
         return self._metrics
 
+    def _wrap_in_window(
+        self, handler: Callable[[Request, Connection], Awaitable[Response]]
+    ) -> Callable[[Request, Connection], Awaitable[Response]]:
+        async def handle_request(request: Request, peer: Connection) -> Response:
+            with self._store.maintenance.keep_open():
+                return await handler(request, peer)
+
+        return handle_request
+
     async def _collect_garbage(self, request: GcRequest, peer: Connection) -> GcReport:
         if not request.keep_unused >= 0:
             raise InvalidInputError(f"keep_unused must be at least 0 seconds, got {request.keep_unused}")
         async with self._cycle_lock:
-            placement = await self._fetch_clean_placement()
+            placement = await self._fetch_indexed_placement()
             if request.is_dry_run:
                 roots = await read_roots(self._coordinator)
                 horizon = roots.compute_horizon(roots.state.epoch + 1)
@@ -79,16 +90,17 @@ class Collector:
 
     async def _check_store(self, request: None, peer: Connection) -> FsckReport:
         async with self._cycle_lock:
-            placement = await self._fetch_clean_placement()
+            placement = await self._fetch_indexed_placement()
             roots = await read_roots(self._coordinator)
             async with self._create_driver(placement, roots, reports_missing_blobs=True) as driver:
                 await driver.run_phase(Phase.VERIFY)
                 await driver.trace_marks(roots.list_marks())
                 await driver.run_phase(Phase.COMPARE_REPLICAS)
+        driver.counts["recovering_partitions"] = sum(not item.is_clean for item in placement.partitions)
         return msgspec.convert({**driver.counts, "problems": driver.problems}, FsckReport)
 
     async def _measure_usage(self, request: None, peer: Connection) -> UsageReport:
-        placement = await self._fetch_clean_placement()
+        placement = await self._fetch_indexed_placement()
         roots = await read_roots(self._coordinator)
         runs_by_notebook, runs_by_user = defaultdict(set), defaultdict(set)
         for run in roots.runs:
@@ -108,12 +120,13 @@ class Collector:
             users=[await measure_runs(*group) for group in sorted(runs_by_user.items())],
         )
 
-    async def _fetch_clean_placement(self) -> Placement:
+    async def _fetch_indexed_placement(self) -> Placement:
         await self._store.refresh()
         placement = self._store.placement
-        if degraded_count := sum(not partition.is_clean for partition in placement.partitions):
+        if degraded_count := sum(not partition.has_all_records for partition in placement.partitions):
             raise ClusterUnavailableError(
-                f"{degraded_count} of {len(placement.partitions)} partitions lack a complete replica"
+                f"{degraded_count} of {len(placement.partitions)} partitions lack a complete replica "
+                "of the index"
             )
         return placement
 

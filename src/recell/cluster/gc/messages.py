@@ -38,13 +38,17 @@ class Problem(msgspec.Struct, frozen=True):
 
 
 class FsckReport(msgspec.Struct):
-    """Counts cover all replicas. `problems` may list fewer than `problem_count` objects."""
+    """Counts cover all replicas. `problems` may list fewer than `problem_count` objects.
+
+    In `recovering_partitions`, a blob that has not reached every replica yet is not a problem.
+    """
 
     verified_entries: int = 0
     verified_blobs: int = 0
     verified_bytes: int = 0
     problem_count: int = 0
     problems: list[Problem] = []
+    recovering_partitions: int = 0
 
 
 class Usage(msgspec.Struct):
@@ -71,7 +75,7 @@ class Phase(enum.Enum):
 
 
 class TraversalPlan(msgspec.Struct, frozen=True):
-    """One traversal, valid while the placement has `placement_version`.
+    """One traversal, valid while every partition is in the epoch that it had at `placement_version`.
 
     Without `reports_missing_blobs` every blob is optional, so none is traced under two tags. The blobs of
     entries are also optional if the cluster `has_attached_imports`. The sweeps follow `request`, and spare

@@ -18,18 +18,20 @@ from recell.cluster.placement import Placement
 from recell.cluster.replication.records import decode_records
 from recell.cluster.store_client import PIPELINE_DEPTH, StoreClient
 from recell.cluster.store_service import StoreService
-from recell.formats.batches import split_by_size
+from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import get_digest, get_size, is_stored
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
 from recell.formats.entry import LINK, SELECTOR, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.history import get_link_key, has_selectors, make_variant_key
+from recell.formats.pack import get_record_size
 from recell.formats.records import decode_record
 from recell.formats.task_tree import iterate_column_items
 from recell.storage.scans import BATCH_BYTES, BATCH_SIZE
 
 MARKS_PER_STEP = 4 * BATCH_SIZE
+FETCHED_BLOB_COUNT = 64
 MAX_LISTED_PROBLEMS = 100
 UNREADABLE_CHECKPOINT = "unreadable checkpoint"
 
@@ -57,6 +59,7 @@ class Traversal:
     def __init__(self, plan: TraversalPlan, store: StoreService) -> None:
         self.plan = plan
         self.store = store
+        self._checked_version = plan.placement_version
         self.check_placement()
         self.placement = store.placement
         self.marks = MarkSet()
@@ -67,8 +70,11 @@ class Traversal:
 
     def check_placement(self) -> None:
         """Raise if a partition may have changed its primary, which would not have its marks."""
-        if self.store.placement.version != self.plan.placement_version:
-            raise ClusterUnavailableError("a store node failed or joined during the traversal")
+        placement, version = self.store.placement, self._checked_version
+        if placement.version != version:
+            if placement.version < version or any(item.epoch > version for item in placement.partitions):
+                raise ClusterUnavailableError("a store node failed or joined during the traversal")
+            self._checked_version = placement.version
 
     def list_primary_prefixes(self) -> list[range]:
         return list(
@@ -150,13 +156,14 @@ class Traversal:
         _, locations = storage.engine.locate_blobs(digests)
         self.counts["traced_bytes"] += sum(location.size for location in locations.values())
         children = await storage.read_children(digests)
-        # A backup may hold a blob that this node has dropped as corrupt.
-        absent = [digest for digest in digests if digest not in children]
-        for digest, blob in zip(absent, await self.store.client.get_blobs(absent), strict=True):
-            if blob is not None:
-                children[digest] = blob.children
-            elif tag == marks.BLOB:
-                self.report_problem("missing blob", digest)
+        # Another node may hold a blob that this one has dropped as corrupt, or has not received yet.
+        for absent in split_by_length([item for item in digests if item not in children], FETCHED_BLOB_COUNT):
+            for digest, blob in zip(absent, await self.store.client.get_blobs(absent), strict=True):
+                if blob is not None:
+                    children[digest] = blob.children
+                    self.counts["traced_bytes"] += 0 if digest in locations else get_record_size(blob)
+                elif tag == marks.BLOB:
+                    self.report_problem("missing blob", digest)
         await self.send_marks(tag + child for packed in children.values() for child in split_digests(packed))
 
     async def _trace_records(self, record_marks: list[Mark]) -> None:

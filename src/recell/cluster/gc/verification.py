@@ -69,7 +69,8 @@ async def _find_differences(traversal: Traversal, names: list[ObjectName]) -> di
     store, placement = traversal.store, traversal.placement
     names_by_node: dict[NodeId, list[ObjectName]] = {}
     for name, index in zip(names, placement.get_indexes(names), strict=True):
-        for node_id in placement.partitions[index].replicas:
+        partition = placement.partitions[index]
+        for node_id in partition.replicas if partition.is_clean or len(name) != DIGEST_SIZE else ():
             if node_id != store.node_id:
                 names_by_node.setdefault(node_id, []).append(name)
     differences: dict[ObjectName, NodeId] = {}

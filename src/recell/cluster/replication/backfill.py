@@ -9,10 +9,10 @@ from recell.cluster.placement import ObjectName
 from recell.cluster.replication.backup import scan_versions
 from recell.cluster.replication.messages import SCAN, ScanRequest, StreamKind
 from recell.cluster.replication.peers import Peers
-from recell.cluster.replication.reconciler import Reconciler
+from recell.cluster.replication.reconciler import BlobUnreachableError, Reconciler
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
-from recell.formats.errors import RecellError
+from recell.formats.errors import RecellError, StorageFullError
 from recell.storage.engine import StorageEngine
 
 PAGE_SIZE = 1024
@@ -20,6 +20,7 @@ PAGE_SIZE = 1024
 PAUSE_RATIO = 1.0
 
 _RETRY_DELAY = 0.5
+_MAX_RETRY_DELAY = 30.0
 
 _logger = logging.getLogger(__name__)
 
@@ -36,6 +37,8 @@ class Backfill:
     ) -> None:
         self.recovered_epochs: dict[int, int] = {}
         """By partition index, the finished backfills that the placement map does not show yet."""
+        self.record_epochs: dict[int, int] = {}
+        """The same for the backfills of records, which all precede those of blobs."""
         self._tracker = tracker
         self._engine = engine
         self._peers = peers
@@ -45,48 +48,67 @@ class Backfill:
 
     async def run(self) -> None:
         while True:
-            partitions = self._tracker.placement.partitions
+            version, partitions = self._tracker.placement.version, self._tracker.placement.partitions
             epochs = {
                 index: partitions[index].epoch
                 for index in self._tracker.primary_indexes
                 if not partitions[index].is_clean
             }
             self.recovered_epochs = dict(self.recovered_epochs.items() & epochs.items())
+            self.record_epochs = dict(self.record_epochs.items() & epochs.items())
             if len(self.recovered_epochs) == len(epochs):
                 await self._tracker.changed.wait()
                 continue
             last_error = None
-            for index in sorted(epochs.keys() - self.recovered_epochs.keys()):
+            start_time = asyncio.get_running_loop().time()
+            steps = [
+                (index, StreamKind.RECORDS) for index in sorted(epochs.keys() - self.record_epochs.keys())
+            ]
+            steps += [
+                (index, StreamKind.BLOBS) for index in sorted(epochs.keys() - self.recovered_epochs.keys())
+            ]
+            for index, kind in steps:
                 try:
-                    await self._recover_partition(index)
+                    if kind == StreamKind.RECORDS:
+                        await self._recover_partition(index, kind, version)
+                        self.record_epochs[index] = epochs[index]
+                    elif index in self.record_epochs:
+                        await self._recover_partition(index, kind, version)
+                        self.recovered_epochs[index] = epochs[index]
                 except RecellError as error:
-                    last_error = str(error)
+                    last_error = error
             if last_error is not None:
                 _logger.info("the backfill will be retried: %s", last_error)
-                await self._tracker.changed.wait(_RETRY_DELAY)
+                # These errors last until an administrator acts, and each attempt scans the partition again.
+                is_blocked = isinstance(last_error, BlobUnreachableError | StorageFullError)
+                duration = asyncio.get_running_loop().time() - start_time
+                if version == self._tracker.placement.version:
+                    await self._tracker.changed.wait(
+                        _RETRY_DELAY + is_blocked * min(duration, _MAX_RETRY_DELAY)
+                    )
 
-    async def _recover_partition(self, index: int) -> None:
-        placement, get_time = self._tracker.placement, asyncio.get_running_loop().time
-        for kind in (StreamKind.RECORDS, StreamKind.BLOBS):
-            after: ObjectName | None = b""
-            while after is not None:
-                start_time, request_count = get_time(), self._get_request_count()
-                after = await self._reconcile_page(
-                    ScanRequest(placement.version, index, kind, after, PAGE_SIZE)
-                )
-                if self._get_request_count() != request_count:
-                    await asyncio.sleep((get_time() - start_time) * PAUSE_RATIO)
-        self._tracker.check_primary([index], placement.version)
-        self.recovered_epochs[index] = placement.partitions[index].epoch
+    async def _recover_partition(self, index: int, kind: StreamKind, version: int) -> None:
+        get_time = asyncio.get_running_loop().time
+        errors: list[BlobUnreachableError] = []
+        after: ObjectName | None = b""
+        while after is not None:
+            start_time, request_count = get_time(), self._get_request_count()
+            after = await self._reconcile_page(ScanRequest(version, index, kind, after, PAGE_SIZE), errors)
+            if self._get_request_count() != request_count:
+                await asyncio.sleep((get_time() - start_time) * PAUSE_RATIO)
+        self._tracker.check_primary([index], version)
+        if errors:
+            raise errors[0]  # The partition keeps recovering, so that the absent node remains a holder.
 
-    async def _reconcile_page(self, request: ScanRequest) -> ObjectName | None:
+    async def _reconcile_page(
+        self, request: ScanRequest, errors: list[BlobUnreachableError]
+    ) -> ObjectName | None:
         """Reconcile and commit the next names. Return the last one, or None at the end of the partition."""
         index, placement = request.partition_index, self._tracker.placement
         self._tracker.check_primary([index], request.version)
         partition = placement.partitions[index]
-        pages = await run_concurrently(
-            self._peers.call(node_id, SCAN, request) for node_id in partition.peers
-        )
+        peers = partition.record_peers if request.kind == StreamKind.RECORDS else partition.peers
+        pages = await run_concurrently(self._peers.call(node_id, SCAN, request) for node_id in peers)
         local_page = scan_versions(self._engine, placement.get_prefixes(index), request)
         last_name = min(
             (max(page) for page in [local_page, *pages] if len(page) == request.limit), default=None
@@ -96,6 +118,9 @@ class Backfill:
         if request.kind == StreamKind.RECORDS:
             await self._reconciler.reconcile_records(names, will_reveal=False)
         else:
-            await self._reconciler.reconcile_blobs(names)
+            try:
+                await self._reconciler.reconcile_blobs(names, may_use_reserve=False)
+            except BlobUnreachableError as error:
+                errors.append(error)
         await self._replicator.commit(request.kind, [index], names)
         return last_name

@@ -33,7 +33,12 @@ class _StreamState:
 
 def scan_versions(engine: StorageEngine, prefixes: range, request: ScanRequest) -> dict[ObjectName, bytes]:
     if request.kind == StreamKind.BLOBS:
-        return dict.fromkeys(engine.scan_digests(prefixes, request.after, request.limit), b"")
+        versions = dict.fromkeys(engine.scan_digests(prefixes, request.after, request.limit), b"")
+        if corrupt_digests := engine.scan_corrupt_digests(prefixes, request.after, request.limit):
+            # No other node has this version, so the backfill reconciles the blob.
+            versions |= dict.fromkeys(corrupt_digests, engine.disk_id.encode())
+            return dict(sorted(versions.items())[: request.limit])
+        return versions
     return {
         key: get_version(record)
         for key, record in engine.scan_records(prefixes, request.after, request.limit)
@@ -51,6 +56,7 @@ class Backup:
         server.register(messages.WRITE, self._receive_batch, messages.PEER_ROLES)
         server.register(messages.READ_RECORDS, self._read_records, messages.PEER_ROLES)
         server.register(messages.FIND_MISSING, self._find_missing, messages.PEER_ROLES)
+        server.register(messages.FIND_CORRUPT, self._find_corrupt, messages.PEER_ROLES)
         server.register(messages.READ_BLOBS, self._read_blobs, messages.PEER_ROLES)
         server.register(messages.SCAN, self._scan_partition, messages.PEER_ROLES)
 
@@ -59,11 +65,16 @@ class Backup:
             await self._apply_batch(batch)
             await self._storage.sync()
         await self._require_membership(batch.version)
+        space_error = self._get_space_error(may_use_reserve=False)
+        has_reserve = not (space_error and self._get_space_error(may_use_reserve=True))
+        return WriteReceipt(self._tracker.placement.version, space_error, has_reserve)
+
+    def _get_space_error(self, *, may_use_reserve: bool) -> str:
         try:
-            self._engine.check_free_space()
+            self._engine.check_free_space(may_use_reserve=may_use_reserve)
         except StorageFullError as error:
-            return WriteReceipt(self._tracker.placement.version, str(error))
-        return WriteReceipt(self._tracker.placement.version, "")
+            return str(error)
+        return ""
 
     async def _apply_batch(self, batch: WriteBatch) -> None:
         """Apply `batch` exactly once, after its predecessors, so that a delayed copy undoes nothing."""
@@ -116,6 +127,10 @@ class Backup:
     async def _find_missing(self, request: ReadRequest, peer: Connection) -> list[Digest]:
         await self._fence_partitions(request)
         return self._engine.find_missing(request.names)
+
+    async def _find_corrupt(self, request: ReadRequest, peer: Connection) -> list[Digest]:
+        await self._fence_partitions(request)
+        return sorted(self._engine.corrupt_digests.intersection(request.names))
 
     async def _read_blobs(self, request: ReadRequest, peer: Connection) -> list[Blob | None]:
         await self._fence_partitions(request)

@@ -4,10 +4,12 @@ Every new map is a conditional write, so two controllers at once cost time but n
 """
 
 import asyncio
+import itertools
 import logging
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
@@ -126,12 +128,30 @@ class Controller:
         members, lost_disks = self._detector.assess_members(placement.members)
         for node_id in lost_disks:
             _logger.warning("store node %s returned with an empty or outdated disk", node_id)
-        recovered_epochs: dict[int, int] = {}
-        if self._detector.time - self._publication_time >= _RECOVERY_DELAY_PER_MEMBER * len(members):
-            for heartbeat in self._detector.heartbeats.values():
-                for index, epoch in heartbeat.recovered_epochs.items():
-                    recovered_epochs[index] = max(epoch, recovered_epochs.get(index, 0))
-        return plan_placement(placement, members, lost_disks, recovered_epochs)
+        heartbeats = self._detector.heartbeats.values()
+        requests = [
+            item.deferred_node_ids
+            for item in heartbeats
+            if item.deferred_node_ids is not None and item.node_id in members and members[item.node_id].is_up
+        ]
+        is_due = self._detector.time - self._publication_time >= _RECOVERY_DELAY_PER_MEMBER * len(members)
+        recovered_epochs = _merge_epochs(item.recovered_epochs for item in heartbeats if is_due)
+        # Only GC needs this step, which makes a node that is down briefly copy its records again.
+        record_epochs = _merge_epochs(item.record_epochs for item in heartbeats if is_due and requests)
+        deferred = {
+            node_id: replace(members[node_id], is_up=False)
+            for node_id in itertools.chain.from_iterable(requests)
+            if node_id in placement.members and not placement.members[node_id].is_up
+        }
+        successor = plan_placement(placement, members | deferred, lost_disks, recovered_epochs, record_epochs)
+        if deferred and not all(partition.replicas for partition in successor.partitions):
+            return plan_placement(placement, members, lost_disks, recovered_epochs, record_epochs)
+        return successor
+
+
+def _merge_epochs(reports: Iterable[dict[int, int]]) -> dict[int, int]:
+    """Return the highest epoch that `reports` give for each partition index."""
+    return dict(sorted(item for report in reports for item in report.items()))
 
 
 def _log_member_changes(previous: Placement, placement: Placement) -> None:

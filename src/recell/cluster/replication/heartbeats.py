@@ -9,6 +9,7 @@ from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.controller import HEARTBEAT_INTERVAL
 from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.election import Election
+from recell.cluster.replication.maintenance import MaintenanceWindow
 from recell.cluster.replication.messages import Heartbeat
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.tracker import PlacementTracker
@@ -29,6 +30,7 @@ async def send_heartbeats(
     peers: Peers,
     generation: DiskGeneration,
     backfill: Backfill,
+    maintenance: MaintenanceWindow,
 ) -> None:
     """Join the cluster and follow the controller's placement version, until NodeReplacedError."""
     with contextlib.suppress(ClusterUnavailableError):
@@ -47,6 +49,8 @@ async def send_heartbeats(
             tracker.placement.version,
             dict(backfill.recovered_epochs),
             peers.list_unreachable_boot_ids(),
+            dict(backfill.record_epochs),
+            maintenance.list_deferred_nodes(),
         )
         try:
             if await election.send_heartbeat(heartbeat) > tracker.placement.version:

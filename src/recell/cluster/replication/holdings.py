@@ -54,7 +54,7 @@ class Holdings:
         join_epochs = {
             index: partition.holders[self._node_id]
             for index, partition in enumerate(placement.partitions)
-            if is_member and self._node_id in partition.holders
+            if is_member and partition.holds_records(self._node_id)
         }
         rejoined = [
             index for index, epoch in join_epochs.items() if self._join_epochs.get(index, epoch) != epoch
@@ -104,7 +104,7 @@ class Holdings:
             await asyncio.sleep(_RELEASE_DELAY)
 
     def _is_held(self, index: int) -> bool:
-        return self._node_id in self._placement.partitions[index].holders
+        return self._placement.partitions[index].holds_records(self._node_id)
 
     def _erase_record_pages(self, index: int) -> Iterator[int]:
         """Erase one page of records in each step, and yield its size."""

@@ -40,6 +40,7 @@ class WriteReceipt(msgspec.Struct, array_like=True):
 
     version: int
     space_error: str
+    has_reserve: bool = True
 
 
 class ReadRequest(msgspec.Struct, array_like=True):
@@ -68,14 +69,20 @@ class Heartbeat(msgspec.Struct):
     recovered_epochs: dict[int, int]
     """By partition index, the epoch in which the sender finished the backfill."""
     unreachable_boot_ids: list[str]
+    record_epochs: dict[int, int] = {}
+    """As `recovered_epochs`, for the backfill of records alone."""
+    deferred_node_ids: list[NodeId] | None = None
+    """The nodes that should not rejoin while the sender directs a traversal. None if it directs none."""
 
 
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)
 READ_RECORDS = Method("replica.read_records", ReadRequest, list[Record | None])
 FIND_MISSING = Method("replica.find_missing", ReadRequest, list[Digest])
+# Returns the digests whose copies the receiver has dropped as corrupt.
+FIND_CORRUPT = Method("replica.find_corrupt", ReadRequest, list[Digest])
 # Answers a non-empty prefix of the digests.
 READ_BLOBS = Method("replica.read_blobs", ReadRequest, list[Blob | None])
-# Returns sorted names, each with its record version. Blobs have an empty version.
+# Returns sorted names, each with its record version. Intact blobs have an empty version.
 SCAN = Method("replica.scan", ScanRequest, dict[ObjectName, bytes])
 # Asks a primary to copy blobs to the replicas that lack them.
 REPAIR_BLOBS = Method("replica.repair_blobs", list[Digest], None)

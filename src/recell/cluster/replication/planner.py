@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from recell.cluster.placement import Member, NodeId, Partition, Placement
+from recell.cluster.placement import BLOBS_ONLY, Member, NodeId, Partition, Placement
 from recell.cluster.replication.targets import Ring, assign_targets, select_distinct_machines
 from recell.cluster.store_messages import MemberAction
 from recell.formats.errors import InvalidInputError
@@ -18,16 +18,21 @@ def plan_placement(
     members: Mapping[NodeId, Member],
     lost_disks: Collection[NodeId] = (),
     recovered_epochs: Mapping[int, int] | None = None,
+    record_epochs: Mapping[int, int] | None = None,
 ) -> Placement:
     """Return the successor of `placement`, or `placement` itself if nothing changes.
 
     `lost_disks` are the nodes that returned without all that they had acknowledged. `recovered_epochs`
-    gives, by partition index, the epoch in which the primary finished the backfill.
+    gives, by partition index, the epoch in which the primary finished the backfill. `record_epochs` does the
+    same for the backfill of records alone.
     """
     partitions = list(placement.partitions)
     for index, epoch in (recovered_epochs or {}).items():
         if partitions[index].epoch == epoch:
             partitions[index] = _finish_recovery(partitions[index])
+    for index, epoch in (record_epochs or {}).items():
+        if partitions[index].epoch == epoch and not partitions[index].has_all_records:
+            partitions[index] = _finish_record_recovery(partitions[index])
     version = placement.version + (RESTORE_VERSION_GAP if placement.is_restored else 1)
     if members != placement.members or placement.is_restored:
         planner = _EpochPlanner(placement, members, lost_disks, version)
@@ -102,7 +107,7 @@ class _EpochPlanner:
         ):
             return partition
         holders = {node: partition.holders[node] for nodes in history for node in nodes}
-        holders |= {node: self._epoch for node in replicas if node not in holders}
+        holders |= {node: self._epoch for node in replicas if holders.get(node, BLOBS_ONLY) == BLOBS_ONLY}
         if not replicas:
             return Partition(self._epoch, (), (), partition.target, history, holders)
         sources = tuple(node for node in holders if node in self._live and node not in replicas)
@@ -122,6 +127,13 @@ class _EpochPlanner:
             candidates += self._ring.list_partners(candidates[0], index)
         candidates.sort(key=lambda node: self._live[node].is_draining)
         return select_distinct_machines(candidates, self._live, self._replica_count)
+
+
+def _finish_record_recovery(partition: Partition) -> Partition:
+    holders = {
+        node: epoch if node in partition.replicas else BLOBS_ONLY for node, epoch in partition.holders.items()
+    }
+    return replace(partition, holders=holders, are_records_recovered=True)
 
 
 def _finish_recovery(partition: Partition) -> Partition:

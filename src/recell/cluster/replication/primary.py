@@ -22,7 +22,12 @@ from recell.cluster.store_messages import BLOB_BATCH_BYTES, Swap
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import KEY_SIZE, Entry, EntryKind, Key
-from recell.formats.errors import ClusterUnavailableError, InvalidInputError, SessionExpiredError
+from recell.formats.errors import (
+    ClusterUnavailableError,
+    InvalidInputError,
+    SessionExpiredError,
+    StorageFullError,
+)
 from recell.formats.history import Archival, has_selectors, make_variant_key
 from recell.storage.node_storage import AsyncStorage
 from recell.storage.pacing import IterationBudget
@@ -129,7 +134,10 @@ class Primary:
         return [digest not in missing for digest in digests]
 
     async def get_children(self, digests: Sequence[Digest], gc_epoch: int) -> list[bytes | None]:
-        saved = list(itertools.compress(digests, await self.confirm_blobs(digests, gc_epoch)))
+        try:
+            saved = list(itertools.compress(digests, await self.confirm_blobs(digests, gc_epoch)))
+        except StorageFullError:
+            return await self._get_children_in_place(digests, gc_epoch)
         children = await self._storage.read_children(saved)
         if any(digest not in children for digest in saved):
             raise ClusterUnavailableError("a blob was moved or found corrupt after its confirmation")
@@ -169,23 +177,25 @@ class Primary:
     async def repair_blobs(self, digests: Sequence[Digest]) -> None:
         """Replace the copies that a replica has dropped as corrupt."""
         await self._reconciler.reconcile_blobs(digests)
-        self._engine.corrupt_digests.difference_update(digests)
+        self._engine.clear_corrupt_digests(digests)
 
     def trim_entries(self, remaining: Mapping[Key, list[Entry]]) -> None:
         """Replace the list of each key with its `remaining` entries. The next `delete` commits that."""
-        self._check_clean(list(remaining))
+        self._check_deletable(list(remaining))
         self._write_lists(remaining)
 
     async def delete(self, keys: Sequence[Key], digests: Sequence[Digest]) -> None:
         """Delete without tombstones, before the first suspension, then commit all writes so far."""
-        self._check_clean([*keys, *digests])
+        self._check_deletable([*keys, *digests])
         self._replicator.write_records(dict.fromkeys(keys))
         self._replicator.write_blobs(dict.fromkeys(digests))
+        self._replicator.delete_source_blobs(digests)
         indexes, version = self._tracker.primary_indexes, self._tracker.placement.version
         await run_concurrently(
             [
                 self._replicator.commit(StreamKind.RECORDS, indexes, keys),
                 self._replicator.commit(StreamKind.BLOBS, indexes, digests),
+                self._replicator.sync_sources(indexes),
             ]
         )
         self._tracker.check_primary(indexes, version)
@@ -197,10 +207,25 @@ class Primary:
         records = {
             key: record
             for key, index, record in zip(keys, indexes, self._engine.get_records(keys), strict=True)
-            if record and index in primary_indexes and self._tracker.placement.partitions[index].is_clean
+            if record
+            and index in primary_indexes
+            and self._tracker.placement.partitions[index].has_all_records
         }
         self._replicator.write_records(records)
         await self._replicator.commit(StreamKind.RECORDS, primary_indexes.intersection(indexes), records)
+
+    async def _get_children_in_place(self, digests: Sequence[Digest], gc_epoch: int) -> list[bytes | None]:
+        """A new replica has no room for its copies. The former replicas keep theirs until it has."""
+        operation = await self._prepare_operation(StreamKind.BLOBS, digests, gc_epoch, is_blind=True)
+        # A deletion may be in flight to a node that would otherwise still return the blob.
+        await self._confirm_operation(operation)
+        await self._replicator.sync_sources(operation.indexes)
+        children: list[bytes | None] = []
+        while len(children) < len(digests):
+            blobs = await self.get_blobs(digests[len(children) :])
+            children += [blob.children if blob else None for blob in blobs]
+        await self._confirm_operation(operation)
+        return children
 
     async def _prepare_operation(
         self, kind: StreamKind, names: Sequence[ObjectName], gc_epoch: int, *, is_blind: bool = False
@@ -272,13 +297,13 @@ class Primary:
                 {key: encode_entries(version, entries) for key, entries in changed.items()}
             )
 
-    def _check_clean(self, names: Sequence[ObjectName]) -> None:
-        """During a recovery, a deleted object would be copied back from a former holder."""
+    def _check_deletable(self, names: Sequence[ObjectName]) -> None:
+        """During a recovery, a deleted record would be copied back from a former holder."""
         placement = self._tracker.placement
         indexes = set(placement.get_indexes(names))
         self._tracker.check_primary(indexes, placement.version)
         for index in indexes:
-            if not placement.partitions[index].is_clean:
+            if not placement.partitions[index].has_all_records:
                 raise ClusterUnavailableError(f"Cannot delete from partition {index} while it is recovering")
 
 

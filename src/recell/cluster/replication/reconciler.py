@@ -20,7 +20,12 @@ from recell.cluster.store_messages import BLOB_BATCH_BYTES
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Key
+from recell.formats.errors import ClusterUnavailableError
 from recell.storage.node_storage import AsyncStorage
+
+
+class BlobUnreachableError(ClusterUnavailableError):
+    """Every live copy of a blob is corrupt, and a holder that is down may have an intact one."""
 
 
 @dataclasses.dataclass
@@ -53,12 +58,20 @@ class Reconciler:
             self._reconcile_record_group(group, will_reveal) for group in self._group_names(keys)
         )
 
-    async def reconcile_blobs(self, digests: Sequence[Digest]) -> None:
-        """Copy each blob that any holder has intact to the replicas that lack it."""
-        await run_concurrently(map(self._reconcile_blob_group, self._group_names(digests)))
+    async def reconcile_blobs(self, digests: Sequence[Digest], *, may_use_reserve: bool = True) -> None:
+        """Copy each blob that any holder has intact to the replicas that lack it.
+
+        Afterwards, raises BlobUnreachableError if only a holder that is down can have one of them.
+        """
+        groups = self._group_names(digests)
+        absent = await run_concurrently(
+            self._reconcile_blob_group(group, may_use_reserve) for group in groups
+        )
+        for group, absent_digests in zip(groups, absent, strict=True):
+            await self._confirm_absence(group, absent_digests)
 
     async def fetch_blobs(self, digests: Sequence[Digest]) -> dict[Digest, Blob | None]:
-        """Read blobs from the peers without storing them. None means that no peer has an intact copy.
+        """Read blobs from the peers without storing them. None means that no holder has an intact copy.
 
         The result includes the first digest, and omits others to bound its size.
         """
@@ -73,7 +86,23 @@ class Reconciler:
                 blobs = await self._read_blobs(node_id, group.version, missing)
                 found.update((blob.digest, blob) for blob in blobs if blob)
                 missing = [digest for digest in missing[: len(blobs)] if digest not in found]
+        await self._confirm_absence(group, missing)
         return found | dict.fromkeys(missing)
+
+    async def _confirm_absence(self, group: _Group, digests: list[Digest]) -> None:
+        """The live holders had every committed blob, so `digests` are absent unless one dropped its copy."""
+        if digests and group.partition.has_absent_holder:
+            request = ReadRequest(group.version, digests)
+            responses = await run_concurrently(
+                self._peers.call(node_id, messages.FIND_CORRUPT, request) for node_id in group.partition.peers
+            )
+            self._tracker.check_primary(group.indexes, group.version)
+            if any(responses) or not self._engine.corrupt_digests.isdisjoint(digests):
+                absent_ids = group.partition.holders.keys() - {self._tracker.node_id, *group.partition.peers}
+                raise BlobUnreachableError(
+                    f"a blob is corrupt, and its other copy is on {', '.join(sorted(absent_ids))}, which is "
+                    "down; start that node, or remove it to give up its data"
+                )
 
     def _group_names(self, names: Sequence[ObjectName]) -> list[_Group]:
         placement = self._tracker.placement
@@ -84,7 +113,7 @@ class Reconciler:
         groups_by_index = {}
         for index in set(indexes):
             partition = placement.partitions[index]
-            signature = (partition.epoch, partition.replicas, partition.sources, len(partition.holders))
+            signature = (partition.epoch, partition.replicas, partition.sources, *partition.holders.items())
             groups_by_index[index] = groups.setdefault(signature, _Group(placement.version, partition))
             groups_by_index[index].indexes.add(index)
         for index, name in zip(indexes, names, strict=True):
@@ -94,7 +123,7 @@ class Reconciler:
     async def _reconcile_record_group(self, group: _Group, will_reveal: bool) -> None:
         partition = group.partition
         # A holder that is down may have a higher, uncommitted version. It must not displace a revealed one.
-        needs_new_version = will_reveal and len(partition.holders) > 1 + len(partition.peers)
+        needs_new_version = will_reveal and partition.has_absent_holder
         # A complete primary may ignore what its peers have in addition, because none of that is committed.
         trusts_local = will_reveal and group.indexes <= self._tracker.complete_indexes
         keys = [
@@ -107,7 +136,7 @@ class Reconciler:
         request = ReadRequest(group.version, keys)
         peer_records = await run_concurrently(
             self._peers.call(node_id, messages.READ_RECORDS, request)
-            for node_id in (() if trusts_local and needs_new_version else partition.peers)
+            for node_id in (() if trusts_local and needs_new_version else partition.record_peers)
         )
         self._tracker.check_primary(group.indexes, group.version)
         self._write_newest(partition, keys, peer_records, needs_new_version)
@@ -127,10 +156,10 @@ class Reconciler:
         copies_by_key = zip(self._engine.get_records(keys), *peer_records, strict=True)
         for key, index, copies in zip(keys, placement.get_indexes(keys), copies_by_key, strict=True):
             newest = max(filter(None, copies), default=None)
-            # In a partition that has become clean, GC may have deleted the record since it was read.
+            # In a partition that has all its records now, GC may have deleted the record since it was read.
             if (
                 not newest
-                or placement.partitions[index].is_clean
+                or placement.partitions[index].has_all_records
                 or is_written_since(newest, partition.epoch)
             ):
                 continue
@@ -141,7 +170,8 @@ class Reconciler:
         self._replicator.write_records(writes)
         self.copied_record_count += len(writes)
 
-    async def _reconcile_blob_group(self, group: _Group) -> None:
+    async def _reconcile_blob_group(self, group: _Group, may_use_reserve: bool) -> list[Digest]:
+        """Return the digests of which no live holder has an intact copy."""
         partition, request = group.partition, ReadRequest(group.version, group.names)
         responses = await run_concurrently(
             self._peers.call(node_id, messages.FIND_MISSING, request) for node_id in partition.peers
@@ -157,11 +187,12 @@ class Reconciler:
                 del available[: len(blobs)]
                 copies = {blob.digest: blob for blob in blobs if blob}
                 self._tracker.check_primary(group.indexes, group.version)
-                self._replicator.check_free_space(group.indexes)
+                self._replicator.check_free_space(group.indexes, may_use_reserve=may_use_reserve)
                 self._replicator.write_blobs(copies)
                 await self._replicator.commit(StreamKind.BLOBS, group.indexes, copies)
                 self.copied_blob_count += len(copies)
                 incomplete -= copies.keys()
+        return sorted(incomplete)
 
     async def _read_blobs(self, node_id: NodeId, version: int, digests: list[Digest]) -> list[Blob | None]:
         if node_id == self._tracker.node_id:

@@ -2,7 +2,7 @@
 
 import collections
 import functools
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from recell.cluster.placement import NodeId, ObjectName
@@ -30,7 +30,7 @@ class Replicator:
         self._storage = storage
         self._peers = peers
         self._streams: dict[tuple[NodeId, StreamKind], WriteStream] = {}
-        self._space_errors: dict[NodeId, str] = {}
+        self._full_backups: dict[NodeId, WriteReceipt] = {}
         self._placement_version = 0
         self._write_number = 0
         # The number of the last write of each name that may not be committed yet.
@@ -63,6 +63,23 @@ class Replicator:
                 pending.batch.blobs.update(changes)
                 pending.byte_count += byte_count
 
+    def delete_source_blobs(self, digests: Sequence[Digest]) -> None:
+        """Have former replicas delete `digests` too, so that the backfill does not copy them back."""
+        placement = self._tracker.placement
+        for digest, index in zip(digests, placement.get_indexes(digests), strict=True):
+            for node_id in placement.partitions[index].sources:
+                pending = self._open_batch(node_id, StreamKind.BLOBS)
+                pending.batch.blobs[digest] = None
+                pending.byte_count += DIGEST_SIZE
+
+    async def sync_sources(self, indexes: Collection[int]) -> None:
+        """Return once the former replicas of the partitions at `indexes` have applied all deletions."""
+        partitions = self._tracker.placement.partitions
+        sources = sorted({node_id for index in indexes for node_id in partitions[index].sources})
+        self._tracker.check_primary(indexes, self._tracker.placement.version)
+        for pending in [self._open_batch(node_id, StreamKind.BLOBS) for node_id in sources]:
+            await pending.wait_for_receipt()
+
     def mark_uncommitted(self, names: Iterable[ObjectName]) -> None:
         self._write_number += 1
         self._uncommitted.update(dict.fromkeys(names, self._write_number))
@@ -92,16 +109,17 @@ class Replicator:
         batches = self._open_batches(StreamKind.EPOCH_CHECKS, indexes)
         await self._verify_receipts(batches, indexes, self._tracker.placement.version)
 
-    def check_free_space(self, indexes: Collection[int]) -> None:
+    def check_free_space(self, indexes: Collection[int], *, may_use_reserve: bool = False) -> None:
         """Raise StorageFullError if a replica of these partitions was nearly full when it last answered."""
-        self._storage.engine.check_free_space()
-        if self._space_errors:
+        self._storage.engine.check_free_space(may_use_reserve=may_use_reserve)
+        if self._full_backups:
             for node_id in self._list_backups(indexes):
-                if node_id in self._space_errors:
-                    raise StorageFullError(f"{node_id}: {self._space_errors[node_id]}")
+                receipt = self._full_backups.get(node_id)
+                if receipt and not (may_use_reserve and receipt.has_reserve):
+                    raise StorageFullError(f"{node_id}: {receipt.space_error}")
 
     async def recheck_full_backups(self, indexes: Collection[int]) -> None:
-        if self._space_errors and not self._space_errors.keys().isdisjoint(self._list_backups(indexes)):
+        if self._full_backups and not self._full_backups.keys().isdisjoint(self._list_backups(indexes)):
             await self.verify_epochs(indexes)
 
     def _register_writes(
@@ -138,9 +156,9 @@ class Replicator:
     async def _send_batch(self, node_id: NodeId, batch: WriteBatch) -> WriteReceipt:
         receipt = await self._peers.call(node_id, WRITE, batch, is_bulk=batch.kind == StreamKind.BLOBS)
         if receipt.space_error:
-            self._space_errors[node_id] = receipt.space_error
+            self._full_backups[node_id] = receipt
         else:
-            self._space_errors.pop(node_id, None)
+            self._full_backups.pop(node_id, None)
         return receipt
 
     async def _verify_receipts(
@@ -157,8 +175,8 @@ class Replicator:
         continuing = {
             index for index in primary_indexes if placement.partitions[index].epoch <= self._placement_version
         }
-        backups = self._list_backups(continuing)
-        for stream_key in [stream_key for stream_key in self._streams if stream_key[0] not in backups]:
+        peers = {node_id for index in continuing for node_id in placement.partitions[index].peers}
+        for stream_key in [stream_key for stream_key in self._streams if stream_key[0] not in peers]:
             self._streams.pop(stream_key).close()
         # A new epoch starts in recovery, which commits every name before it is revealed.
         indexes = placement.get_indexes(self._uncommitted)

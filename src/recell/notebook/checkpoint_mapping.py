@@ -4,8 +4,9 @@ import builtins
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from recell.client.session import get_session
-from recell.formats.content import ContentStore
+from recell.client.recorded_inputs import CheckpointInputs
+from recell.client.session import Session, get_session
+from recell.fingerprint.input_binding import bind_inputs
 from recell.formats.errors import SerializationError
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.external_variables import install_external_values
@@ -17,11 +18,14 @@ from recell.tracing.scope import mark_volatile
 class CheckpointMapping(Mapping[str, Any]):
     """Read-only. Reading a function also loads the variables and the module data that it uses."""
 
-    def __init__(self, checkpoint: StoredCheckpoint, last_index: int | None, store: ContentStore) -> None:
+    def __init__(self, checkpoint: StoredCheckpoint, last_index: int | None, session: Session) -> None:
         self._checkpoint = checkpoint
         self._state = checkpoint.build_state(last_index)
         self._variables = self._state.get_variables()
-        self._store = store
+        self._store = session.store
+        self._inputs = CheckpointInputs(
+            session, checkpoint.run, [cell.entry for _, cell in checkpoint.list_cells(last_index)]
+        )
         self._loaded_bindings: set[Binding] = set()
         self._namespace: dict[str, Any] = {"__name__": "__main__", "__builtins__": builtins}
 
@@ -35,7 +39,8 @@ class CheckpointMapping(Mapping[str, Any]):
             *(item for module in modules for item in self._state.list_names(module)),
             *names,
         ]:
-            self._load_group(self._state.bindings[required_name])
+            with bind_inputs(self._inputs):
+                self._load_group(self._state.bindings[required_name])
         return self._namespace[name]
 
     def _load_group(self, binding: Binding) -> None:
@@ -71,4 +76,4 @@ def load_checkpoint(name: str, cell: int | None = None) -> Mapping[str, Any]:
     session = get_session()
     mark_volatile(f"loaded the checkpoint {name}")
     checkpoint = find_checkpoint(session, name)
-    return CheckpointMapping(checkpoint, cell, session.store)
+    return CheckpointMapping(checkpoint, cell, session)

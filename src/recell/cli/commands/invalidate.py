@@ -19,8 +19,8 @@ def command(name: str, index: int) -> None:
     """
     session = get_session()
     checkpoint = find_checkpoint(session, name)
-    checkpoint.check_cell_index(index)
+    _, cell = checkpoint.list_cells(index)[-1]
     session.store.run(session.catalog.check_writable(checkpoint.run.name))
     session.use_namespace(checkpoint.run.namespace)
-    task_count = invalidate_cell(session, checkpoint.cells[index - 1])
+    task_count = invalidate_cell(session, cell)
     click.echo(f"Discarded cell {index} of {checkpoint.run.name} and {task_count:,} task results")

@@ -39,7 +39,7 @@ def command(name: str, cell: int | None, as_json: bool) -> None:
         return
     click.echo(f"{checkpoint.run.name}@{format_checkpoint(fields)}, cell {cell or len(checkpoint.cells)}")
     if cell is not None:
-        click.echo("\n".join(describe_cell(session.store, checkpoint.cells[cell - 1])))
+        click.echo("\n".join(describe_cell(session.store, checkpoint.list_cells(cell)[-1][1])))
     rows = [
         (
             key,

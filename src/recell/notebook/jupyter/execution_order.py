@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Step
+from recell.notebook.jupyter.notebook_order import OrderedCell
 from recell.notebook.records import ReadKind, get_owner_module
 
 
@@ -35,4 +36,17 @@ def describe_order_hazards(steps: Sequence[Step], cell_ids: list[str]) -> list[s
         f"This cell read {join_phrases(variables)} from {source}, so a top-to-bottom run may differ. "
         "%recell update brings the kernel in line with the saved notebook."
         for source, variables in names.items()
+    ]
+
+
+def describe_outdated_inputs(step: Step, cells: list[OrderedCell]) -> list[str]:
+    """Return a notice for each out-of-date cell, other than its own, whose variables `step` read."""
+    reads = (item.read for item in step.cell.record.dependencies)
+    bindings = (step.origin.state.bindings.get(name) for kind, name in reads if kind is ReadKind.VALUE)
+    origins = {binding.origin for binding in bindings if binding}
+    return [
+        f"This cell read a result of cell {index}, which is out of date ({cell.problem}). "
+        "%recell outdated lists such cells."
+        for index, cell in enumerate(cells, 1)
+        if cell.problem and cell.step and cell.step.origin in origins
     ]

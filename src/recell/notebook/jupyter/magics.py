@@ -1,7 +1,6 @@
 """The `%recell` magic. `%%recell force` is part of a cell's source; see cell_source.py."""
 
 import inspect
-import re
 import shlex
 from typing import TYPE_CHECKING
 
@@ -11,19 +10,13 @@ from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_description import describe_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_document
 from recell.notebook.jupyter.interactive_engine import InteractiveEngine
+from recell.notebook.jupyter.magic_cells import is_magic_cell
 
 if TYPE_CHECKING:
     from recell.notebook.jupyter.kernel import RecellKernel
-
-_MAGIC_LINE = re.compile(r"\s*%recell\b")
-
-
-def is_magic_cell(code: str) -> bool:
-    """Return whether `code` has only `%recell` lines, which act on the kernel's steps and are not one."""
-    lines = [line for line in code.splitlines() if line.strip() and not line.lstrip().startswith("#")]
-    return bool(lines) and all(map(_MAGIC_LINE.match, lines))
 
 
 class RecellMagic:
@@ -35,6 +28,7 @@ class RecellMagic:
 
         %recell restore NAME [N]  Replace the kernel's state with a checkpoint, up to its code cell N.
         %recell update            Bring the kernel up to date with the saved notebook, top to bottom.
+        %recell outdated          List the cells that have not run or are out of date.
         %recell undo              Return to the state before the last cell.
         %recell explain [N]       Say what cell [N], by default the last one, read and wrote, and why it ran.
         %recell cancel            Cancel the tasks of the cells that have already returned.
@@ -60,6 +54,8 @@ class RecellMagic:
                 _restore_checkpoint(interactive, name, int(index))
             case ["update"]:
                 self._run_saved_notebook(interactive)
+            case ["outdated"]:
+                _print_outdated_cells(interactive)
             case ["undo"]:
                 _undo_cell(interactive)
             case ["explain"]:
@@ -75,7 +71,14 @@ class RecellMagic:
                 raise UsageError(inspect.getdoc(self.run_command))
 
     def _run_saved_notebook(self, interactive: InteractiveEngine) -> None:
-        shell, cells = self._kernel.shell, read_document(interactive.notebook.path).code_cells
+        shell, notebook = self._kernel.shell, interactive.notebook
+        cells = (notebook.load_document() or read_document(notebook.path)).code_cells
+        ordered_cells = interactive.checkpoints.order.list_cells(interactive.engine.steps)
+        if {cell.is_saved for cell in ordered_cells if cell.step and cell.step.cell_id} == {False}:
+            raise UsageError(
+                f"{notebook.path} has no cell that this kernel has run. Save the notebook first."
+            )
+        previous_names = interactive.engine.state.list_names()
         interactive.engine.truncate_steps(0)
         for index, cell in enumerate(cells, 1):
             source = CellSource(cell["source"])
@@ -87,7 +90,9 @@ class RecellMagic:
             ):
                 result = shell.run_cell(source.text)  # type: ignore[no-untyped-call]
             if not result.success:
-                raise UsageError(f"Code cell {index} of the saved notebook failed")
+                names = [name for name in previous_names if name not in interactive.engine.state.bindings]
+                loss = f", so the kernel no longer has {join_phrases(names, limit=20)}"
+                raise UsageError(f"Code cell {index} of the saved notebook failed{loss if names else ''}")
             print(f"[{index}/{len(cells)}] {report.describe()}", flush=True)
 
 
@@ -97,13 +102,19 @@ def _restore_checkpoint(interactive: InteractiveEngine, name: str, last_index: i
     variable_count = len(checkpoint.build_state(last_index).list_names())
     if checkpoint.run.namespace:
         engine.session.use_namespace(checkpoint.run.namespace)
-    cells = checkpoint.cells[:last_index]
+    cells = checkpoint.list_cells(last_index)
     # Confirming the contents protects them from GC if their owner deletes the notebook now.
     engine.session.store.find_missing([checkpoint.run.checkpoint])
     engine.truncate_steps(0)
-    for index, cell in enumerate(cells, 1):
-        engine.adopt_cell(index, checkpoint.sources[index - 1], cell)
+    for index, (source, cell) in enumerate(cells, 1):
+        engine.adopt_cell(index, source, cell)
     print(f"Restored {len(cells)} cells and {variable_count} variables of {checkpoint.run.name}")
+
+
+def _print_outdated_cells(interactive: InteractiveEngine) -> None:
+    cells = interactive.checkpoints.order.list_cells(interactive.engine.steps)
+    lines = [f"Cell {index}: {cell.problem}" for index, cell in enumerate(cells, 1) if cell.problem]
+    print("\n".join(lines) or "Every cell is up to date")
 
 
 def _undo_cell(interactive: InteractiveEngine) -> None:

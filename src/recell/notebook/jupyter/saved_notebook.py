@@ -1,32 +1,59 @@
-"""The file of the notebook that this kernel serves, as its front end last saved it."""
+"""The file of the notebook that this kernel serves, as its front end last saved it.
 
+Jupyter Server names the file once, in JPY_SESSION_NAME, and starts the kernel in its directory. It does not
+tell a running kernel of a rename, after which the next new notebook takes the name Untitled.ipynb again.
+The server saves a notebook in place and renames it with rename(2), so the inode identifies it. This module
+keeps a descriptor of that inode, and asks /proc for its present path.
+"""
+
+import contextlib
 import os
+import threading
 
 from recell.formats.errors import InvalidInputError
 from recell.notebook.document import Document, read_document
 
 
 class SavedNotebook:
-    """Jupyter Server names the file in JPY_SESSION_NAME, and starts the kernel in its directory."""
+    """`path` is where `load_document` last found the file."""
 
     def __init__(self, directory: str) -> None:
         file_name = os.path.basename(os.environ.get("JPY_SESSION_NAME", ""))
         self.path = os.path.join(directory, file_name if file_name.endswith(".ipynb") else "untitled.ipynb")
         self._document: Document | None = None
         self._signature = (0, 0)
+        self._descriptor: int | None = None
+        self._resolved_path = ""
+        self._lock = threading.Lock()
+        with contextlib.suppress(OSError):
+            self._follow_rename()
 
     def load_document(self) -> Document | None:
-        """Return the notebook without outputs, or None if the file is missing or invalid."""
-        try:
-            status = os.stat(self.path)
+        """Return the notebook without outputs, or None if the file is missing or invalid.
+
+        The result is the same object for as long as the file is unchanged.
+        """
+        with self._lock, contextlib.suppress(OSError, InvalidInputError):
+            status = self._follow_rename()
             if self._signature != (status.st_mtime_ns, status.st_size):
                 self._document = read_document(self.path)
                 self._document.clear_outputs()
                 self._signature = (status.st_mtime_ns, status.st_size)
-        except (OSError, InvalidInputError):
-            return None
-        return self._document
+            return self._document
+        return None
 
     def list_cell_ids(self) -> list[str]:
         document = self.load_document()
         return [cell.get("id", "") for cell in document.code_cells] if document else []
+
+    def _follow_rename(self) -> os.stat_result:
+        """Update `path`. An inode that was deleted, or renamed to a backup, was replaced at the old path."""
+        if self._descriptor is not None:
+            present_path = os.readlink(f"/proc/self/fd/{self._descriptor}")
+            if present_path != self._resolved_path and present_path.endswith(".ipynb"):
+                self.path = present_path
+        previous_descriptor, self._descriptor = self._descriptor, os.open(self.path, os.O_PATH)
+        if previous_descriptor is not None:
+            os.close(previous_descriptor)
+        self._resolved_path = os.readlink(f"/proc/self/fd/{self._descriptor}")
+        return os.fstat(self._descriptor)

@@ -57,7 +57,7 @@ def test_idle_cluster_exits_and_restarts_on_a_free_port(embedded_cluster, monkey
 
 def test_network_home_gets_a_private_local_directory(tmp_path, monkeypatch):
     monkeypatch.setattr(machine, "find_network_file_system", lambda path: "nfs4")
-    monkeypatch.setattr(embedded, "_LOCAL_SCRATCH_DIRECTORY", tmp_path)
+    monkeypatch.setattr("recell.storage.lock_files.LOCAL_SCRATCH_DIRECTORY", tmp_path)
     path = embedded.get_embedded_directory().path
     assert path.is_relative_to(tmp_path)
     path.parent.chmod(0o777)

@@ -4,7 +4,6 @@ The embedded cluster has one store node, and one worker for each Python environm
 """
 
 import os
-import stat
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,10 +16,10 @@ from recell.cluster.deployment.processes import get_node_pid, start_nodes, stop_
 from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import InvalidInputError
+from recell.storage.lock_files import get_local_directory
 
 STORE_ID = "store-0"
 DEFAULT_IDLE_TIMEOUT = 600
-_LOCAL_SCRATCH_DIRECTORY = Path("/var/tmp")
 
 
 def resolve_cluster(path: str | os.PathLike[str] | None = None) -> ClusterConfig:
@@ -58,12 +57,7 @@ def get_embedded_directory() -> ClusterDirectory:
     home = get_home_directory()
     if machine.find_network_file_system(home / "cluster") is None:
         return ClusterDirectory(home / "cluster")
-    parent = _LOCAL_SCRATCH_DIRECTORY / f"recell-{os.getuid()}"
-    parent.mkdir(mode=0o700, exist_ok=True)
-    status = parent.lstat()
-    if status.st_uid != os.getuid() or not stat.S_ISDIR(status.st_mode) or status.st_mode & 0o077:
-        raise InvalidInputError(f"{parent} is not private to this user; set RECELL_HOME to a local directory")
-    return ClusterDirectory(parent / compute_short_id(str(home)))
+    return ClusterDirectory(get_local_directory() / compute_short_id(str(home)))
 
 
 def _start_embedded_cluster() -> ClusterConfig:

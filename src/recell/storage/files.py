@@ -14,6 +14,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.memory import allocate_uninitialized
 from recell.formats.system_calls import read_page_cache
 from recell.storage.durability import create_directory, resize_file
+from recell.storage.lock_files import is_machine_local, open_lock_file
 from recell.storage.pack_writer import PackWriter
 
 # Reads of this size bypass the page cache, which costs more to fill (journal/bulk-transfers.md).
@@ -55,7 +56,13 @@ class PackDirectory:
         self._directory = directory
         self._writer = PackWriter()
         self._recent_reads: set[tuple[int, int]] = set()
-        self._descriptor = os.open(directory, os.O_RDONLY)
+        self._descriptor = open_lock_file(directory.with_suffix(".lock"))
+        if is_machine_local(self._descriptor, directory.with_suffix(".lock")):
+            self.close()
+            raise InvalidInputError(
+                f"The file system of {directory} has no locks, so nothing would stop a second store node "
+                "from overwriting its data; use a local data_dir, or mount Lustre with the flock option"
+            )
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from recell.formats.errors import InvalidInputError
+from recell.storage.lock_files import is_machine_local, open_lock_file
 
 # Byte 0 of a pid file is locked for exclusion. Byte 1 is locked once the file holds the owner's pid.
 _OWNER_BYTE, _PUBLISHED_BYTE = 0, 1
@@ -32,7 +33,7 @@ def hold_lock(path: Path) -> Iterator[None]:
 
 def try_lock_until_exit(path: Path, condition: Callable[[], bool]) -> bool:
     """Take the lock of `hold_lock` if it is free, and keep it for good if `condition()` holds under it."""
-    descriptor = os.open(path, os.O_RDWR)
+    descriptor = open_lock_file(path, os.O_RDWR)
     with contextlib.suppress(BlockingIOError):
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         if condition():
@@ -45,15 +46,16 @@ class PidFile:
     """Marks this process as the only instance of a node. The mark survives `exec` but not `fork`."""
 
     def __init__(self, path: Path) -> None:
-        self._descriptor = _open_lock_file(path)
+        lock = _open_lock_file(path)
         try:
-            fcntl.lockf(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, _OWNER_BYTE)
+            fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, _OWNER_BYTE)
         except (BlockingIOError, PermissionError):
             raise InvalidInputError(f"node {path.stem} is already running (see {path})") from None
-        os.set_inheritable(self._descriptor, True)
+        os.set_inheritable(lock, True)
+        self._descriptor = os.open(path, os.O_WRONLY) if is_machine_local(lock, path) else lock
         os.ftruncate(self._descriptor, 0)
         os.write(self._descriptor, b"%d\n" % os.getpid())
-        fcntl.lockf(self._descriptor, fcntl.LOCK_EX, 1, _PUBLISHED_BYTE)
+        fcntl.lockf(lock, fcntl.LOCK_EX, 1, _PUBLISHED_BYTE)
 
     def mark_listening(self) -> None:
         os.write(self._descriptor, b"listening\n")
@@ -62,11 +64,11 @@ class PidFile:
 def read_pid_file(path: Path) -> ProcessState | None:
     """Return the state of the process that holds `path`, or None. The holder itself must not call this."""
     try:
-        with open(path, "rb") as file:
+        with open(open_lock_file(path, os.O_RDONLY), "rb") as lock:
             try:
-                fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, _PUBLISHED_BYTE)
+                fcntl.lockf(lock, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, _PUBLISHED_BYTE)
             except (BlockingIOError, PermissionError):
-                if fields := file.read().split():
+                if fields := path.read_bytes().split():
                     return ProcessState(int(fields[0]), is_listening=len(fields) > 1)
     except FileNotFoundError:
         pass
@@ -77,6 +79,6 @@ def _open_lock_file(path: Path) -> int:
     try:
         path.parent.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         path.parent.mkdir(mode=0o700, exist_ok=True)
-        return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        return open_lock_file(path)
     except OSError as error:
         raise InvalidInputError(f"cannot create {error.filename}: {error.strerror}") from None

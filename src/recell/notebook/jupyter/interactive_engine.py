@@ -1,6 +1,5 @@
 """Restoring or executing the cells that a front end sends, in whatever order it sends them."""
 
-import os
 import threading
 import time
 from dataclasses import dataclass, field
@@ -11,12 +10,12 @@ from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
-from recell.notebook.checkpoints import get_default_name
 from recell.notebook.dependencies import set_class_merging
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.executor import Executor, RunningCell
+from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.early_reads import EarlyReads
-from recell.notebook.jupyter.execution_order import describe_order_hazards
+from recell.notebook.jupyter.execution_order import describe_order_hazards, describe_outdated_inputs
 from recell.notebook.jupyter.interrupts import ignore_first_interrupt
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
@@ -55,12 +54,12 @@ class InteractiveEngine:
     """
 
     def __init__(
-        self, shell: KernelShell, session: Session, directory: str, supervisor: Supervisor | None
+        self, shell: KernelShell, session: Session, notebook: SavedNotebook, supervisor: Supervisor | None
     ) -> None:
         session.on_notice = self._add_notice
-        self.notebook = SavedNotebook(directory)
-        self.name = os.environ.get("RECELL_NAME") or get_default_name(session, self.notebook.path)
-        document = self.notebook.load_document()
+        self.notebook = notebook
+        document = notebook.load_document()
+        self.name = choose_name(session, notebook.path)
         self.engine = Engine(session, self.name, document.namespace if document else "", self._add_notice)
         self.executor = Executor(self.engine, shell, supervisor)
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
@@ -117,6 +116,8 @@ class InteractiveEngine:
             if request.step is not None:
                 request.step.cell_id = request.cell_id
                 self._notices += describe_order_hazards(self.engine.steps, self.notebook.list_cell_ids())
+                cells = self.checkpoints.order.list_cells(self.engine.steps)
+                self._notices += describe_outdated_inputs(request.step, cells)
         except BaseException:
             if request.running is not None and request.step is None:
                 self._discard_execution(request.running)

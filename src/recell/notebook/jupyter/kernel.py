@@ -12,8 +12,10 @@ from traitlets import Type
 from recell.notebook.cell_execution import CellExecution
 from recell.notebook.cell_source import CellSource
 from recell.notebook.jupyter.interactive_engine import CellRequest, InteractiveEngine
-from recell.notebook.jupyter.magics import RecellMagic, is_magic_cell
+from recell.notebook.jupyter.magic_cells import is_magic_cell
+from recell.notebook.jupyter.magics import RecellMagic
 from recell.notebook.jupyter.pending_session import PendingSession
+from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.outputs import OutputRecorder
@@ -39,9 +41,9 @@ class RecellKernel(IPythonKernel):
     def __init__(self, **options: Any) -> None:
         super().__init__(**options)  # type: ignore[no-untyped-call]
         self.shows_status = os.environ.get("RECELL_STATUS") != "off"
-        self._directory = os.getcwd()
+        self._notebook = SavedNotebook(os.getcwd())
         self._supervisor = Supervisor.start_if_supported()
-        self._pending_session = PendingSession(self._directory)
+        self._pending_session = PendingSession(os.getcwd())
         self._interactive: InteractiveEngine | None = None
         self.shell.register_magic_function(RecellMagic(self).run_command, "line", "recell")
         self.shell.Completer.custom_matchers.append(self._match_unloaded_names)
@@ -53,7 +55,7 @@ class RecellKernel(IPythonKernel):
     def get_interactive_engine(self) -> InteractiveEngine:
         if self._interactive is None:
             self._interactive = InteractiveEngine(
-                self.shell, self._pending_session.get_session(), self._directory, self._supervisor
+                self.shell, self._pending_session.get_session(), self._notebook, self._supervisor
             )
         return self._interactive
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from recell.tracing.effects import install_effects, install_staged, save_effects
+from recell.tracing.effects import install_effects, save_effects
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.resolution import resolve_trace
 from tests.support.cluster import wait_until
@@ -50,7 +50,7 @@ def test_staged_files_are_visible_to_the_task_alone_until_installed(process, dir
     assert all(write.path.startswith("./out") for write in execution.trace.writes)
     store = MemoryFileStore()
     effects = save_effects(execution.trace.writes, store)
-    install_staged(execution.trace.writes, effects, execution.view, store, FileDigests())
+    install_effects(effects, execution.view, store, FileDigests())
     assert process.execute(f"result = {read}").result == 3
     assert writer == "shell" or execution.describe_changes() == []
 
@@ -88,7 +88,6 @@ def test_saved_plot_does_not_depend_on_its_earlier_version(process):
 def test_user_test_for_an_existing_output_is_an_input(process):
     execution = process.execute("if not os.path.exists('cache'): Path('cache').write_text('1')")
     assert execution.describe_changes() == ["cache created"]
-    assert not execution.trace.can_install_early
 
 
 def test_conditionally_created_directory_depends_only_on_foreign_entries(process, directory):

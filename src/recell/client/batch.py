@@ -12,6 +12,7 @@ from blake3 import blake3
 from recell.client.capture import CapturedArgument, Unhashed, resolve_argument
 from recell.client.refs import RefList
 from recell.client.results import ResultColumn
+from recell.client.written_files import WrittenFiles
 from recell.execution.messages import TaskGroup
 from recell.formats.arguments import Argument
 from recell.formats.digest import Digest, hash_parts
@@ -31,6 +32,7 @@ class Batch(ResultColumn):
     """`arguments` has one column per positional parameter. `trees` are uploaded before the first miss.
 
     `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
+    `written_files` are those of that log.
     `withdrawn_indices` are calls that the submitter then made itself.
     """
 
@@ -54,6 +56,7 @@ class Batch(ResultColumn):
         self.fingerprints = [b""] * task_count
         self.variants = [b""] * task_count
         self.is_logged = False
+        self.written_files: WrittenFiles | None = None
         self.executed_count = 0
         self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()

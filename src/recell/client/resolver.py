@@ -3,7 +3,7 @@
 import asyncio
 import functools
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
@@ -13,13 +13,17 @@ from recell.client.failures import DeferredFailure, InputMismatchError
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
+from recell.client.private_worker import PrivateWorker, request_own_account
 from recell.cluster.imports import wait_for_task_entries
-from recell.execution.messages import Call, Outcomes
+from recell.execution.messages import Call, Failure, Outcomes, TaskGroup
 from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
+from recell.execution.task_context import get_task_context
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
+from recell.tracing.accounts import find_denied_input
 from recell.tracing.library_inputs import find_required_versions
+from recell.tracing.paths import PathMapper, strip_selector
 from recell.tracing.scope import suspend_thread
 
 if TYPE_CHECKING:
@@ -35,9 +39,18 @@ _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 Misses = dict[Batch, dict[int, tuple[bytes, ...]]]
 
 
+class _Conditions(NamedTuple):
+    """What a task needs, as its abandoned attempts have shown. The fields are those of Failure."""
+
+    needs_own_account: bool = False
+    staging_directory: str = ""
+
+
 class Resolver:
     def __init__(self, session: "Session", lineage: Lineage, background: ResultProducers) -> None:
         self.unlogged_failures: dict[int, list[DeferredFailure]] = {}
+        self.private_worker = PrivateWorker(session.config, session.notify)
+        self._conditions: dict[tuple[int, int], _Conditions] = {}
         self._session = session
         self._store = session.store
         self._lineage = lineage
@@ -115,7 +128,7 @@ class Resolver:
                 batch.first_missed_fingerprint = (
                     batch.first_missed_fingerprint or batch.fingerprints[indices[0]]
                 )
-                self._submit_calls(batch, indices, calls)
+                self._route_calls(batch, indices, calls)
 
     async def _upload_arguments(self, batches: list[Batch]) -> None:
         uploaded = self._uploaded_functions
@@ -123,20 +136,77 @@ class Resolver:
         await self._store.contents.put_trees(trees)
         uploaded.update(batch.definition.group.function for batch in batches)
 
-    def _submit_calls(self, batch: Batch, indices: list[int], calls: list[Call]) -> None:
+    def _route_calls(self, batch: Batch, indices: list[int], calls: list[Call]) -> None:
+        """Submit each of `calls` under the conditions that it needs."""
+        if not self._conditions:
+            self._submit_calls(batch, batch.get_group(), indices, calls)
+            return
+        routes: dict[_Conditions, dict[int, Call]] = {}
+        for index, call in zip(indices, calls, strict=True):
+            routes.setdefault(self._get_conditions(batch, index), {})[index] = call
+        for conditions, selected in routes.items():
+            group = msgspec.structs.replace(
+                batch.get_group(),
+                view=msgspec.structs.replace(
+                    batch.get_group().view, staging_directory=conditions.staging_directory
+                ),
+                worker_owner=self.private_worker.owner if conditions.needs_own_account else "",
+            )
+            self._submit_calls(batch, group, list(selected), list(selected.values()))
+
+    def _get_conditions(self, batch: Batch, index: int) -> _Conditions:
+        return self._conditions.get((batch.sequence_number, index), _Conditions())
+
+    def _repeat_abandoned(
+        self, batch: Batch, failures: dict[int, Failure], misses: dict[int, tuple[bytes, ...]]
+    ) -> None:
+        """Submit again the tasks whose `failures` ask for new conditions, and remove those failures.
+
+        `misses` has the rejected variants of each task.
+        """
+        repeated, account_failure = {}, None
+        for index, failure in list(failures.items()):
+            previous = self._get_conditions(batch, index)
+            conditions = _Conditions(
+                previous.needs_own_account or failure.needs_own_account,
+                previous.staging_directory or failure.staging_directory,
+            )
+            if (
+                failure.needs_own_account
+                and get_task_context()
+                and request_own_account(batch.get_group().view)
+            ):
+                continue
+            if conditions != previous:
+                self._conditions[batch.sequence_number, index], repeated[index] = conditions, misses[index]
+                account_failure = failure if conditions.needs_own_account else account_failure
+                del failures[index]
+
+        async def submit_tasks() -> None:
+            if account_failure:
+                on_exit = functools.partial(batch.set_error, list(repeated))
+                await self.private_worker.start(batch.name, account_failure.message, on_exit)
+            await self._enqueue_misses({batch: repeated})
+
+        if repeated:
+            self._background.start_producer(submit_tasks(), [(batch, list(repeated))])
+
+    def _submit_calls(self, batch: Batch, group: TaskGroup, indices: list[int], calls: list[Call]) -> None:
         def receive_outcomes(outcomes: Outcomes) -> None:
-            self._apply_outcomes(batch, indices, outcomes)
+            self._apply_outcomes(batch, indices, calls, outcomes)
             if not submission.pending_count:
                 submissions.discard(submission)
 
         fail_tasks = functools.partial(batch.set_error, indices)
         submissions = self._submissions.setdefault(batch, set())
-        submission = self._queue.submit(
-            batch.get_group(), calls, receive_outcomes, fail_tasks, self._session.notify
-        )
+        submission = self._queue.submit(group, calls, receive_outcomes, fail_tasks, self._session.notify)
         submissions.add(submission)
 
-    def _apply_outcomes(self, batch: Batch, indices: list[int], outcomes: Outcomes) -> None:
+    def _apply_outcomes(
+        self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes
+    ) -> None:
+        if outcomes.volatile or outcomes.failed:  # They may have written in place.
+            self._session.files.invalidate_all()
         finished_indices, results = [], []
         for saved in outcomes.saved:
             entry = saved.entries[0]
@@ -157,11 +227,16 @@ class Resolver:
                 finished_indices.append(index)
                 results.append(volatile.entry.result)
         batch.set_results(finished_indices, results)
-        for failed in outcomes.failed:
-            failure = DeferredFailure(batch.name, failed.failure)
-            if not batch.is_logged and batch.results[indices[failed.index]] is None:
-                self.unlogged_failures.setdefault(batch.sequence_number, []).append(failure)
-            batch.set_error([indices[failed.index]], failure)
+        if failures := {indices[item.index]: item.failure for item in outcomes.failed}:
+            misses = {
+                indices[item.index]: tuple(calls[item.index].rejected_variants) for item in outcomes.failed
+            }
+            self._repeat_abandoned(batch, failures, misses)
+        for index, failure in failures.items():
+            deferred = DeferredFailure(batch.name, failure)
+            if not batch.is_logged and batch.results[index] is None:
+                self.unlogged_failures.setdefault(batch.sequence_number, []).append(deferred)
+            batch.set_error([index], deferred)
         if outcomes.input_missing:
             blocked = [indices[item.index] for item in outcomes.input_missing]
             digests = {digest for item in outcomes.input_missing for digest in item.digests}
@@ -209,6 +284,8 @@ class Resolver:
                     batch.effects[index] = candidate.effects
                     self._session.add_task_output(batch, index)
                 hits.setdefault(batch, {})[index] = match.result
+            elif candidate.is_executed and await self._repeat_unreadable(candidate):
+                continue
             elif (candidate.is_executed or candidate.lost_entry) and not _count_retry(batch, index):
                 batch.set_error([index], await asyncio.to_thread(self._describe_mismatch, candidate))
             else:
@@ -219,10 +296,25 @@ class Resolver:
                 if len(batch.changed_observations) < MAX_EXPLAINED_CHANGES:
                     batch.changed_observations += candidate.changes[:1]
                 misses.setdefault(batch, {})[index] = tuple(candidate.rejected_variants)
+        _record_written_files(candidates)
         for batch, results in hits.items():
             batch.set_results(list(results), list(results.values()))
         await flag_entries(self._store.client, lost_entries)
         await self._enqueue_misses(misses)
+
+    async def _repeat_unreadable(self, candidate: Candidate) -> bool:
+        """If the worker read an input that the user may not, submit the task under the user's own account."""
+        batch, mapper = candidate.batch, PathMapper(candidate.batch.definition.group.view)
+        inputs = [
+            msgspec.structs.replace(item, subject=mapper.to_path(strip_selector(item.subject)) or "")
+            for item in candidate.changes
+        ]
+        if not (path := await asyncio.to_thread(find_denied_input, inputs, None)):
+            return False
+        message = f"Task {batch.name} read {path} under the workers' account, which yours may not read"
+        failures = {candidate.index: Failure(message, needs_own_account=True)}
+        self._repeat_abandoned(batch, failures, {candidate.index: tuple(candidate.rejected_variants)})
+        return not failures
 
     def _describe_mismatch(self, candidate: Candidate) -> Exception:
         name = candidate.batch.name
@@ -238,6 +330,16 @@ class Resolver:
             f"The worker that ran {name} and this client see different inputs ({description}; the worker saw "
             f"state {change.state.hex()[:12]}). Mount the same data on both, or pass it as recell.File(path)"
         )
+
+
+def _record_written_files(candidates: list[Candidate]) -> None:
+    """None of `candidates` waited for another, so all their reads may precede all their writes."""
+    for candidate in candidates:
+        if files := candidate.match and candidate.batch.written_files:
+            files.add_task_reads(candidate.observations, candidate.batch.definition.group.view)
+    for candidate in candidates:
+        if candidate.effects and (files := candidate.batch.written_files):
+            files.add_task_writes(candidate.effects.files, candidate.batch.definition.group.view)
 
 
 def _count_retry(batch: Batch, index: int) -> bool:

@@ -6,7 +6,7 @@ import functools
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -37,6 +37,7 @@ from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.options.tasks import capture_options
+from recell.tracing.paths import PathMapper
 from recell.tracing.scope import share_staged_writes, suspend_tracing
 from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
@@ -98,10 +99,23 @@ class Session:
     def create_validator(self, view: View | None = None) -> Validator:
         return Validator(view or self.get_view(), self.files, self.assumed_inputs)
 
-    def install_effects(self, effects: Iterable[FileEffect], view: View | None = None) -> None:
+    def install_effects(
+        self, effects: Sequence[FileEffect], view: View | None = None, is_fresh: bool = False
+    ) -> None:
+        """Publish the files of work that was reused, or that has just executed if `is_fresh`."""
+        from recell.client.private_worker import authorize_nested_publication
         from recell.tracing.effects import install_effects
 
-        for path in install_effects(effects, view or self.get_view(), self.store, self.digests):
+        view = view or self.get_view()
+        if get_task_context():
+            authorize_nested_publication(view, effects[0].path)
+        try:
+            backup_paths = install_effects(effects, view, self.store, self.digests, is_fresh)
+        finally:
+            self.files.invalidate(
+                filter(None, map(PathMapper(view).to_path, (item.path for item in effects)))
+            )
+        for path in backup_paths:
             self.notify(f"replaced or deleted {os.path.basename(path)}; its previous content is in {path}")
 
     def use_namespace(self, namespace: str) -> None:
@@ -159,7 +173,7 @@ class Session:
         if self._log:
             share_staged_writes()
             self._log.batches.append(batch)
-            batch.is_logged = True
+            batch.is_logged, batch.written_files = True, self._log.written_files
         self.evaluator.add_batch(batch)
 
     def add_task_table(self, table: TaskTable) -> None:
@@ -206,6 +220,7 @@ class Session:
                 pending = TaskLog(self)
                 pending.batches = list(self.evaluator.pending_batches)
                 pending.wait() if should_wait else pending.cancel()
+                self.evaluator.resolver.private_worker.stop()
                 self.print_task_output()
                 failure_lists = list(self.evaluator.resolver.unlogged_failures.values())
                 for notice in describe_unread_failures(failure_lists) if should_wait else ():
@@ -227,6 +242,8 @@ class Session:
             context.observations += summary.observations
             context.effects += summary.effects
             context.volatile_reasons += summary.volatile_reasons
+            if summary.effects:
+                context.volatile_reasons += self._describe_parent_conflicts(log, context.view)
             # No waiter could validate what the nested tasks observed of the task's own variables.
             is_changed = any(
                 item.definition.group.view.environ != context.view.environ for item in log.batches
@@ -235,6 +252,14 @@ class Session:
                 context.volatile_reasons.append("set an environment variable that its nested tasks read")
 
         context.finalizers.append(merge_summary)
+
+    def _describe_parent_conflicts(self, log: TaskLog, view: View) -> list[str]:
+        """Check what the finished task itself saw of the files that its nested tasks in `log` wrote."""
+        from recell.tracing.resolution import resolve_trace
+        from recell.tracing.tracer import start_tracer
+
+        observations = resolve_trace(start_tracer().log, view, self.digests).observations
+        return log.written_files.describe_cell_conflicts(start_tracer().log, observations, view)
 
 
 _session: Session | None = None

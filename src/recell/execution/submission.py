@@ -102,4 +102,6 @@ class Window:
 def encode_group(group: TaskGroup) -> EncodedGroup:
     data = msgspec.msgpack.encode(group)
     group_id = hash_parts(group.function)[:FUNCTION_ID_SIZE] + hash_parts(data)[:GROUP_ID_SIZE]
-    return EncodedGroup(group_id, group.name, group.environment, group.retries, group.cache, data)
+    return EncodedGroup(
+        group_id, group.name, group.environment, group.retries, group.cache, data, group.worker_owner
+    )

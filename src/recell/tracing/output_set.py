@@ -2,11 +2,14 @@
 
 import os
 import stat
+import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
 from recell.tracing.access_log import Write
 from recell.tracing.file_states import get_status
+from recell.tracing.outputs.permissions import EXACT_MODE, infer_creation_mode
 from recell.tracing.overlay import Overlay
 from recell.tracing.paths import iterate_ancestors
 
@@ -17,9 +20,16 @@ class _Output(NamedTuple):
 
 
 class OutputSet:
-    """Outputs are keyed by physical path, so that aliases through linked directories agree."""
+    """Outputs are keyed by physical path, so that aliases through linked directories agree.
+
+    `change_times` has the monotonic time of the last change of each, by the path that the work used.
+    `on_change` is called with each path that is about to change, or with "" if any may.
+    """
 
     def __init__(self, overlay: Overlay, temporary_prefix: str) -> None:
+        self.change_times: dict[str, float] = {}
+        self.on_change: Callable[[str], None] = lambda path: None
+        self._assigned_modes: set[tuple[int, int]] = set()
         self._temporary_prefix = temporary_prefix
         self._overlay = overlay
         self._outputs: dict[str, _Output] = {}
@@ -50,17 +60,26 @@ class OutputSet:
 
     def add_entry(self, path: str) -> None:
         """Record that `path` is about to be created or replaced."""
+        self.on_change(path)
         self._add_output(path, is_new=not os.path.lexists(self.locate(path)))
 
     def add_directory(self, path: str) -> None:
         """Record that `path` is about to be a directory, whether or not it is one now."""
-        if not os.path.islink(self.locate(path)):
+        status = get_status(self.locate(path), follow_symlinks=False)
+        if status is None:
             self.add_entry(path)
+        elif not stat.S_ISLNK(status.st_mode):
+            self._add_output(path, is_new=False)
 
     def add_removal(self, path: str) -> None:
+        self.on_change(path)
         self._add_output(path, is_new=False)
         if os.path.islink(path):
             self._physical_directories.clear()
+
+    def add_mode_change(self, status: os.stat_result, mode: int) -> None:
+        """Record that the output with `status` is about to get the permissions `mode`."""
+        self._assigned_modes.add((status.st_ino, mode))
 
     def clear_tree(self, path: str) -> None:
         """Record the removal of the directory `path`, which determines everything below it."""
@@ -72,7 +91,7 @@ class OutputSet:
         self._cleared_trees.clear()
 
     def has_shared_entries(self) -> bool:
-        return not all(map(self._find_temporary_tree, self._outputs))
+        return not all(map(self.find_temporary_tree, self._outputs))
 
     def is_determined(self, path: str) -> bool:
         return bool(self._outputs) and (self.resolve_parents(path) in self._outputs or self.is_cleared(path))
@@ -85,10 +104,11 @@ class OutputSet:
 
     def is_temporary(self, path: str) -> bool:
         """Return whether `path` is in a tree that the work created in TMPDIR and removed again."""
-        tree = self._find_temporary_tree(self.resolve_parents(path)) if self._outputs else None
+        tree = self.find_temporary_tree(self.resolve_parents(path)) if self._outputs else None
         return tree is not None and not os.path.lexists(self._overlay.locate(tree))
 
-    def _find_temporary_tree(self, path: str) -> str | None:
+    def find_temporary_tree(self, path: str) -> str | None:
+        """Return the entry of TMPDIR that the work created and that holds the physical `path`, if any."""
         if not path.startswith(self._temporary_prefix):
             return None
         tree = self._temporary_prefix + path.removeprefix(self._temporary_prefix).partition("/")[0]
@@ -106,22 +126,31 @@ class OutputSet:
     def list_writes(self) -> list[Write]:
         """Return the changes that lead to the present state, parents first."""
         writes = []
-        for physical_path, (path, _) in sorted(self._outputs.items()):
+        for physical_path, (path, is_new) in sorted(self._outputs.items()):
             location = self._overlay.locate(physical_path)
             status = get_status(location, follow_symlinks=False)
             is_deleted = physical_path in self._cleared_trees if status else not self.is_temporary(path)
             if is_deleted and self._cleared_trees.isdisjoint(iterate_ancestors(physical_path)):
                 writes.append(Write(EffectKind.DELETE, path))
             if status and stat.S_ISDIR(status.st_mode):
-                writes.append(Write(EffectKind.MAKE_DIRECTORY, path))
+                mode = self._get_mode(status, location != physical_path)
+                is_default = not (is_new or mode & EXACT_MODE) or mode == 0o777
+                writes.append(Write(EffectKind.MAKE_DIRECTORY, path, mode=0 if is_default else mode))
             elif status and stat.S_ISLNK(status.st_mode):
                 writes.append(Write(EffectKind.SYMLINK, path, os.readlink(location)))
             elif status and stat.S_ISREG(status.st_mode):
-                writes.append(Write(EffectKind.WRITE, path, location))
+                mode = self._get_mode(status, location != physical_path)
+                writes.append(Write(EffectKind.WRITE, path, location, mode))
         return writes
+
+    def _get_mode(self, status: os.stat_result, is_staged: bool) -> int:
+        if (status.st_ino, stat.S_IMODE(status.st_mode)) in self._assigned_modes:
+            return EXACT_MODE | stat.S_IMODE(status.st_mode)
+        return (is_staged and self._overlay.get_mode(status)) or infer_creation_mode(status)
 
     def _add_output(self, path: str, is_new: bool) -> None:
         physical_path = self.resolve_parents(path)
+        self.change_times[path] = time.monotonic()
         self._outputs.setdefault(physical_path, _Output(path, is_new))
         directory, name = os.path.split(physical_path)
         self._names.setdefault(directory, set()).add(name)

@@ -4,43 +4,95 @@ import errno
 import os
 import shutil
 import stat
+from collections.abc import Callable
 
-from recell.tracing.file_states import get_status, list_directory
+from recell.formats.trace import Account
+from recell.tracing.accounts import has_permission, is_foreign
+from recell.tracing.file_states import TEMPORARY_PREFIX, get_signature, get_status, list_directory
+from recell.tracing.outputs.handoff import remove_entries
+from recell.tracing.outputs.permissions import EXACT_MODE, copy_permissions, create_file
+from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.paths import iterate_ancestors
 
 
 class Overlay:
-    """Staged entries mirror their paths below `directory`. With none, this is the real file system.
+    """Keeps changes in `area`. If that has no directory, this is the real file system.
 
-    Paths are absolute, with no symbolic links among their parents. The methods that mirror system
-    calls raise the OSError that the call would.
+    Paths are absolute, with no symbolic links among their parents. The methods that mirror system calls
+    raise the OSError that the call would raise for `account`. `before_real_change` is called with each
+    path that is about to be changed outside the area, and may raise.
     """
 
-    def __init__(self, directory: str) -> None:
-        self.directory = directory
-        # Paths that resolve below `directory`. A deleted path is one that is absent there.
-        self._paths: set[str] = set()
+    def __init__(
+        self, area: StagingArea, account: Account | None, before_real_change: Callable[[str], None]
+    ) -> None:
+        self._area = area
+        self._account = account
+        self._before_real_change = before_real_change
+        # The location of each staged path. That of a deleted path is absent.
+        self._locations: dict[str, str] = {}
+        self._deleted_paths: set[str] = set()
+        # The staged paths that are not directories, and so hide the real entries below them.
+        self._leaf_paths: set[str] = set()
         self._changed_names: dict[str, set[str]] = {}
+        # For each staged inode: the mode argument that created it, and the mode that it got.
+        self._creation_modes: dict[int, tuple[int, int]] = {}
+        # For each listed directory: its signature, and whether it had entries that must be hidden.
+        self._listed_directories: dict[str, tuple[bytes, bool]] = {}
+
+    @property
+    def directory(self) -> str:
+        """The directory below which staged directories mirror their paths, or "" if nothing is staged."""
+        return self._area.directory
 
     def __contains__(self, path: str) -> bool:
         """Return whether `path` is staged, or hidden because a parent was deleted or replaced by a file."""
-        staged_parents = self._paths.intersection(iterate_ancestors(path)) if self._paths else ()
-        return path in self._paths or not all(os.path.isdir(self.directory + name) for name in staged_parents)
+        return self.locate(path) != path
 
     def locate(self, path: str) -> str:
         """Return the real path that holds the state of `path`."""
-        return self.directory + path if path in self else path
+        if self._leaf_paths and (parents := self._leaf_paths.intersection(iterate_ancestors(path))):
+            return self._locations[min(parents)] + path.removeprefix(min(parents))
+        return self._locations.get(path, path)
+
+    def check_files(self) -> None:
+        """Record a failure of the area if a staged file may be truncated, or another process deleted it."""
+        statuses = [
+            get_status(self._locations[path]) for path in self._locations.keys() - self._deleted_paths
+        ]
+        if not all(statuses):
+            self._area.record_failure("was deleted by another process")
+        self._area.check_space(item.st_size for item in statuses if item and stat.S_ISREG(item.st_mode))
+
+    def get_mode(self, status: os.stat_result) -> int | None:
+        """Return the `FileEffect.mode` of the staged entry with `status`, or None if there is none."""
+        if (modes := self._creation_modes.get(status.st_ino)) is None:
+            return None
+        return modes[0] if modes[1] == status.st_mode else EXACT_MODE | stat.S_IMODE(status.st_mode)
 
     def has_changed_entries(self, directory: str) -> bool:
-        return directory in self._changed_names or directory in self._paths
+        """Return whether `list_directory` differs from the kernel's listing of `directory`."""
+        if directory in self._changed_names or directory in self._locations:
+            return True
+        if directory not in self._listed_directories:
+            return False
+        signature, has_hidden_entries = self._listed_directories[directory]
+        if not has_hidden_entries and signature != _get_directory_signature(directory):
+            self.list_directory(directory)
+        return self._listed_directories[directory][1]
 
     def list_directory(self, directory: str) -> dict[str, bool]:
-        """Map each name in `directory` to whether it is a directory."""
-        entries = list_directory(directory)
+        """Map each name in `directory` to whether it is a directory. Files in transit are hidden."""
+        signature, real_entries = _get_directory_signature(directory), list_directory(directory)
+        entries = {name: kind for name, kind in real_entries.items() if not name.startswith(TEMPORARY_PREFIX)}
+        # An emulated listing that is in progress must not be left to the kernel.
+        was_hidden = self._listed_directories.get(directory, (b"", False))[1]
+        self._listed_directories[directory] = signature, was_hidden or len(entries) < len(real_entries)
         for name in self._changed_names.get(directory, ()):
+            path = os.path.join(directory, name)
             entries.pop(name, None)
-            if status := get_status(self.locate(os.path.join(directory, name))):
-                entries[name] = stat.S_ISDIR(status.st_mode)
+            if path not in self._deleted_paths:
+                entries[name] = path not in self._leaf_paths
         return entries
 
     def list_tree(self, path: str) -> list[tuple[str, bool]]:
@@ -53,23 +105,35 @@ class Overlay:
 
     def open_file(self, path: str, flags: int, mode: int) -> int:
         """Return a descriptor of the staged file. Unless `path` is staged, `flags` must discard content."""
-        if path in self._paths and not flags & os.O_CREAT:
-            return os.open(self.locate(path), flags, mode)
-        status = get_status(self.locate(path))
-        if status and path not in self._paths:
-            os.close(os.open(path, flags & ~os.O_TRUNC, mode))
-            return os.open(self._stage_path(path), flags | os.O_CREAT, stat.S_IMODE(status.st_mode))
+        location = self.locate(path)
+        if path in self._locations and not flags & (os.O_CREAT | os.O_TRUNC):
+            return os.open(location, flags, mode)
+        status = get_status(location)
+        if status and path in self._locations:
+            if flags & os.O_TRUNC and status.st_size:
+                self._area.check_space([status.st_size])
+            return os.open(location, flags, mode)
         if status is None:
             _require(bool(flags & os.O_CREAT), errno.ENOENT)
             self._check_parent(path)
-        return os.open(self._stage_path(path), flags, mode)
+        elif not is_foreign(self._account):
+            os.close(os.open(path, flags & ~os.O_TRUNC, mode))
+        initial_mode = stat.S_IMODE(status.st_mode) if status else mode
+        location = self._allocate_location(path, is_directory=False)
+        descriptor = os.open(location, flags | os.O_CREAT, initial_mode | stat.S_IRUSR)
+        self._add_entry(path, location, is_leaf=True)
+        self._add_creation_mode(os.fstat(descriptor), mode)
+        return descriptor
 
     def make_directory(self, path: str, mode: int, was_absent: bool = False) -> None:
         """If the work found that `path` `was_absent`, a directory that another task installed is no error."""
         is_concurrent = was_absent and path not in self and os.path.isdir(path)
         _require(is_concurrent or not os.path.lexists(self.locate(path)), errno.EEXIST)
         self._check_parent(path)
-        os.mkdir(self._stage_path(path), mode)
+        location = self._allocate_location(path, is_directory=True)
+        os.makedirs(location, mode, exist_ok=is_concurrent)
+        self._add_entry(path, location, is_leaf=False)
+        self._add_creation_mode(os.stat(location), mode)
 
     def remove_entry(self, path: str, is_directory: bool) -> None:
         status = os.lstat(self.locate(path))
@@ -78,18 +142,25 @@ class Overlay:
         )
         _require(not (is_directory and self.list_directory(path)), errno.ENOTEMPTY)
         self._check_parent(path)
-        staged_path = self._stage_path(path)
-        if os.path.lexists(staged_path):
-            (shutil.rmtree if is_directory else os.unlink)(staged_path)
+        if is_directory:
+            shutil.rmtree(self.directory + path, ignore_errors=True)
+        elif path in self._locations:
+            if status.st_nlink == 1:
+                self._area.check_space([status.st_size])
+            os.unlink(self._locations[path])
+        self._add_entry(path, self.directory + ".absent", is_leaf=True)
+        self._deleted_paths.add(path)
 
     def link_file(self, source: str, destination: str) -> None:
         _require(not stat.S_ISDIR(os.lstat(self.locate(source)).st_mode), errno.EPERM)
         _require(not os.path.lexists(self.locate(destination)), errno.EEXIST)
         self._check_parent(destination)
-        if source in self._paths:
-            os.link(self.locate(source), self._stage_path(destination))
+        location = self._allocate_location(destination, is_directory=False)
+        if source in self._locations:
+            os.link(self._locations[source], location)
         else:
-            shutil.copy(source, self._stage_path(destination))
+            self._creation_modes[os.stat(shutil.copy(source, location)).st_ino] = (0, 0)  # It keeps its mode.
+        self._add_entry(destination, location, is_leaf=True)
 
     def rename_entry(self, source: str, destination: str, may_replace: bool) -> None:
         tree = self.list_tree(source)
@@ -104,7 +175,8 @@ class Overlay:
         for path, is_directory in tree:
             new_path = destination + path.removeprefix(source)
             if is_directory:
-                self.make_directory(new_path, stat.S_IMODE(os.stat(self.locate(path)).st_mode))
+                status = os.stat(self.locate(path))
+                self.make_directory(new_path, (self.get_mode(status) or status.st_mode) & 0o7777)
             else:
                 self.link_file(path, new_path)
         for path, is_directory in reversed(tree):
@@ -115,41 +187,82 @@ class Overlay:
         if not os.path.isdir(self.locate(directory)):
             return
         for path in reversed([directory, *iterate_ancestors(directory)]):
-            if path in self._paths:
-                os.makedirs(path, stat.S_IMODE(os.stat(self.locate(path)).st_mode), exist_ok=True)
-                self._paths.remove(path)
+            if path in self._locations:
+                self._before_real_change(path)
+                os.makedirs(
+                    path, (self.get_mode(os.stat(self.locate(path))) or 0o777) & 0o7777, exist_ok=True
+                )
+                del self._locations[path]
                 parent, name = os.path.split(path)
                 self._changed_names[parent].remove(name)
 
     def materialize_all(self) -> None:
         """Apply every staged change to the real file system."""
-        for path in sorted(self._paths, reverse=True):
+        self._before_real_change("")
+        self.check_files()
+        for path in sorted(self._locations, reverse=True):
             if os.path.isdir(path) and not os.path.islink(path):
-                if not os.path.isdir(self.locate(path)):
+                if path in self._leaf_paths:
+                    remove_hidden_entries(path)
                     os.rmdir(path)
             elif os.path.lexists(path):
                 os.unlink(path)
-        for path in sorted(self._paths):
-            if os.path.isfile(self.locate(path)):
-                shutil.move(self.locate(path), path)
+        for path in sorted(self._locations.keys() - self._deleted_paths):
+            if path in self._leaf_paths:
+                self._materialize_file(path)
             else:
                 self.materialize_directory(path)
-        self._paths.clear()
-        self._changed_names.clear()
+        for table in (self._locations, self._leaf_paths, self._changed_names, self._creation_modes):
+            table.clear()
+
+    def discard(self) -> None:
+        """Remove everything that is staged."""
+        remove_entries(self._area.close())
+
+    def _materialize_file(self, path: str) -> None:
+        location = self._locations[path]
+        mode = self.get_mode(os.stat(location)) or EXACT_MODE
+        if not mode & EXACT_MODE:
+            os.close(create_file(path, mode))
+            copy_permissions(path, location)
+        shutil.move(location, path)
 
     def _check_parent(self, path: str) -> None:
-        parent = self.locate(os.path.dirname(path))
-        _require(stat.S_ISDIR(os.stat(parent).st_mode), errno.ENOTDIR)
-        _require(os.access(parent, os.W_OK), errno.EACCES)
+        parent = os.path.dirname(path)
+        location = self.locate(parent)
+        _require(stat.S_ISDIR(os.stat(location).st_mode), errno.ENOTDIR)
+        _require(
+            has_permission(self._account if location == parent else None, location, os.W_OK), errno.EACCES
+        )
 
-    def _stage_path(self, path: str) -> str:
+    def _allocate_location(self, path: str, is_directory: bool) -> str:
+        if self._account:
+            os.umask(self._account.umask)  # One supervisor serves the tasks of several users.
+        self._area.open(path)
+        if os.path.dirname(path) in self._locations:
+            return self.directory + path
+        return self._area.allocate_directory(path) if is_directory else self._area.allocate_file(path)
+
+    def _add_entry(self, path: str, location: str, is_leaf: bool) -> None:
         parent, name = os.path.split(path)
-        if not self._changed_names:
-            os.mkdir(self.directory, 0o700)
-        os.makedirs(self.directory + parent, exist_ok=True)
-        self._paths.add(path)
+        self._locations[path] = location
+        self._deleted_paths.discard(path)
+        (self._leaf_paths.add if is_leaf else self._leaf_paths.discard)(path)
         self._changed_names.setdefault(parent, set()).add(name)
-        return self.directory + path
+
+    def _add_creation_mode(self, status: os.stat_result, mode: int) -> None:
+        self._creation_modes[status.st_ino] = mode or 0o666, status.st_mode
+
+
+def remove_hidden_entries(directory: str) -> None:
+    """Delete what listings hide in `directory`, which the work takes for empty and is about to remove."""
+    names = [name for name in list_directory(directory) if name.startswith(TEMPORARY_PREFIX)]
+    remove_entries(f"{directory}/{name}" for name in names)
+
+
+def _get_directory_signature(directory: str) -> bytes:
+    status = get_status(directory)
+    return get_signature(status) if status else b""
 
 
 def _require(condition: bool, error_number: int) -> None:

@@ -4,6 +4,7 @@ import os
 import re
 
 from recell.tracing.access_log import AccessLog, Note, NoteKind
+from recell.tracing.accounts import UNREACHABLE_ROOT_NAME
 from recell.tracing.output_set import OutputSet
 from recell.tracing.paths import NOTEBOOK_ROOT, is_notebook_relative, is_utf8, iterate_ancestors
 from recell.tracing.policy import PathPolicy
@@ -75,6 +76,11 @@ class PathNormalizer:
             prefix, separator, suffix = (path + "/").rpartition("/../")
             path = f"{os.path.realpath(prefix + separator)}/{suffix}" if separator else path
         path = os.path.normpath(path).replace("//", "/")
+        _, is_unreachable, real_path = path.partition(UNREACHABLE_ROOT_NAME)
+        if is_unreachable:
+            if self._policy.is_tracked(real_path):
+                self._log.denied_path = self._log.denied_path or real_path or "/"
+            return None
         if not self._policy.is_tracked(path):
             if self._log.commands and (match := _INSTALLED_MODULE.search(path)):
                 # A Python subprocess has no import hooks.

@@ -1,15 +1,22 @@
 """Classifies the file operations of one cell or task into inputs and final changes."""
 
+import errno
+import functools
 import os
 import re
 import stat
+import time
 
-from recell.formats.trace import ObservationKind
+from recell.formats.trace import EffectKind, ObservationKind
 from recell.tracing.access_log import AccessLog, Note, NoteKind
+from recell.tracing.accounts import AccountError, has_permission, is_foreign
 from recell.tracing.file_states import ABSENT, get_signature, get_status, read_link
 from recell.tracing.input_set import InputSet
 from recell.tracing.output_set import OutputSet
-from recell.tracing.overlay import Overlay
+from recell.tracing.outputs.close_watch import CloseWatch
+from recell.tracing.outputs.free_space import measure_free_space
+from recell.tracing.outputs.staging_area import StagingArea
+from recell.tracing.overlay import Overlay, remove_hidden_entries
 from recell.tracing.path_normalizer import PathNormalizer
 from recell.tracing.paths import is_utf8
 from recell.tracing.policy import PathPolicy
@@ -29,7 +36,9 @@ class Recorder:
         self, policy: PathPolicy, staging_directory: str = "", gate: UpdateGate | None = None
     ) -> None:
         self.policy = policy
-        self.overlay = Overlay(staging_directory)
+        self._area = StagingArea(staging_directory, policy.staging_directory)
+        self._account = policy.account if staging_directory else None
+        self.overlay = Overlay(self._area, self._account, self._authorize_materialization)
         self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log)
@@ -42,6 +51,8 @@ class Recorder:
         if note.kind in (NoteKind.IGNORE_READS, NoteKind.RECORD_READS):
             self.inputs.ignore_depth += 1 if note.kind == NoteKind.IGNORE_READS else -1
             self.log.notes.add(note)
+        elif note.kind == NoteKind.OWN_ACCOUNT:
+            self.log.denied_path = self.log.denied_path or note.subject
         elif self.inputs.ignore_depth:
             return
         elif note.kind == NoteKind.WORKING_DIRECTORY:
@@ -65,12 +76,15 @@ class Recorder:
     def record_probe(self, path: str, is_overwriting: bool = False) -> None:
         path = self.paths.follow_own_links(path)
         self.paths.add_probe(path)
+        self.log.probe_times.setdefault(path, time.monotonic())
         self.inputs.add_probe(path, is_overwriting)
 
     def record_read(self, path: str) -> None:
         path = self.paths.follow_own_links(path)
         self.paths.add_input(path)
         self.inputs.add_read(path)
+        if not self.inputs.has_read(path):
+            self.log.probe_times.setdefault(path, time.monotonic())
 
     def record_listing(self, path: str, pattern: str = "*") -> None:
         path = self.paths.follow_own_links(path)
@@ -108,6 +122,8 @@ class Recorder:
         elif is_exclusive if status else not flags & os.O_CREAT:
             self.record_probe(path, is_overwriting)
         elif self._check_writable(path if status else os.path.dirname(path)):
+            if self._close_watch and flags & os.O_ACCMODE:
+                self._close_watch.add_open(self.outputs.resolve_parents(path))
             if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
                 if is_exclusive or not flags & os.O_CREAT:
                     self.record_probe(path, is_overwriting)
@@ -116,9 +132,10 @@ class Recorder:
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
                 self.record_read(path)
-            if self._gate:
-                self._gate.wait_for_permission()
-                self._gate = None
+            self._authorize_real_change(path, is_creation=status is None)
+            if not self.signatures_before_update:
+                self._pass_gate()
+            self.outputs.on_change(path)
             self.signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
         return None
 
@@ -138,12 +155,17 @@ class Recorder:
             return
         elif not is_directory:
             self.outputs.add_removal(path)
+            if self._close_watch:
+                self._close_watch.add_removal(self.outputs.resolve_parents(path))
         elif self.overlay.list_directory(self.outputs.resolve_directory(path)):
             self.record_listing(path)
         else:
             if not is_recursive:
                 self.record_listing(path)
             self.outputs.clear_tree(path)
+            if self._close_watch:
+                self._close_watch.forget_directory(self.outputs.resolve_parents(path))
+                remove_hidden_entries(path)
 
     def record_link(self, source: str | None, destination: str) -> None:
         """Record a hard link to `source`, or a symbolic link if `source` is None."""
@@ -153,6 +175,8 @@ class Recorder:
         self.paths.has_made_symlinks |= source is None
         if not os.path.lexists(self.outputs.locate(destination)):
             self.outputs.add_entry(destination)
+            if source and self._close_watch:
+                self._close_watch.add_link(*map(self.outputs.resolve_parents, (source, destination)))
 
     def record_rename(self, source: str, destination: str) -> None:
         """Record a rename. Either absolute path may be untracked."""
@@ -174,11 +198,17 @@ class Recorder:
                 self.outputs.add_entry(destination + suffix)
         for suffix in tree if is_source_tracked else ():
             self.outputs.add_removal(source + suffix)
+        if self._close_watch:
+            self._close_watch.add_rename(physical_source, self.outputs.resolve_parents(destination), tree)
 
     def record_mode_change(self, path: str, mode: int) -> None:
         self.record_probe(path)
         status = self.inputs.get_status(path)
-        if status and stat.S_IMODE(status.st_mode ^ mode) and not self.outputs.is_determined(path):
+        if status and self.outputs.is_determined(path):
+            self.outputs.add_mode_change(status, mode)
+        elif status and stat.S_IMODE(status.st_mode ^ mode):
+            self._authorize_real_change(path, is_creation=True)
+            self.outputs.on_change(path)
             self.log.mark_volatile(f"changed the mode of {path}")
 
     def is_created_in_place(self, path: str) -> bool:
@@ -197,6 +227,7 @@ class Recorder:
             and address not in self._own_sockets
             and not _SYSTEM_SOCKET.search(address)
         ):
+            self.outputs.on_change("")
             self.log.connections.add((address, port))
 
     def finish_log(self) -> AccessLog:
@@ -204,7 +235,7 @@ class Recorder:
         self._classify_updates()
         log = self.log
         log.writes = self.outputs.list_writes()
-        log.staging_directory = self.overlay.directory if self.outputs else ""
+        self._check_staged_files() if self.overlay.directory else self._check_files_in_place()
         if not self.overlay.directory and not self.paths.has_made_symlinks:
             log.new_paths = self.outputs.list_new_paths()
             log.temporary_trees = list(filter(self.outputs.is_temporary, log.new_paths))
@@ -212,6 +243,56 @@ class Recorder:
         self.paths.complete_log()
         self.inputs.complete_log()
         return log
+
+    def discard_changes(self) -> None:
+        """Remove the staged files, instead of `finish_log` or after it failed."""
+        self.overlay.discard()
+
+    @functools.cached_property
+    def _close_watch(self) -> CloseWatch | None:
+        """No other process can write to a staged file."""
+        return None if self.overlay.directory else CloseWatch()
+
+    def _check_staged_files(self) -> None:
+        self.overlay.check_files()
+        self.log.staged_paths, self.log.staging_failure = self._area.close(), self._area.failure
+        self.log.staging_directory = self._area.directory if self.log.staged_paths else ""
+        if self._area.failure:
+            self.log.mark_volatile(f"wrote files, and their {self._area.failure}")
+
+    def _check_files_in_place(self) -> None:
+        log = self.log
+        log.change_times = self.outputs.change_times
+        if close_watch := vars(self).get("_close_watch"):
+            log.overwritten_paths, log.closed_versions = close_watch.close()
+        for directory in {os.path.dirname(item.path) for item in log.writes if item.kind is EffectKind.WRITE}:
+            if not measure_free_space(directory):
+                log.mark_volatile(f"wrote to {directory}, whose file system is full")
+                break
+
+    def _authorize_materialization(self, directory: str) -> None:
+        """`directory` is about to be created for real. If it is empty, every staged change is."""
+        self._authorize_real_change(directory or self.policy.working_directory, is_creation=True)
+        if not directory:
+            self._pass_gate()
+
+    def _authorize_real_change(self, path: str, is_creation: bool) -> None:
+        """Raise AccountError if the user's own process would make an unstaged change of `path` differently.
+
+        An attempt that will be repeated under that account must not change anything either.
+        """
+        if is_foreign(self._account) and not self.log.denied_path:
+            is_temporary = os.path.dirname(path) + "/" == self.policy.temporary_prefix or bool(
+                self.outputs.find_temporary_tree(path)
+            )
+            if not (is_temporary if is_creation else os.access(path, os.W_OK)):
+                self.log.denied_path = path
+        if self.log.denied_path:
+            raise AccountError(errno.EACCES, os.strerror(errno.EACCES), path)
+
+    def _pass_gate(self) -> None:
+        if self._gate:
+            self._gate.wait_for_permission()
 
     def _classify_updates(self) -> None:
         for path, signature in self.signatures_before_update.items():
@@ -240,9 +321,12 @@ class Recorder:
         return self._check_writable(os.path.dirname(path))
 
     def _check_writable(self, path: str) -> bool:
-        if os.access(self.outputs.locate(path), os.W_OK):
+        physical_path = self.outputs.resolve_parents(path)
+        location = self.overlay.locate(physical_path)
+        if has_permission(self._account if location == physical_path else None, location, os.W_OK):
             return True
         if self.inputs.get_status(path):
+            self._authorize_real_change(path, is_creation=True)
             self.log.mark_volatile(f"was denied write access to {path}")
         self.record_probe(path)
         return False

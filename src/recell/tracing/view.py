@@ -7,6 +7,7 @@ import time
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
+from recell.tracing.accounts import UNREACHABLE_ROOT_NAME, capture_account
 from recell.tracing.environment_variables import copy_environ, is_host_variable
 from recell.tracing.paths import is_utf8, name_working_directory
 from recell.tracing.scope import state, suspend_tracing
@@ -34,13 +35,15 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
             immutable_url_prefixes=environ.get("RECELL_IMMUTABLE_URLS", "").replace(",", " ").split(),
             environ=environ,
             replaced_variables=dict(state.replaced_variables),
+            account=capture_account(),
         )
 
 
-def apply_view(view: View) -> None:
+def apply_view(view: View, scratch_directory: str) -> bool:
     """Adopt the working directory and the environment variables of `view`, except host variables.
 
-    The working directory is left unchanged if this machine does not have the client's.
+    Return False if this process cannot enter that directory. It is then in an empty substitute below
+    `scratch_directory`, where the tracer recognizes every path that was meant for the real one.
     """
     with suspend_tracing():
         for name in os.environ.keys() - view.environ.keys():
@@ -49,8 +52,14 @@ def apply_view(view: View) -> None:
         changed = view.environ.items() - os.environ.items()
         os.environ.update({name: value for name, value in changed if not is_host_variable(name)})
         time.tzset()
-        if os.path.isdir(view.working_directory):
+        try:
             os.chdir(view.working_directory)
+        except OSError:
+            substitute = scratch_directory + UNREACHABLE_ROOT_NAME + view.working_directory
+            os.makedirs(substitute, exist_ok=True)
+            os.chdir(substitute)
+            return False
+        return True
 
 
 def hash_settings(view: View) -> Digest:

@@ -4,6 +4,7 @@ import functools
 import os
 import posix
 import sys
+import tempfile
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -31,13 +32,16 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
-from recell.tracing.access_log import AccessLog
+from recell.tracing.access_log import AccessLog, NoteKind
+from recell.tracing.accounts import is_foreign
 from recell.tracing.error_modes import call_with_error_modes
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.outputs.staging_area import moved_directories
+from recell.tracing.scope import state
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
-from recell.tracing.update_gate import UpdateGate
+from recell.tracing.update_gate import UpdateGate, process_gates
 from recell.tracing.view import apply_view
 
 # The worker hashes smaller results, many at a time, while the slot runs the next task.
@@ -64,9 +68,11 @@ class TaskRunner:
         self.setup_end_time = 0.0
         self._store = store
         self._output = OutputCapture(descriptors.stdout, descriptors.stderr)
-        self._tracer = start_tracer(supervisor, UpdateGate(descriptors.updates, os.getpid()))
+        process_gates[:] = [UpdateGate(descriptors.updates, os.getpid())]
+        self._tracer = start_tracer(supervisor, *process_gates)
         self._library_path = list(sys.path)
-        self._initial_directory = os.getcwd()
+        self._scratch_directory = supervisor.staging_root if supervisor else tempfile.gettempdir()
+        self._has_working_directory = False
         self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
         self._umask = posix.umask(0o077)
         posix.umask(self._umask)
@@ -80,8 +86,8 @@ class TaskRunner:
         if previous is None or previous.view != group.view:
             self.outdated_variables = switch_library_view(group.view)
             self.is_reusable = not self.outdated_variables
-            os.chdir(self._initial_directory)
-            apply_view(group.view)
+            self._has_working_directory = apply_view(group.view, self._scratch_directory)
+            self._umask = group.view.account.umask if group.view.account else self._umask
             os.close(self._directory_descriptor)
             self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
             sys.path[:] = [group.view.directory, *self._library_path]
@@ -101,7 +107,7 @@ class TaskRunner:
         values: list[Any] = []
         keywords: dict[str, Any] = {}
         serialized: Content | Payload = NO_CONTENT
-        is_first_task = self._function is None
+        is_first_task, denied_path = self._function is None, ""
         # Restoring these two is cheaper than detecting that the previous task changed them.
         os.fchdir(self._directory_descriptor)
         posix.umask(self._umask)
@@ -117,6 +123,9 @@ class TaskRunner:
                 start_time = time.perf_counter()
                 value = function(*values, **keywords)
                 record.duration = time.perf_counter() - start_time
+            if tracer.log and tracer.log.staging_directory:
+                moved_directories.clear()
+                moved_directories[state.staging_directory] = tracer.log.staging_directory
             if is_first_task:
                 self.setup_end_time = start_time
             details.observations += self._state.libraries.observe_task()
@@ -129,7 +138,13 @@ class TaskRunner:
             details.missing_digests = _find_missing_digests(error)
             if not details.missing_digests:
                 details.failure = describe_failure(error, values, keywords, self._store)
+                denied_path = self._find_denied_path(error)
         details.log = tracer.log
+        if not self._has_working_directory and details.log and _has_used_location(details.log):
+            denied_path = group.view.working_directory
+        if denied_path:
+            details.log = details.log or AccessLog()
+            details.log.denied_path = details.log.denied_path or denied_path
         details.stdout, details.stderr = self._output.take_output()
         if details.log or restored_roots:
             result = serialized if isinstance(serialized, bytes) else serialized.frames[0]
@@ -145,6 +160,16 @@ class TaskRunner:
             value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.
             self.is_reusable = not details.failure and self._release_files(details.log)
         return record
+
+    def _find_denied_path(self, error: BaseException) -> str:
+        """Return a path if `error` may be due to this worker's account or machine."""
+        view = self.group.view
+        for cause in _list_causes(error):
+            if isinstance(cause, PermissionError) and is_foreign(view.account):
+                return cause.filename if isinstance(cause.filename, str) else f"a file ({cause})"
+            if isinstance(cause, ImportError) and not os.access(view.directory, os.R_OK | os.X_OK):
+                return view.directory
+        return ""
 
     def _release_files(self, log: AccessLog) -> bool:
         try:
@@ -171,6 +196,17 @@ class TaskRunner:
 
     def _set_blocked(self, is_blocked: bool) -> None:
         self._store.send_message(SetBlocked(is_blocked))
+
+
+def _has_used_location(log: AccessLog) -> bool:
+    return any(note.kind in (NoteKind.LOCATION, NoteKind.ABSOLUTE_PATH) for note in log.notes)
+
+
+def _list_causes(error: BaseException) -> list[BaseException]:
+    causes = [error]
+    while (cause := causes[-1].__cause__ or causes[-1].__context__) and cause not in causes:
+        causes.append(cause)
+    return causes
 
 
 def _find_missing_digests(error: BaseException) -> list[bytes]:

@@ -105,15 +105,20 @@ class Claims:
         return awaited
 
     async def authorize_update(self, task_id: TaskId) -> bool:
-        """Durably record that the running `task_id` may modify a file in place, or else revoke it."""
+        """Durably record that the running `task_id` may modify a file in place, or else revoke it.
+
+        An attempt for which nobody waits may not: a later run may have written that file since.
+        """
         if claim := self._claims.get(task_id):
-            marker = UpdateMarker(self._store, claim.calls[task_id])
+            marker = claim.marker or UpdateMarker(self._store, claim.calls[task_id])
             self._claims[task_id] = replace(claim, marker=marker)
             with contextlib.suppress(RecellError):
                 try:
-                    if await marker.publish_entry() == 1 or await self.select_awaited([task_id]):
+                    await marker.publish_entry()
+                    if await self._wait_for_call(task_id):
                         return True
-                    await marker.remove_entry()
+                    if claim.marker is None:
+                        await marker.remove_entry()
                 except StorageFullError as error:
                     failure = protocol.TaskFailure(task_id, Failure(str(error)), can_retry=False)
                     await self.complete_attempts(b"", self._store.gc_epoch, [failure])
@@ -149,13 +154,21 @@ class Claims:
         keys = [protocol.get_task_key(attempt.task_id) for attempt in attempts]
         await self._store.route_items(keys, attempts, send_batch)
 
+    async def _wait_for_call(self, task_id: TaskId) -> bool:
+        """Return whether a call waits for `task_id`. If its claim moved, the call gets time to follow."""
+        while not await self.select_awaited([task_id]):
+            claim = self._claims.get(task_id)
+            if claim is None or asyncio.get_running_loop().time() >= claim.resubmission_deadline:
+                return False
+            await asyncio.sleep(_RESUBMISSION_POLL_INTERVAL)
+        return True
+
     async def _prepare_unsaved(self, attempt: Attempt) -> Attempt:
         """Return what to report for `attempt`, once its queue has the call that it answers."""
         if (claim := self._claims.get(attempt.task_id)) is None:
             return attempt
-        loop = asyncio.get_running_loop()
-        while loop.time() < claim.resubmission_deadline and not await self.select_awaited([attempt.task_id]):
-            await asyncio.sleep(_RESUBMISSION_POLL_INTERVAL)
+        if asyncio.get_running_loop().time() < claim.resubmission_deadline:
+            await self._wait_for_call(attempt.task_id)
         match attempt:
             case protocol.VolatileResult(has_modified_in_place=True) if claim.marker:
                 if await claim.marker.count_attempts() > 1:

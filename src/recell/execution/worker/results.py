@@ -16,38 +16,40 @@ from recell.execution.protocol import (
     TaskId,
     TaskResult,
     VolatileResult,
-    get_task_key,
 )
+from recell.execution.worker.abandonment import find_abandonment
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import Blob, decode_blob, encode_blob
-from recell.formats.content import NO_CONTENT, Content, Payload, is_stored
+from recell.formats.content import NO_CONTENT, Content, Payload, get_digest, get_size, is_stored
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry
-from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import StreamTree, build_tree
-from recell.formats.records import encode_record, load_records
+from recell.formats.records import encode_record
 from recell.formats.trace import (
+    EffectKind,
     Effects,
-    FileEffect,
-    Observation,
     compute_variant,
     encode_effects,
 )
-from recell.tracing.access_log import Write
-from recell.tracing.effects import discard_staged, install_staged, save_effects
+from recell.tracing.accounts import is_foreign
+from recell.tracing.effects import discard_staged, save_effects
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.outputs.handoff import MIN_HANDOFF_SIZE, offer_file, remove_entries
+from recell.tracing.paths import PathMapper
 from recell.tracing.resolution import resolve_trace
-from recell.tracing.validation import Validator
 
 MAX_ATTACHED_FILES_SIZE = 8 * 1024 * 1024
 UNCACHED_REASON = "has cache=False"
 
 
-class _StagedResult(msgspec.Struct):
-    result: TaskResult
-    writes: list[Write]
-    effects: list[FileEffect]
+class _Offer(msgspec.Struct):
+    """A saved file, staged at `source`, that the client can take over instead of downloading it."""
+
+    task_id: TaskId
+    source: str
+    destination: str
+    content: Content
 
 
 class _ReportFiles:
@@ -90,13 +92,13 @@ class ResultWriter:
                 attempts.append(TaskResult(task_id, entry))
             else:
                 detailed[task_id] = record.details or TaskDetails()
-        staged: list[_StagedResult] = []
+        offers: list[_Offer] = []
         files = _ReportFiles(self._store)
 
         def resolve_attempts() -> None:
             for task_id, details in detailed.items():
                 attempts.append(
-                    self._resolve_attempt(group, task_id, records[task_id], details, staged, files)
+                    self._resolve_attempt(group, task_id, records[task_id], details, offers, files)
                 )
 
         loop = asyncio.get_running_loop()
@@ -105,10 +107,10 @@ class ResultWriter:
                 await loop.run_in_executor(self._executor, resolve_attempts)
             if blobs := [blob for record in records.values() for blob in record.blobs] + files.blobs:
                 await (await self._store.uploader.start_upload(blobs))
-            if staged:
-                await loop.run_in_executor(self._executor, self._install_winners, group, staged)
+            if offers:
+                await loop.run_in_executor(self._executor, self._offer_files, offers)
         finally:
-            if logs := [item.log for item in detailed.values() if item.log and item.log.staging_directory]:
+            if logs := [item.log for item in detailed.values() if item.log and item.log.staged_paths]:
                 await loop.run_in_executor(self._executor, list, map(discard_staged, logs))
         return attempts
 
@@ -118,12 +120,22 @@ class ResultWriter:
         task_id: TaskId,
         record: TaskRecord,
         details: TaskDetails,
-        staged: list[_StagedResult],
+        offers: list[_Offer],
         files: _ReportFiles,
     ) -> Attempt:
         has_modified_in_place = bool(details.log and details.log.modified_in_place)
         if details.missing_digests:
             return MissingInput(task_id, details.missing_digests)
+        trace = resolve_trace(
+            None if details.failure else details.log, group.view, self._digests, _get_outputs(record)
+        )
+        reasons = [
+            *trace.volatile_reasons,
+            *details.volatile_reasons,
+            *([] if group.cache else [UNCACHED_REASON]),
+        ]
+        if abandonment := find_abandonment(group, details.log, is_saved=not (details.failure or reasons)):
+            return TaskFailure(task_id, abandonment, can_retry=False)
         if details.failure is not None:
             failure = msgspec.structs.replace(
                 details.failure,
@@ -136,7 +148,6 @@ class ResultWriter:
                 ),
             )
             return TaskFailure(task_id, failure, can_retry=not has_modified_in_place)
-        trace = resolve_trace(details.log, group.view, self._digests, _get_outputs(record))
         try:
             written = save_effects(trace.writes, files)
         except OSError as error:
@@ -151,41 +162,25 @@ class ResultWriter:
             record.duration,
             record.flags,
         )
-        reasons = [
-            *trace.volatile_reasons,
-            *details.volatile_reasons,
-            *([] if group.cache else [UNCACHED_REASON]),
-        ]
+        if not is_foreign(group.view.account):
+            offers += [
+                _Offer(task_id, write.source, PathMapper(group.view).require_path(write.path), effect.content)
+                for write, effect in zip(trace.writes, written, strict=True)
+                if write.kind is EffectKind.WRITE and get_size(effect.content) >= MIN_HANDOFF_SIZE
+            ]
         if reasons:
             return VolatileResult(task_id, entry, reasons, has_modified_in_place)
-        result = TaskResult(task_id, entry)
-        if written and trace.can_install_early and not details.effects:
-            staged.append(_StagedResult(result, trace.writes, written))
-        return result
+        return TaskResult(task_id, entry)
 
-    def _install_winners(self, group: TaskGroup, staged: list[_StagedResult]) -> None:
-        """Move written files into position before any waiter hears of them, so that none downloads them."""
-        entry_lists = self._store.publish(
-            [(get_task_key(item.result.task_id), item.result.entry) for item in staged]
-        )
-        # Once its submitter has left, a task's files could overwrite those of a later run.
-        awaited = self._store.run(self._claims.select_awaited([item.result.task_id for item in staged]))
-        for item, entries in zip(staged, entry_lists, strict=True):
-            if item.result.task_id in awaited and self._is_oldest_match(item.result.entry, entries, group):
-                # The waiter installs whatever is still missing, and reports its own errors.
-                with contextlib.suppress(OSError):
-                    install_staged(item.writes, item.effects, group.view, self._store, self._digests)
-
-    def _is_oldest_match(self, entry: Entry, entries: list[Entry], group: TaskGroup) -> bool:
-        if entry not in entries:
-            return False
-        older = [item.observations for item in entries[: entries.index(entry)]]
-        validator = Validator(group.view, self._digests)
-        with contextlib.suppress(ContentMissingError):
-            return all(older) and all(
-                map(validator.find_changes, load_records(self._store, older, list[Observation]))
-            )
-        return False
+    def _offer_files(self, offers: list[_Offer]) -> None:
+        paths_by_task: dict[TaskId, list[str]] = {}
+        for offer in offers:
+            with contextlib.suppress(OSError):  # The client downloads the file, and reports its own errors.
+                path = offer_file(offer.source, offer.destination, get_digest(offer.content))
+                paths_by_task.setdefault(offer.task_id, []).append(path)
+        # A client that no longer waits would neither take these files nor delete them.
+        awaited = self._store.run(self._claims.select_awaited(list(paths_by_task)))
+        remove_entries(path for task_id in paths_by_task.keys() - awaited for path in paths_by_task[task_id])
 
 
 def _get_outputs(record: TaskRecord) -> list[Buffer] | None:

@@ -7,6 +7,7 @@ import sys
 from typing import Any
 
 from recell.tracing.access_log import NoteKind
+from recell.tracing.accounts import is_foreign
 from recell.tracing.file_states import get_file_id
 from recell.tracing.hooks.callers import is_library_code, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function
@@ -94,6 +95,8 @@ def _test_access(original: Function, path: Any, mode: int, **kwargs: Any) -> Any
         _record_path_fields(path, "st_mode", "st_uid", "st_gid")
         if not state.staging_directory:
             add_note(NoteKind.IDENTITY, USER_ID)
+        elif state.view and is_foreign(state.view.account):
+            add_note(NoteKind.OWN_ACCOUNT, os.fsdecode(path))
     return original(path, mode, **kwargs)
 
 

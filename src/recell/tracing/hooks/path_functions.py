@@ -3,11 +3,12 @@
 import functools
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.tracing.access_log import NoteKind
+from recell.tracing.file_states import TEMPORARY_PREFIX
 from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.library_state.packages import is_audited
@@ -40,7 +41,7 @@ def _match_names(
     if dir_fd is not None or not is_recording():
         return original(directory, pattern, dir_fd, *args, **kwargs)
     _record_glob(directory, pattern)
-    return call_untraced(original, directory, pattern, dir_fd, *args, **kwargs)
+    return _hide_files_in_transit(call_untraced(original, directory, pattern, dir_fd, *args, **kwargs))
 
 
 def _match_paths(original: Function, directory: Any, pattern: Any, **kwargs: Any) -> Iterator[Any]:
@@ -49,7 +50,12 @@ def _match_paths(original: Function, directory: Any, pattern: Any, **kwargs: Any
         yield from original(directory, pattern, **kwargs)
     else:
         _record_glob(directory, pattern)
-        yield from call_untraced(lambda: list(original(directory, pattern)))
+        yield from call_untraced(lambda: _hide_files_in_transit(original(directory, pattern)))
+
+
+def _hide_files_in_transit(paths: Iterable[Any]) -> list[Any]:
+    """The supervisor hides them only from the listings that it records."""
+    return [path for path in paths if TEMPORARY_PREFIX not in os.fsdecode(path)]
 
 
 def _record_glob(directory: Any, pattern: Any) -> None:

@@ -29,7 +29,7 @@ from recell.tracing.scope import suspend_thread, suspend_tracing
 MAX_WATCH_COUNT = 1024
 
 _EVENT_HEADER = struct.Struct("iIII")  # watch descriptor, mask, cookie, size of the name
-_IN_ATTRIB, _IN_CLOSE_WRITE, _IN_CREATE, _IN_Q_OVERFLOW = 0x4, 0x8, 0x100, 0x4000
+_IN_ATTRIB, _IN_CLOSE_WRITE, _IN_MOVED_TO, _IN_CREATE, _IN_Q_OVERFLOW = 0x4, 0x8, 0x80, 0x100, 0x4000
 
 # Inode, size and modification time. The change time would also differ after the cell's own rename or chmod.
 _Version = tuple[int, int, int] | None
@@ -37,11 +37,15 @@ _Version = tuple[int, int, int] | None
 
 @dataclass
 class _File:
-    """`versions` are those that the cell's own operations explain, once its `open_count` is zero."""
+    """`versions` are those that the cell's own operations explain, once its `open_count` is zero.
+
+    They include `replaced_versions` until the rename or link that gives the file its name has succeeded.
+    """
 
     open_count: int = 0
     inode: int | None = None
     versions: set[_Version] = field(default_factory=set)
+    replaced_versions: set[_Version] = field(default_factory=set)
 
 
 class CloseWatch:
@@ -82,9 +86,8 @@ class CloseWatch:
             self._files.pop(destination, None)
             file = self._files.get(source)
             if file and file.versions and self._watch_directory(os.path.dirname(destination)):
-                self._files[destination] = _File(
-                    versions={*file.versions, replaced_version}, inode=file.inode
-                )
+                replaced = {replaced_version} - file.versions
+                self._files[destination] = _File(0, file.inode, file.versions | replaced, replaced)
                 self._links.setdefault(file.inode, set()).add(destination)
         self.add_removal(source)
 
@@ -114,7 +117,8 @@ class CloseWatch:
             return
         version = read_version(path)
         inode = version and version[0]
-        if mask & _IN_CREATE:
+        if mask & (_IN_CREATE | _IN_MOVED_TO):
+            file.versions -= file.replaced_versions
             file.inode = file.inode or inode
         elif mask & _IN_ATTRIB:  # `utime` gives the same bytes another version.
             if version and any(known and known[:2] == version[:2] for known in file.versions):
@@ -138,7 +142,7 @@ class CloseWatch:
                 oldest = self._watches.pop(next(iter(self._watches)))
                 self._directories.pop(oldest, None)
                 libc.inotify_rm_watch(descriptor, oldest)
-            mask = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_CREATE
+            mask = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_MOVED_TO | _IN_CREATE
             if (watch_descriptor := libc.inotify_add_watch(descriptor, os.fsencode(directory), mask)) >= 0:
                 self._watches[directory], self._directories[watch_descriptor] = watch_descriptor, directory
         return directory in self._watches

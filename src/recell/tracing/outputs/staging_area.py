@@ -6,12 +6,14 @@ or was full recently, the files go to a handoff directory beside the first of th
 fills up is abandoned, and the client submits it again with `View.staging_directory` set to its destination.
 """
 
+import collections
 import contextlib
 import functools
 import os
 import time
 from collections.abc import Iterable
 
+from recell.tracing.file_states import TEMPORARY_PREFIX
 from recell.tracing.outputs.free_space import (
     SAMPLE_INTERVAL,
     SpaceMonitor,
@@ -24,17 +26,21 @@ MIN_LOCAL_FREE_SIZE = 2**30
 # Seconds for which TMPDIR is avoided after it was full.
 AVOIDANCE_DURATION = 3600.0
 
-_LINK_SUFFIX = ".link"
+_MAX_REMEMBERED_ENTRIES = 65536
 _SECTOR_SIZE = 512
 _MIN_PROBED_SIZE = 2**20
 
 _get_monitor = functools.cache(SpaceMonitor)
+# In a supervisor: its latest areas outside TMPDIR. The worker has removed all but the last few.
+_moved_entries = collections.deque[str](maxlen=_MAX_REMEMBERED_ENTRIES)
+# In a task process: the final `directory` of the task that has just returned, by the initial one.
+moved_directories: dict[str, str] = {}
 
 
 class StagingArea:
     """Staged directories mirror their paths below `directory`. Other entries have it as a name prefix.
 
-    `directory` changes in `open` if the area is not in TMPDIR, and a link to it remains there.
+    `directory` changes in `open` if the area is not in TMPDIR.
     `failure` says why the staged files cannot be trusted.
     """
 
@@ -111,25 +117,26 @@ class StagingArea:
 
     def _move_to(self, parent: str, first_path: str) -> None:
         entry = create_entry(os.path.realpath(parent), first_path, lambda path: os.mkdir(path, 0o700))
-        self._paths[entry] = self._paths[self.directory + _LINK_SUFFIX] = None
-        os.symlink(entry, self.directory + _LINK_SUFFIX)
-        self.directory, self._parent = _get_moved_directory(entry), parent
+        self._paths[entry] = None
+        _moved_entries.append(entry)
+        self.directory, self._parent = entry + "/files", parent
 
 
 def find_staged_file(directory: str, path: str) -> str | None:
-    """Return the location of the physical `path` in the area that was created with `directory`."""
+    """In a task process, return the location of the physical `path` in the area created with `directory`."""
+    directory = moved_directories.get(directory, directory)
+    if location := next(filter(os.path.exists, (f"{directory}-{hash_path(path)}", directory + path)), None):
+        return location
+    # While the task runs, only its supervisor knows whether the area has moved.
     with contextlib.suppress(OSError):
-        directory = _get_moved_directory(os.readlink(directory + _LINK_SUFFIX))
-    return next(filter(os.path.exists, (f"{directory}-{hash_path(path)}", directory + path)), None)
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            location = os.readlink(f"/proc/self/fd/{descriptor}")
+        finally:
+            os.close(descriptor)
+    return location if location and TEMPORARY_PREFIX in location else None
 
 
 def remove_staging_root(root: str) -> None:
-    """Remove the directory `root`, and the areas that were created in it and moved elsewhere."""
-    with contextlib.suppress(OSError):
-        links = [f"{root}/{name}" for name in os.listdir(root) if name.endswith(_LINK_SUFFIX)]
-        remove_entries(map(os.readlink, links))
-    remove_entries([root])
-
-
-def _get_moved_directory(entry: str) -> str:
-    return entry + "/files"
+    """Remove the directory `root`, and the areas of this process that were moved elsewhere."""
+    remove_entries([*_moved_entries, root])

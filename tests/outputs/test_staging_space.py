@@ -1,0 +1,87 @@
+"""Files that a full disk truncated must never be saved, although the work ignores the error."""
+
+import os
+import subprocess
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.notebooks import Project
+from tests.support.traced_process import TracedProcess
+
+# The first file is on the volume of TMPDIR, so the attempt starts by staging there.
+TASK = """
+import os, recell, tempfile
+
+@recell.task
+def write_file(index, uses_temporary_file):
+    COUNT("attempt")
+    if uses_temporary_file:
+        with tempfile.NamedTemporaryFile():
+            pass
+    os.system(f"head -c 12000000 /dev/zero > out-{index}")
+"""
+
+
+@pytest.fixture
+def small_volume(tmp_path_factory):
+    path = tmp_path_factory.mktemp("volume")
+    if subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", path], capture_output=True
+    ).returncode:
+        pytest.skip("mounting a tmpfs needs privileges")
+    yield path
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+@pytest.mark.parametrize("uses_temporary_file", [False, True])
+def test_outputs_larger_than_tmpdir_are_complete(
+    create_cluster, small_volume, tmp_path, monkeypatch, uses_temporary_file
+):
+    with monkeypatch.context() as patch:
+        patch.setenv("TMPDIR", str(small_volume))
+        cluster = create_cluster(stores=1)
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
+    result = project.run(
+        [TASK, f"write_file.map(range(4), uses_temporary_file={uses_temporary_file}).result()"]
+    )
+    sizes = {path.name: path.stat().st_size for path in project.directory.iterdir() if not path.suffix}
+    assert sizes == {f"out-{index}": 12_000_000 for index in range(4)}
+    assert result.counts["attempt"] == (8 if uses_temporary_file else 4)
+    assert project.run().executed == []
+
+
+def test_full_destination_fails_the_task_and_names_the_file(cluster, small_volume, tmp_path):
+    cells = [TASK, f"os.chdir({str(small_volume)!r}); write_file.submit(0, False).result()"]
+    error = Project(tmp_path).run(cells, exit_code=1).report["cells"][1]["error"]
+    assert "No space left" in error and f"{small_volume}/out-0" in error
+    assert os.listdir(small_volume) == []
+
+
+def test_cell_that_filled_its_disk_is_volatile(small_volume):
+    with TracedProcess(small_volume) as process:
+        execution = process.execute("os.system('head -c 12000000 /dev/zero > out')")
+    assert execution.trace.volatile_reasons == [f"wrote to {small_volume}, whose file system is full"]
+
+
+def test_overflow_is_noticed_after_the_task_has_freed_the_space(small_volume, tmp_path):
+    source = "os.system('f=$(mktemp); head -c 12000000 /dev/zero > $f; wc -c < $f > size; rm $f')"
+    with TracedProcess(tmp_path, TMPDIR=str(small_volume)) as process:
+        assert "ran out of space" in process.execute(source, stage_writes=True).log.staging_failure
+
+
+def test_killed_attempt_leaves_nothing_beside_its_destination(small_volume, tmp_path):
+    with TracedProcess(tmp_path, TMPDIR=str(small_volume)) as process:
+        process.execute("Path('finished').write_text('1')", stage_writes=True)
+        assert len(os.listdir(tmp_path)) == 1
+        with pytest.raises(EOFError):
+            process.execute("Path('out').write_text('1'); os.kill(os.getpid(), 9)", stage_writes=True)
+    wait_until(lambda: not os.listdir(tmp_path))
+
+
+def test_staged_file_that_another_process_deleted_is_no_deletion_by_the_task(tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    source = f"Path('out').write_text('1'); os.system('rm {scratch}/recell-staging-*/*')"
+    with TracedProcess(tmp_path, TMPDIR=str(scratch)) as process:
+        assert "was deleted" in process.execute(source, stage_writes=True).log.staging_failure

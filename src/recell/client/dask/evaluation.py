@@ -1,26 +1,41 @@
 """Computes or persists the keys of a Dask graph."""
 
-from collections.abc import Iterator, Sequence
-from typing import Any
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar
 
 from dask.core import flatten
 
 from recell.client.dask.futures import Future, load_persisted_block
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.translation import translate_graph
+from recell.client.dask.graph.nodes import Graph
+from recell.client.dask.graph.source import GraphSource
+from recell.client.dask.graph.translation import translate_source
 from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key
+from recell.client.dask.layers.packing import find_segments
+from recell.client.dask.layers.segments import list_closure
+from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.submission import Submission
-from recell.client.refs import Ref
+from recell.client.dask.summaries.index import load_summaries
+from recell.client.dask.summaries.reuse import SavedBlocks
+from recell.client.refs import Ref, RefList
+from recell.client.session import get_session
+from recell.formats.errors import ContentMissingError
+
+T = TypeVar("T")
 
 
 def submit_keys(dask_graph: Any, keys: Sequence[DaskKey], should_wait: bool = False) -> list[Ref | Any]:
     """Return a Ref for each of `keys` that a task computes, and the value of each of the others."""
-    graph = translate_graph(dask_graph, keys)
-    results = Submission(graph).run_tasks(should_wait)
-    values = evaluate_nodes(graph, results, [node for node in graph.outputs if node not in results])
-    return [results[node] if node in results else values[node] for node in graph.outputs]
+
+    def submit_graph(graph: Graph, submission: Submission) -> list[Ref | Any]:
+        results = submission.run_tasks(should_wait)
+        values = evaluate_nodes(graph, results, [node for node in graph.outputs if node not in results])
+        return [results[node] if node in results else values[node] for node in graph.outputs]
+
+    # A lost block would be noticed too late to translate the graph again.
+    return _evaluate_graph(GraphSource(dask_graph), keys, submit_graph, should_find_blocks=True)
 
 
 def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
@@ -34,12 +49,50 @@ def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
 
 def compute_keys(dask_graph: Any, keys: Any) -> Any:
     """Return the values of `keys`, a key or nested lists of keys, as nested tuples."""
-    graph = translate_graph(dask_graph, list(flatten([keys])))
-    for node in graph.outputs:
-        if is_finalize_key(node.key):
-            node.kind = Kind.LOCAL  # A task would store every block a second time.
-    values = evaluate_nodes(graph, Submission(graph).run_tasks(should_wait=True), graph.outputs)
-    return _nest_values(keys, map(values.__getitem__, graph.outputs))
+
+    def compute_graph(graph: Graph, submission: Submission) -> Any:
+        for node in graph.outputs:
+            if is_finalize_key(node.key):
+                node.kind = Kind.LOCAL  # A task would store every block a second time.
+        values = evaluate_nodes(graph, submission.run_tasks(should_wait=True), graph.outputs)
+        return _nest_values(keys, map(values.__getitem__, graph.outputs))
+
+    return _evaluate_graph(GraphSource(dask_graph), list(flatten([keys])), compute_graph)
+
+
+def _evaluate_graph(
+    source: GraphSource,
+    keys: Sequence[DaskKey],
+    evaluate: Callable[[Graph, Submission], T],
+    should_find_blocks: bool = False,
+) -> T:
+    """Call `evaluate` on the graph that stops at summarized blocks, or on the whole graph if one is lost.
+
+    If `should_find_blocks`, the store is first asked whether it still holds those blocks.
+    """
+    names, emulates_threads = set(map(get_key_name, keys)), source.is_threaded and not has_client()
+    segments = list_closure(
+        item for graph in source.high_level_graphs for item in find_segments(graph, names)
+    )
+    summaries = load_summaries(segments, emulates_threads) if segments else []
+    saved_blocks = SavedBlocks(summaries, emulates_threads)
+    source.saved_blocks = saved_blocks if saved_blocks.layers else None
+    graph = translate_source(source, keys)
+    while not saved_blocks.confirm_nodes(graph):
+        graph = translate_source(source, keys)
+    submission = Submission(graph, summaries)
+    contents = RefList(graph.saved_results.values()).get_contents() if should_find_blocks else []
+    if not (contents and get_session().store.find_missing(contents)):
+        try:
+            return evaluate(graph, submission)
+        except ContentMissingError:
+            if not graph.saved_results:
+                raise
+    for batch in (*saved_blocks.batches, *submission.list_batches()):
+        batch.withdrawn_indices.update(range(len(batch.results)))
+    source.saved_blocks = None
+    graph = translate_source(source, keys)
+    return evaluate(graph, Submission(graph, summaries))
 
 
 def _nest_values(keys: Any, values: Iterator[Any]) -> Any:

@@ -15,6 +15,7 @@ from recell.client.dask.graph.costs import get_defining_package
 from recell.client.dask.graph.expressions import Evaluator, compile_code
 from recell.client.dask.local.mutation import Watch, call_watched
 from recell.client.dask.planning.read_windows import ReadWindow, read_window
+from recell.client.dask.reducers import register_dask_reducers
 from recell.client.failures import InputMismatchError
 from recell.client.task_records import forward_warnings
 from recell.fingerprint.values import hash_value
@@ -95,6 +96,7 @@ class ProgramRunner:
         return _drain_iterator(outputs[0])
 
 
+register_dask_reducers()  # A worker packs the arrays that a task returns, so the client need not.
 _decode_program = msgspec.msgpack.Decoder(Program).decode
 
 

@@ -1,21 +1,22 @@
 """Serializes Dask's graph objects without their caches, so that computing a collection does not change it."""
 
-import weakref
-from collections.abc import Mapping
 from typing import Any
 
 from recell.client.dask.graph.portable_paths import is_local_file_system
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
-from recell.fingerprint.registry import Reduction, Shared, Sharing, reduce_with_state, register_reducer
-
-MIN_PACKED_TASK_COUNT = 8
-
-# The tasks to serialize for each live layer, by the layer's id.
-_packed_tasks: dict[int, Mapping[Any, Any]] = {}
+from recell.fingerprint.registry import (
+    Reduction,
+    Reference,
+    Shared,
+    Sharing,
+    reduce_with_state,
+    register_reducer,
+)
 
 
 def register_dask_reducers() -> None:
+    register_reducer("dask.array.core.Array")(_reduce_array)
     register_reducer("dask._expr.Expr", subclasses=True)(_reduce_expression)
     register_reducer(*(f"dask._task_spec.{name}" for name in ("List", "Task", "Tuple")))(_reduce_task)
     register_reducer("dask.highlevelgraph.HighLevelGraph")(_reduce_graph)
@@ -58,19 +59,19 @@ def restore_graph(cls: type, layers: dict[Any, Any], dependencies: tuple[tuple[i
     )
 
 
+def _reduce_array(array: Any, encoder: Encoder) -> Reduction | Reference:
+    from recell.client.dask.layers.arrays import reduce_array
+
+    return reduce_array(array, encoder)
+
+
 def _reduce_layer(layer: Any, encoder: Encoder) -> Reduction:
+    """Delayed objects and bags hold their layers in this form, as do arrays whose graph cannot be packed."""
     from recell.client.dask.internals import get_layer_state
+    from recell.client.dask.layers.segments import DeferredLayer
 
-    state = get_layer_state(layer)
-    is_array_layer = "chunksize" in (layer.collection_annotations or ())
-    if is_array_layer and len(state.get("mapping", ())) >= MIN_PACKED_TASK_COUNT:
-        from recell.client.dask.packed_tasks import pack_tasks
-
-        if id(layer) not in _packed_tasks:
-            _packed_tasks[id(layer)] = pack_tasks(state["mapping"])
-            weakref.finalize(layer, _packed_tasks.pop, id(layer))
-        state["mapping"] = _packed_tasks[id(layer)]
-    return reduce_with_state(layer, Shared(state), Sharing.PRESERVED)
+    layer = layer.loaded_layer if isinstance(layer, DeferredLayer) else layer
+    return reduce_with_state(layer, Shared(get_layer_state(layer)), Sharing.PRESERVED)
 
 
 def _reduce_task(task: Any, encoder: Encoder) -> Reduction:

@@ -2,6 +2,7 @@
 
 import importlib
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import Any, cast
 
 from dask.utils import key_split
@@ -20,6 +21,8 @@ from recell.client.dask.planning.saved_nodes import plan_graph, propagate_local_
 from recell.client.dask.planning.stages import Part, Source, Stage, StageBuilder, identify_functions
 from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
 from recell.client.dask.sample_counts import sample_counts
+from recell.client.dask.summaries.extension import extend_summaries
+from recell.client.dask.summaries.index import Summary, retain_summaries
 from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
@@ -28,14 +31,20 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 
 
 class Submission:
-    """Plans `graph` and runs its tasks."""
+    """Plans `graph` and runs its tasks. The blocks that they save are added to `summaries`."""
 
-    def __init__(self, graph: Graph) -> None:
-        self._graph = graph
+    def __init__(self, graph: Graph, summaries: Sequence[Summary]) -> None:
+        self._graph, self._summaries = graph, summaries
         self._emulates_threads = graph.is_threaded and not has_client()
         self._constants = ConstantTable(forbids_mutation=self._emulates_threads)
         self._builder = StageBuilder(self._constants.captured, forbids_mutation=self._emulates_threads)
+        self._builder.sources.update(
+            (node, CapturedConstant(ref)) for node, ref in graph.saved_results.items()
+        )
         self._refs: dict[Source, Ref] = {}
+
+    def list_batches(self) -> set[Batch]:
+        return {ref.column for ref in self._refs.values() if isinstance(ref.column, Batch)}
 
     def run_tasks(self, should_wait: bool) -> dict[Node, Ref]:
         """Return a Ref for each node that the client needs from a task.
@@ -53,6 +62,9 @@ class Submission:
             RefList(self._refs.values()).cancel()
             raise
         self._count_samples(has_finished=should_wait)
+        if should_wait:
+            extend_summaries(self._summaries, self._builder.sources, self._refs)
+        retain_summaries(self._summaries)
         if should_wait:
             get_session().print_task_output(can_raise=True)
         return results

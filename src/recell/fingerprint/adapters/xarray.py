@@ -9,7 +9,7 @@ import numpy
 import xarray
 from xarray.backends import locks
 from xarray.backends.common import AbstractDataStore
-from xarray.backends.file_manager import CachingFileManager
+from xarray.backends.file_manager import FILE_CACHE, CachingFileManager
 
 import recell.fingerprint.adapters.xarray_cache  # noqa: F401  (registers a reducer)
 from recell.fingerprint.atoms import ATOM_ENCODERS, is_flat
@@ -52,8 +52,8 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
         fields["_cache"] = accessors
     if "_coord_names" in fields:  # xarray only tests membership in it.
         fields["_coord_names"] = make_call(set, tuple(encoder.sort_items(fields["_coord_names"])))
-    if fields.get("_close") and _is_in_memory(value):
-        fields["_close"] = None  # It leads to the file, which a loaded dataset no longer needs.
+    if fields.get("_close"):
+        fields["_close"] = _replace_closer(value, fields["_close"])
     for name in sorted(fields.keys() & {"_attrs", "_encoding"}):
         if fields[name] is not None:
             fields[name] = _reduce_metadata(fields[name], name == "_encoding", is_index, encoder)
@@ -137,13 +137,27 @@ def _find_mutable_parts(metadata: dict[Any, Any]) -> list[Any]:
     return list(found.values())
 
 
-def _is_in_memory(value: Any) -> bool:
+def _replace_closer(value: Any, closer: object) -> object:
+    """`closer` leads to every file of `value`, which a loaded or chunked dataset does not hold itself."""
     is_dataset = isinstance(value, xarray.Dataset)
     variables = value.variables.values() if is_dataset else [value.variable, *value._coords.values()]
-    return all(
-        isinstance(variable, xarray.IndexVariable) or isinstance(variable._data, numpy.ndarray)
-        for variable in variables
-    )
+    arrays = [variable._data for variable in variables if not isinstance(variable, xarray.IndexVariable)]
+    packages = {
+        get_package(type(array).__module__) for array in arrays if not isinstance(array, numpy.ndarray)
+    }
+    return close_read_only_files if packages == {"dask"} else closer if packages else None
+
+
+def close_read_only_files() -> None:
+    """Close the files that xarray keeps open for reading. It opens each again when it needs it."""
+    for key in list(FILE_CACHE):
+        if _is_read_only(key[2]) and (file := FILE_CACHE.pop(key, None)) is not None:
+            with locks.NETCDFC_LOCK, locks.HDF5_LOCK:
+                file.close()
+
+
+def _is_read_only(mode: object) -> bool:
+    return not isinstance(mode, str) or mode in ("r", "rb")
 
 
 @register_reducer("xarray.core.groupby.GroupBy", subclasses=True)
@@ -169,7 +183,7 @@ def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
     opener, arguments, mode, keyword_arguments, lock, _, *other_state = manager.__getstate__()
     if arguments and isinstance(arguments[0], str | os.PathLike) and os.path.isabs(arguments[0]):
         path = os.fspath(arguments[0])
-        is_read_only = not isinstance(mode, str) or mode in ("r", "rb")
+        is_read_only = _is_read_only(mode)
         if not is_read_only and encoder.context.namespace is not None:
             raise TypeError(f"restoring it would open {path} with mode {mode!r}")
         arguments = (reduce_file(path, encoder) if is_read_only else reduce_path(path), *arguments[1:])

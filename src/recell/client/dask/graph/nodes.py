@@ -39,6 +39,7 @@ class Node(msgspec.Struct, eq=False):
     planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`.
     `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store,
     at the price of `task_cost`. Tasks whose roots have one `level` (grouping.py) are independent.
+    `is_always_saved` says that the choice did not depend on how many steps of this graph use the node.
     """
 
     key: Any
@@ -51,6 +52,7 @@ class Node(msgspec.Struct, eq=False):
     loaded_size: int = 0
     is_exact: bool = True
     is_saved: bool = False
+    is_always_saved: bool = False
     task_cost: int = 0
     level: int = 0
     container: Any = None
@@ -64,13 +66,15 @@ class Graph:
     """`nodes` is in depth-first postorder from `outputs`, which depends on no key's name.
 
     `is_threaded` says that Dask would use threads by default, as it does for every collection but a bag.
-    `local_values` has the nodes that this process has already evaluated.
+    `local_values` has the nodes that this process has already evaluated. `saved_results` has the Ref of each
+    node that stands for a block of a summary.
     """
 
     nodes: list[Node]
     outputs: list[Node]
     is_threaded: bool
     local_values: dict[Node, Any] = field(default_factory=dict)
+    saved_results: dict[Node, Any] = field(default_factory=dict)
 
 
 def list_read_constants(nodes: Iterable[Node]) -> list[Any]:

@@ -8,7 +8,7 @@ materialized.
 import math
 import operator
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 import msgspec
 from dask._expr import HLGExpr, _HLGExprSequence
@@ -38,9 +38,12 @@ from recell.client.dask.graph.expressions import (
     encode_literal,
     is_mutable_literal,
 )
-from recell.client.dask.graph.nodes import Constant, Operation
+from recell.client.dask.graph.nodes import Constant, Node, Operation
 from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
 from recell.client.dask.internals import DaskKey
+from recell.client.dask.layers.packing import find_packed_layer
+from recell.client.dask.layers.segments import InnerLayers, SavedLayer
+from recell.client.dask.layers.writer import get_key_name
 
 # An operation and the keys of its operands. An alias has no operation and one key.
 Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
@@ -120,10 +123,25 @@ def _estimate_block_size(layer: Any) -> int:
     return costs.UNKNOWN_SIZE if math.isnan(size) else max(int(size), 1)
 
 
-class GraphSource:
-    """The definitions of a Dask graph's keys, translated on demand."""
+class BlockProvider(Protocol):
+    """The keys whose values are already saved (summaries/)."""
 
-    def __init__(self) -> None:
+    def __contains__(self, key: DaskKey, /) -> bool: ...
+
+    def create_node(self, key: DaskKey, /) -> Node | None: ...
+
+
+class GraphSource:
+    """The definitions of the keys of `graph`, an expression or a mapping, translated on demand.
+
+    A packed layer is not read until one of its keys is needed. `high_level_graphs` are those of `graph`.
+    """
+
+    def __init__(self, graph: Any) -> None:
+        self.saved_blocks: BlockProvider | None = None
+        self.high_level_graphs: list[HighLevelGraph] = []
+        self._unread_layers: dict[Any, Any] = {}
+        self._inner_layers: dict[str, InnerLayers] = {}
         self.is_threaded = True
         self.containers: dict[DaskKey, Any] = {}
         self._tasks: dict[DaskKey, Any] = {}
@@ -134,17 +152,24 @@ class GraphSource:
         self._constants: dict[int, Constant] = {}
         self._slice_operations: dict[tuple[Any, ...], Operation] = {}
         self._operations: dict[tuple[Any, ...], Operation] = {}
+        self._add_graph(graph)
 
-    def add_graph(self, graph: Any) -> None:
+    def _add_graph(self, graph: Any) -> None:
         if isinstance(graph, _HLGExprSequence):
             for operand in graph.operands:
-                self.add_graph(operand)
+                self._add_graph(operand)
         elif isinstance(graph, HLGExpr):
             self.is_threaded &= getattr(graph.low_level_optimizer, "__module__", "") != "dask.bag.core"
-            self.add_graph(graph.hlg)
+            self._add_graph(graph.hlg)
         elif isinstance(graph, HighLevelGraph):
+            self.high_level_graphs.append(graph)
             for name, layer in graph.layers.items():
-                self._add_layer(name, layer)
+                if type(layer) is InnerLayers:
+                    self._inner_layers[name] = layer
+                elif type(layer) is SavedLayer or find_packed_layer(layer):
+                    self._unread_layers[name] = layer
+                else:
+                    self._add_layer(name, layer)
         elif isinstance(graph, Mapping):
             self._tasks.update(graph)
         else:
@@ -160,6 +185,36 @@ class GraphSource:
                     if type(task := self._tasks.get((step._name, 1, index))) is tuple:
                         self._tasks[step._name, 1, index] = (*task[:-1], index)
 
+    def _read_layer(self, name: Any) -> None:
+        """Add the tasks of the unread layer `name`, and make known the layers whose keys they may use."""
+        layer = self._unread_layers.pop(name)
+        packed = find_packed_layer(layer)
+        assert packed is not None
+        self._add_layer(name, layer.load_layer() if type(layer) is SavedLayer else layer)
+        if not all(item in self._unread_layers or item in self._block_sizes for item in packed.dependencies):
+            self._list_inner_layers()
+        for dependency in packed.dependencies if packed.has_foreign_keys else ():
+            if dependency in self._unread_layers:
+                self._read_layer(dependency)
+
+    def _list_inner_layers(self) -> None:
+        while self._inner_layers:
+            for name, layer in self._inner_layers.popitem()[1].list_layers().items():
+                if name not in self._block_sizes:
+                    self._unread_layers.setdefault(name, layer)
+
+    def _read_defining_layer(self, key: DaskKey) -> None:
+        """Read the layer that `key` is named after, or else every layer."""
+        if get_key_name(key) not in self._unread_layers:
+            self._list_inner_layers()
+        if not self._unread_layers:
+            raise KeyError(f"{key!r} is not a key in the Dask graph")
+        for name in (
+            [get_key_name(key)] if get_key_name(key) in self._unread_layers else list(self._unread_layers)
+        ):
+            if name in self._unread_layers:
+                self._read_layer(name)
+
     def _add_layer(self, name: str, layer: Any) -> None:
         self._block_sizes[name] = _estimate_block_size(layer)
         if type(layer) is Blockwise and all(
@@ -172,6 +227,11 @@ class GraphSource:
     def __contains__(self, key: object) -> bool:
         if key in self._tasks:
             return True
+        if (name := get_key_name(key)) in self._unread_layers:
+            if self.saved_blocks and key in self.saved_blocks:
+                return True
+            self._read_layer(name)
+            return key in self
         layer = self._blockwise_layers.get(key[0]) if type(key) is tuple and key else None
         if layer is None or not isinstance(key, tuple) or len(key) != len(layer.output_indices) + 1:
             return False
@@ -191,7 +251,8 @@ class GraphSource:
         name = key[0] if type(key) is tuple and key else None
         if name not in self._blockwise_definers:
             if name not in self._blockwise_layers:
-                raise KeyError(f"{key!r} is not a key in the Dask graph")
+                self._read_defining_layer(key)
+                return self.define_key(key)
             self._blockwise_definers[name] = self._translate_blockwise(self._blockwise_layers[name])
         return self._blockwise_definers[name](key)
 

@@ -14,11 +14,15 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 _UNFINISHED: Any = object()
 
 
-@pause_cyclic_gc()
 def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
     """Return the part of `dask_graph`, an expression or a mapping, that the flat list `keys` needs."""
-    source = GraphSource()
-    source.add_graph(dask_graph)
+    return translate_source(GraphSource(dask_graph), keys)
+
+
+@pause_cyclic_gc()
+def translate_source(source: GraphSource, keys: Sequence[DaskKey]) -> Graph:
+    """Return the part of `source` that `keys` need. It stops at the blocks in `source.saved_blocks`."""
+    saved_blocks = source.saved_blocks
     translated: dict[DaskKey, Node] = {}
     nodes: list[Node] = []
     # The key being translated, its operation, its remaining operand keys and its operands so far.
@@ -26,7 +30,10 @@ def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
     key, operation, operand_keys, operands = None, None, iter(keys), list[Node]()
     while True:
         for operand_key in operand_keys:
-            if (operand := translated.get(operand_key)) is None:
+            operand = translated.get(operand_key)
+            if operand is None and saved_blocks and (operand := saved_blocks.create_node(operand_key)):
+                nodes.append(translated.setdefault(operand_key, operand))
+            if operand is None:
                 stack.append((key, operation, operand_keys, operands))
                 translated[operand_key] = _UNFINISHED
                 operation, dependencies = source.define_key(operand_key)

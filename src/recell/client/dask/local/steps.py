@@ -23,6 +23,7 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
     No step starts before all of its tasks have finished, so a graph may overwrite data that it reads. Each
     value is fetched shortly before its first use and released after its last.
     """
+    results = results | graph.saved_results
     use_counts = Counter(outputs)
     steps: deque[Node] = deque()
     for node in reversed(graph.nodes):

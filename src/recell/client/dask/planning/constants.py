@@ -1,29 +1,24 @@
 """Serializes each object that a graph embeds once, however many tasks use it."""
 
-import sys
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph.costs import Kind, is_opaque_function
 from recell.client.dask.graph.nodes import Constant, Graph, Operation
-from recell.client.dask.local.library_state import check_library_state, check_log_handlers
+from recell.client.dask.local.library_state import check_library_state, check_log_handlers, get_packages
 from recell.client.dask.local.mutation import MUTATION_REASON
 from recell.client.dask.planning.code_hints import CodeHints, find_hints, mutates_variable_and_file
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
-from recell.fingerprint.modules import is_user_module
-from recell.fingerprint.objects import encode_value, verify_loadable
+from recell.fingerprint.verification import encode_verified
 from recell.formats.arguments import replace_leaves
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.tracing.scope import suspend_tracing
-
-_DASK_COLLECTION_PACKAGES = ("dask.array", "dask.bag", "dask.dataframe")
 
 
 @dataclass(slots=True, eq=False)
@@ -51,7 +46,6 @@ class ConstantTable:
         self._interned: dict[Content | Digest, CapturedConstant] = {}
         # Tasks observe the files that they read, so workers hash them and this process does not.
         self._context = EncodingContext(omits_file_states=True)
-        self._verified_types: set[type] = set()
         self._unchanged_packages: set[str] = set()
         self._trees: list[ContentTree] = []
 
@@ -82,16 +76,13 @@ class ConstantTable:
     def _capture_value(self, value: Any) -> CapturedConstant:
         if replace_leaves(value, (Future, Ref, RefList), lambda leaf: None) is not value:
             return CapturedConstant(replace_futures(value))
-        encoder = encode_value(value, self._context)
+        encoder = encode_verified(value, self._context)
         findings = encoder.findings
-        packages = _get_packages(findings.modules)
+        packages = get_packages(findings.modules)
         if "partd" in packages:
             raise SerializationError("a disk-based shuffle needs one machine; select the 'tasks' method")
         if "fsspec.implementations.memory" in findings.modules:
             raise SerializationError("memory:// files exist only in this process")
-        if not findings.unfamiliar_types <= self._verified_types:
-            verify_loadable(encoder)
-            self._verified_types |= findings.unfamiliar_types
         payload = encoder.build_payload()
         is_mutable = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
         if is_opaque_function(value):
@@ -114,12 +105,3 @@ class ConstantTable:
             ref = RefList.from_contents([tree.content])[0]
             self._interned[tree.content] = CapturedConstant(ref, packages, is_mutable)
         return self._interned[tree.content]
-
-
-def _get_packages(module_names: Iterable[str]) -> frozenset[str]:
-    """Return the third-party packages of `module_names`. Each Dask collection is a package of its own."""
-    packages = {
-        ".".join(name.split(".")[: 2 if name.startswith(_DASK_COLLECTION_PACKAGES) else 1])
-        for name in module_names
-    }
-    return frozenset(name for name in packages - sys.stdlib_module_names if not is_user_module(name))

@@ -46,6 +46,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
     for node in nodes:
         if node.kind >= persisted_kind:
             mark_saved(node)
+            node.is_always_saved = True
             continue
         if node.kind is slice_kind:
             _plan_slice(node, len(slices[node.operands[0]]))
@@ -56,6 +57,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
         if gain_per_use * use_counts.get(node, 1) > estimate_save_cost(node.size):
             mark_saved(node)
+            node.is_always_saved = gain_per_use > estimate_save_cost(node.size)
     return slices
 
 
@@ -90,6 +92,7 @@ def _plan_step(node: Node) -> None:
     if input_cost > costs.MAX_SERIAL_COST and len(operands) >= costs.MIN_TREE_WIDTH:
         for operand in operands:
             if operand.kind is not Kind.LITERAL:
+                operand.is_always_saved |= not operand.is_exact
                 mark_saved(operand)
         input_cost = sum(operand.cost for operand in operands)
     profile = node.operation.profile

@@ -1,0 +1,152 @@
+"""Adds the blocks that a computation saved to the summaries of their segments."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import cast
+
+from recell.client.batch import Batch
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Node
+from recell.client.dask.planning.stages import Part, Source, Stage
+from recell.client.dask.summaries.index import Summary, look_up_tasks, publish_summaries
+from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
+from recell.client.dask.summaries.reuse import split_key
+from recell.client.refs import Ref
+from recell.client.session import get_session
+from recell.formats.batches import split_by_length
+from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.cyclic_gc import pause_cyclic_gc
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry
+from recell.formats.errors import ContentMissingError
+from recell.formats.merkle import ContentTree, build_tree
+from recell.formats.records import encode_record, load_records
+from recell.formats.trace import Observation
+
+
+@pause_cyclic_gc()
+def extend_summaries(
+    summaries: Sequence[Summary], sources: Mapping[Node, Source], refs: Mapping[Source, Ref]
+) -> None:
+    """Publish the blocks among `sources`. `refs` has the finished task of each stage."""
+    layers: defaultdict[str, list[tuple[Node, Stage]]] = defaultdict(list)
+    for node, source in sources.items():
+        if node.is_always_saved and node.kind is not Kind.LOCAL and type(source) is Stage:
+            name, indices = split_key(node.key)
+            if {int}.issuperset(map(type, indices)):
+                layers[name].append((node, source))
+    new_blocks = {}
+    for summary in summaries if layers else ():
+        records = summary.segment.index.list_loaded_records()
+        if blocks := {record.digest: layers[record.name] for record in records if record.name in layers}:
+            new_blocks[summary] = blocks
+    if not new_blocks:
+        return
+    stages = [stage for blocks in new_blocks.values() for pairs in blocks.values() for _, stage in pairs]
+    try:
+        builder = _TableBuilder(stages, refs)
+    except ContentMissingError:
+        return
+    if extended := [summary for summary, blocks in new_blocks.items() if builder.add_table(summary, blocks)]:
+        publish_summaries(extended, builder.trees)
+
+
+def _iterate_inputs(stage: Stage) -> Iterator[Stage]:
+    for source in stage.inputs:
+        if isinstance(source, Stage | Part):
+            yield source if isinstance(source, Stage) else source.stage
+
+
+def _number_stages(outputs: Sequence[Stage]) -> dict[Stage, int]:
+    """Number `outputs` and the stages behind them in postorder, which keeps a block's tasks in one page."""
+    numbers: dict[Stage, int] = {}
+    stack: list[tuple[Stage | None, Iterator[Stage]]] = [(None, iter(outputs))]
+    while stack:
+        if following := next((item for item in stack[-1][1] if item not in numbers), None):
+            stack.append((following, _iterate_inputs(following)))
+        elif stage := stack.pop()[0]:
+            numbers[stage] = len(numbers)
+    return numbers
+
+
+class _TableBuilder:
+    """Builds tables for some of `outputs`. `trees` collects their blobs."""
+
+    def __init__(self, outputs: Sequence[Stage], refs: Mapping[Source, Ref]) -> None:
+        session = get_session()
+        self.trees: list[ContentTree] = []
+        self._calls = {
+            stage: (cast(Batch, refs[stage].column), refs[stage].index) for stage in _number_stages(outputs)
+        }
+        tasks = [(batch.fingerprints[index], batch.variants[index]) for batch, index in self._calls.values()]
+        entries = session.store.run(look_up_tasks(session.store.client, tasks, session.namespace))
+        # Only the stages that a later graph would reuse: a random or volatile one, and all after it, may not.
+        self._entries: dict[Stage, Entry] = {}
+        for (stage, (batch, index)), entry in zip(self._calls.items(), entries, strict=True):
+            is_repeatable = index not in batch.volatile_reasons and index not in batch.withdrawn_indices
+            has_inputs = all(map(self._entries.__contains__, _iterate_inputs(stage)))
+            if (
+                entry
+                and not entry.flags
+                and entry.result == batch.results[index]
+                and is_repeatable
+                and has_inputs
+            ):
+                self._entries[stage] = entry
+        contents = list({entry.observations for entry in self._entries.values()} - {NO_CONTENT})
+        records = load_records(session.store, contents, list[Observation])
+        self._observations = dict(zip(contents, records, strict=True))
+        self._groups: dict[Batch, RowGroup] = {}
+
+    def add_table(self, summary: Summary, layers: dict[Digest, list[tuple[Node, Stage]]]) -> bool:
+        """Add the reusable blocks of `layers` to `summary`. Return whether there are any."""
+        numbers = _number_stages(
+            [stage for pairs in layers.values() for _, stage in pairs if stage in self._entries]
+        )
+        if not numbers:
+            return False
+        blocks = {
+            digest: {
+                split_key(node.key)[1]: Block(numbers[stage], node.size, node.is_block, node.level)
+                for node, stage in pairs
+                if stage in numbers
+            }
+            for digest, pairs in layers.items()
+        }
+        pages = [self._build_page(stages, numbers) for stages in split_by_length(list(numbers), PAGE_LENGTH)]
+        table = Table(blocks, [self._add_record(page, []) for page in pages])
+        summary.tables = {
+            content: earlier
+            for content, earlier in summary.tables.items()
+            if not all(
+                items.keys() <= blocks.get(digest, {}).keys() for digest, items in earlier.blocks.items()
+            )
+        }
+        summary.tables[self._add_record(table, table.pages)] = table
+        return True
+
+    def _build_page(self, stages: list[Stage], numbers: dict[Stage, int]) -> Page:
+        batches: dict[Batch, int] = {}
+        observations: dict[Observation, int] = {}
+        rows = []
+        for stage in stages:
+            (batch, index), entry = self._calls[stage], self._entries[stage]
+            if batch not in self._groups:
+                environment = tuple(batch.definition.group.environment.items())
+                self._groups[batch] = RowGroup(stage.depth, batch.name, environment)
+            items = self._observations.get(entry.observations, ())
+            rows.append(
+                TaskRow(
+                    batch.fingerprints[index],
+                    entry.variant,
+                    get_digest(entry.result),
+                    tuple(map(numbers.__getitem__, _iterate_inputs(stage))),
+                    batches.setdefault(batch, len(batches)),
+                    tuple([observations.setdefault(item, len(observations)) for item in items]),
+                )
+            )
+        return Page(rows, list(map(self._groups.__getitem__, batches)), list(observations))
+
+    def _add_record(self, record: object, references: list[Content]) -> Content:
+        self.trees.append(build_tree(encode_record(record, references)))
+        return self.trees[-1].content

@@ -1,0 +1,164 @@
+"""The keys of summaries, and their entries in the task index."""
+
+import functools
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from recell.client.capture import record_locators
+from recell.client.dask.layers.segments import Segment
+from recell.client.dask.local.library_state import check_library_state, get_packages
+from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME, Table
+from recell.client.recorded_inputs import CheckpointInputs
+from recell.client.results import forbid_waiting
+from recell.client.session import Session, get_session
+from recell.cluster.imports import wait_for_task_entries
+from recell.cluster.store_client import StoreClient
+from recell.cluster.variants import lookup_variants
+from recell.fingerprint.context import EncodingContext
+from recell.fingerprint.locators import Locator
+from recell.fingerprint.objects import encode_value
+from recell.fingerprint.snapshot import FINGERPRINT_VERSION
+from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.formats.errors import ContentMissingError, SerializationError
+from recell.formats.merkle import ContentTree, build_tree
+from recell.formats.records import encode_record, load_record
+from recell.formats.task_tree import TaskTable
+from recell.formats.trace import Observation, ObservationKind, compute_variant
+from recell.tracing.path_literals import source_paths
+from recell.tracing.scope import suspend_tracing
+from recell.tracing.view import hash_settings
+
+# Every computation hashes the exposed objects of its segments, so a segment with more has no summary.
+MAX_EXPOSED_OBJECT_COUNT = 512
+MAX_EXPOSED_SIZE = 64 * 2**20
+
+
+@dataclass(eq=False)
+class Summary:
+    """The newest summary of `segment`. `tables` is by content, oldest first, and empty if there is none."""
+
+    segment: Segment
+    fingerprint: Digest
+    variant: bytes = b""
+    content: Content = NO_CONTENT
+    tables: dict[Content, Table] = field(default_factory=dict)
+
+
+def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[Summary]:
+    """Return a Summary for each of `segments` that can have one. A segment follows its ancestors."""
+    session = get_session()
+    session.resume()
+    summaries = _create_summaries(session, segments, emulates_threads)
+    entry_lists = session.store.run(_look_up_summaries(session, summaries)) if summaries else []
+    for summary, entries in zip(summaries, entry_lists, strict=True):
+        versions = [(entry.variant, entry.result) for entry in entries if not entry.flags]
+        if isinstance(binding := summary.segment.binding, CheckpointInputs):
+            versions = binding.list_task_variants(SUMMARY_TABLE_NAME, summary.fingerprint)
+        if versions:
+            summary.variant, content = versions[-1]
+            try:
+                tables = load_record(session.store, content, list[Content])
+                summary.content, summary.tables = (
+                    content,
+                    {item: _load_table(session, item) for item in tables},
+                )
+            except ContentMissingError:
+                continue
+    return summaries
+
+
+def publish_summaries(summaries: Sequence[Summary], trees: list[ContentTree]) -> None:
+    """Make `summaries`, whose tables have changed, the newest. `trees` are the blobs of their new tables."""
+    entries = []
+    for summary in summaries:
+        root = build_tree(encode_record(list(summary.tables), summary.tables))
+        # The index moves the older entries of a key aside if they have observations, so lookups stay short.
+        # The previous variant counts, so that a summary that an earlier version had becomes the newest again.
+        version = [
+            Observation(ObservationKind.SUMMARY, "", hash_parts(summary.variant, get_digest(root.content)))
+        ]
+        observations = build_tree(encode_record(version))
+        trees += [root, observations]
+        summary.variant, summary.content = compute_variant(version), root.content
+        entries.append(
+            (
+                make_key(EntryKind.TASK, summary.fingerprint),
+                Entry(summary.variant, root.content, observations.content),
+            )
+        )
+    store = get_session().store
+    store.put_trees(trees)
+    store.publish(entries)
+
+
+def retain_summaries(summaries: Sequence[Summary]) -> None:
+    """Make the running cell reference `summaries`, so that GC keeps them and an export includes them."""
+    if rows := [(item.fingerprint, item.variant, item.content) for item in summaries if item.content]:
+        get_session().add_task_table(TaskTable(SUMMARY_TABLE_NAME, *map(list, zip(*rows, strict=True))))
+
+
+async def look_up_tasks(
+    client: StoreClient, tasks: Sequence[tuple[Digest, bytes]], namespace: str
+) -> list[Entry | None]:
+    """Return the saved entry of each (fingerprint, variant), which protects it from GC. An import's wins."""
+    found: list[Entry | None] = [None] * len(tasks)
+    for name in dict.fromkeys([namespace, SHARED_NAMESPACE]):
+        indices = [index for index, entry in enumerate(found) if entry is None]
+        names = [(make_key(EntryKind.TASK, tasks[index][0], name), tasks[index][1]) for index in indices]
+        for index, entry in zip(indices, await lookup_variants(client, names), strict=True):
+            found[index] = entry if entry and not entry.flags & DIGEST_ONLY else None
+    return found
+
+
+@functools.lru_cache(maxsize=4096)
+def _load_table(session: Session, content: Content) -> Table:
+    return load_record(session.store, content, Table)
+
+
+def _create_summaries(session: Session, segments: Sequence[Segment], emulates_threads: bool) -> list[Summary]:
+    view = session.get_view()
+    settings = msgspec.msgpack.encode(
+        (SUMMARY_TABLE_NAME, FINGERPRINT_VERSION, hash_settings(view), emulates_threads)
+    )
+    context = EncodingContext(omits_file_states=True, portable_roots=source_paths.get_portable_roots(view))
+    object_digests: dict[Digest, Digest | None] = {}
+    summaries = []
+    for segment in segments:
+        object_digests[segment.index.digest] = _hash_exposed_objects(segment, context)
+        digests = [object_digests[member.index.digest] for member in (*segment.ancestors, segment)]
+        if None not in digests:
+            fingerprint = hash_parts(settings, segment.index.output_digest, *sorted(filter(None, digests)))
+            summaries.append(Summary(segment, fingerprint))
+    return summaries
+
+
+def _hash_exposed_objects(segment: Segment, context: EncodingContext) -> Digest | None:
+    """Return a digest of the objects as tasks would receive them, or None if their steps may run locally."""
+    values = {id(value): value for objects in segment.objects.values() for value in objects.values}.values()
+    size = sum(value.nbytes for value in values if type(value).__name__ == "ndarray")
+    if len(values) > MAX_EXPOSED_OBJECT_COUNT or size > MAX_EXPOSED_SIZE:
+        return None
+    try:
+        check_library_state(get_packages(segment.index.modules) if segment.index.is_opaque else set())
+        if not values:
+            return b""
+        with suspend_tracing(), forbid_waiting():
+            encoder = encode_value([(name, item.values) for name, item in segment.objects.items()], context)
+        check_library_state(get_packages(encoder.findings.modules))
+    except SerializationError:
+        return None
+    record_locators(value for value in encoder.findings.global_values.values() if type(value) is Locator)
+    return encoder.compute_digest()
+
+
+async def _look_up_summaries(session: Session, summaries: list[Summary]) -> list[list[Entry]]:
+    """Return the entries of each of `summaries`: those of the import in use, and then the shared ones."""
+    client, namespaces = session.store.client, dict.fromkeys([session.namespace, SHARED_NAMESPACE])
+    await wait_for_task_entries(client, session.namespace)
+    keys = [make_key(EntryKind.TASK, item.fingerprint, name) for item in summaries for name in namespaces]
+    found = iter(await client.lookup(keys))
+    return [[entry for _ in namespaces for entry in next(found)] for _ in summaries]

@@ -1,0 +1,64 @@
+"""A summary says which tasks computed the saved blocks of one segment (layers/segments.py).
+
+Without it, finding a saved block means loading and translating every layer above it, and looking up each task
+on the way, because a task's fingerprint depends on the results of the tasks before it. The key of a summary
+needs none of that: it is made of the segment's digest and the present values of its exposed objects.
+
+A summary only abbreviates task entries, and holds no result. A block is used if the index still has the entry
+of each task behind it, with the same result, and if what those tasks observed still holds. Any other block is
+translated as if there were no summary.
+
+Each computation adds one table, with the blocks that the summary lacked. The tasks of a table are in pages,
+so a computation that uses a few of 40,000 blocks loads a few pages.
+"""
+
+import msgspec
+
+from recell.formats.content import Content
+from recell.formats.digest import Digest
+from recell.formats.trace import Observation
+
+PAGE_LENGTH = 512
+# The name of the table in a cell's task tree that keeps its summaries alive.
+SUMMARY_TABLE_NAME = "dask:summary"
+
+
+class TaskRow(msgspec.Struct, array_like=True, gc=False):
+    """`inputs` are the numbers of other rows of the table. `group` and `observations` index the page's."""
+
+    fingerprint: Digest
+    variant: bytes
+    result_digest: Digest
+    inputs: tuple[int, ...]
+    group: int
+    observations: tuple[int, ...]
+
+
+class RowGroup(msgspec.Struct, array_like=True, frozen=True, order=True):
+    """What the tasks of one batch share. `environment` has the versions of their distributions."""
+
+    depth: int
+    name: str
+    environment: tuple[tuple[str, str], ...]
+
+
+class Page(msgspec.Struct, array_like=True):
+    rows: list[TaskRow]
+    groups: list[RowGroup]
+    observations: list[Observation]
+
+
+class Block(msgspec.Struct, array_like=True, gc=False):
+    """The `row` whose result is the block, and the fields of its node that planning uses."""
+
+    row: int
+    size: int
+    is_block: bool
+    level: int
+
+
+class Table(msgspec.Struct, array_like=True):
+    """`blocks` is by layer digest, and then by the indices in the block's key."""
+
+    blocks: dict[Digest, dict[tuple[int, ...], Block]]
+    pages: list[Content]

@@ -188,6 +188,8 @@ class AssumedInputs:
         parents = {os.path.join(path, os.path.dirname(name)) for name in versions}
         with suspend_tracing():
             present = {os.path.join(parent, name) for parent in parents for name in list_directory(parent)}
+            if not os.path.isdir(path):
+                return None  # A store refuses an absent root, and its tasks keep their fingerprints.
         is_complete = all(os.path.join(path, name) in present for name in versions)
         return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
 

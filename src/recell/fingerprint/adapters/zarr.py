@@ -61,7 +61,8 @@ def _select_range(data: bytes, prototype: Any, byte_range: Any) -> Any:
 
 @register_reducer(LocalStore, BoundStore)
 def _reduce_local_store(store: Any, encoder: Encoder) -> Reduction:
-    fields = tuple(item for item in sorted(vars(store).items()) if item[0] != "root")
+    omitted = ("root", "recorded") if encoder.context.is_digest_only else ("root",)
+    fields = tuple(item for item in sorted(vars(store).items()) if item[0] not in omitted)
     return Reduction(restore_local_store, (reduce_path(str(store.root)), fields), sharing=Sharing.PRESERVED)
 
 

@@ -23,6 +23,8 @@ from recell.libraries.exact_types import is_exact_type
 # Larger arrays are exposed, because a packed layer would keep a second copy of them in memory.
 MAX_STORED_BUFFER_SIZE = 64 * 1024
 
+_WRITABLE_WRAPPER_PARTS = frozenset({"CopyOnWriteArray", "MemoryCachedArray", "ndarray"})
+
 
 def _count_holders(items: list[Any], index: int) -> int:
     """Return the number of references to `items[index]` other than that of `items`."""
@@ -81,6 +83,10 @@ class ObjectPacker:
         is_dask_function = callable(value) and not is_opaque_function(value)
         has_arrays = any(use.array.ndim and use.array.size for use in findings.arrays)
         mutable = [part for part in findings.objects.values() if not _is_hashed_by_value(part)]
+        if type(value).__name__ == "ImplicitToExplicitIndexingAdapter":
+            # xarray's wrappers of a variable in a file change only by assignment, or by caching its data.
+            mutable = [part for part in mutable if type(part).__name__ in _WRITABLE_WRAPPER_PARTS]
+            mutable += [value]
         is_mutable = bool(mutable) and (has_arrays or not is_dask_function)
         is_constant = not (
             findings.objects or findings.borrowed or "recell.fingerprint.files" in findings.modules

@@ -270,7 +270,7 @@ def _have_same_code(first: ExposedObjects | None, second: ExposedObjects | None)
 
 
 def _sort_layers(layers: dict[str, PackedLayer], output: str) -> list[str]:
-    """Return the names in depth-first postorder from `output`, followed by the layers that it does not use."""
+    """Return the names in depth-first postorder from `output`, and then those that it does not use."""
     is_finished: dict[str, bool] = {}
     order = []
     stack = [("", iter([output, *sorted(layers)]))]

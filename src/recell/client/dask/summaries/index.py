@@ -124,7 +124,9 @@ def _create_summaries(session: Session, segments: Sequence[Segment], emulates_th
     settings = msgspec.msgpack.encode(
         (SUMMARY_TABLE_NAME, FINGERPRINT_VERSION, hash_settings(view), emulates_threads)
     )
-    context = EncodingContext(omits_file_states=True, portable_roots=source_paths.get_portable_roots(view))
+    context = EncodingContext(
+        is_digest_only=True, omits_file_states=True, portable_roots=source_paths.get_portable_roots(view)
+    )
     object_digests: dict[Digest, Digest | None] = {}
     summaries = []
     for segment in segments:

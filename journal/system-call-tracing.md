@@ -19,8 +19,8 @@ Python's audit events see no open by netCDF4, h5py or pyarrow, and nothing that 
 | `stat` of a library file, µs | 3.0 | 26 (26-31) | 11 |
 | `import xarray`, ms | 500 (455-587) | 735 (657-763) | 536 (497-838) |
 
-Audit events are cheaper but incomplete, so they are the fallback. `LD_PRELOAD` needs C code, and ptrace
-excludes debuggers; neither was built.
+Audit events are cheaper but incomplete, and were the fallback until [ptrace](ptrace-transport.md) replaced them.
+`LD_PRELOAD` needs C code, and was not built.
 
 - The supervisor is a process. A thread would deadlock whenever a C library opens a file while holding the GIL.
 - The number of the observation is in shared memory, and the supervisor sends one message on the first

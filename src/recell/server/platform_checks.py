@@ -16,6 +16,7 @@ from recell.fingerprint.environment import (
     normalize_name,
     scan_conda_packages,
 )
+from recell.libraries.core import TESTED_VERSIONS, is_core
 from recell.server.status import NodeStatus
 from recell.tracing.accounts import describe_user
 from recell.tracing.files.diagnosis import describe_file_system
@@ -47,6 +48,12 @@ def check_libraries() -> list[Finding]:
             findings.setdefault(
                 name, Finding("libraries", "warning" if requirement.marker else "error", message)
             )
+    for name in TESTED_VERSIONS:
+        if (version := _get_release(name)) and not is_core(name):
+            message = (
+                f"{name} {version} is untested, so cells that use it are checked and replayed more often"
+            )
+            findings.setdefault(name, Finding("libraries", "warning", message))
     return list(findings.values()) or [Finding("libraries", "ok", "every installed version is supported")]
 
 

@@ -24,7 +24,8 @@ SUCCESS = b"success"
 _MAX_THREAD_ID = 1 << 22
 SHARED_MEMORY_SIZE = _MAX_THREAD_ID + 16
 _HEADER_SIZE = 8
-_RECEIVE_SIZE = 1 << 16
+_RECEIVE_SIZE = 1 << 14
+_DESCRIPTOR_CONTROL_SIZE = socket.CMSG_LEN(4)
 
 
 class Attach(msgspec.Struct, tag=True):
@@ -75,7 +76,8 @@ class SupervisorChannel(_Endpoint):
         self._poller = poller
         self._input = bytearray()
         self._output = bytearray()
-        poller.register(connection, select.POLLIN)
+        self._events = select.POLLIN
+        poller.register(connection, self._events)
 
     def send_message(self, message: bytes) -> None:
         self._output += _frame_message(message)
@@ -85,11 +87,14 @@ class SupervisorChannel(_Endpoint):
         """Send what fits, and poll for POLLOUT while more remains."""
         with contextlib.suppress(BlockingIOError):
             del self._output[: self.connection.send(self._output)]
-        self._poller.modify(self.connection, select.POLLIN | (select.POLLOUT if self._output else 0))
+        if (events := select.POLLIN | select.POLLOUT if self._output else select.POLLIN) != self._events:
+            self._events = events
+            self._poller.modify(self.connection, events)
 
     def receive_message(self) -> tuple[bytes, list[int]]:
         """Return the pending request, or b"" if it is incomplete, and the descriptors that arrived."""
-        data, descriptors, _, _ = socket.recv_fds(self.connection, _RECEIVE_SIZE, 1)
+        data, controls, _, _ = self.connection.recvmsg(_RECEIVE_SIZE, _DESCRIPTOR_CONTROL_SIZE)
+        descriptors = [int.from_bytes(control[2], "little") for control in controls]
         if not data:
             raise ConnectionResetError("the traced process closed the tracing channel")
         if not descriptors:  # Their one byte is no part of a message.

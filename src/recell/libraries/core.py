@@ -12,13 +12,27 @@ import sys
 TESTED_VERSIONS = {
     "cftime": ((1, 6), (1, 6)),
     "dask": ((2025, 5), (2027, 1)),
+    "fsspec": ((2025, 1), (2027, 1)),
+    "h5netcdf": ((1, 4), (1, 9)),
+    "h5py": ((3, 12), (3, 16)),
     "matplotlib": ((3, 9), (3, 11)),
+    "netCDF4": ((1, 7), (1, 7)),
+    "numcodecs": ((0, 14), (0, 16)),
     "numpy": ((2, 0), (2, 5)),
     "pandas": ((2, 2), (3, 1)),
     "pyarrow": ((18, 1), (27, 0)),
     "scipy": ((1, 14), (1, 18)),
     "xarray": ((2024, 11), (2026, 9)),
+    "zarr": ((2, 18), (3, 1)),
 }
+# What those require. recell has no reducer or hook that depends on the version of one of these.
+_DEPENDENCIES = frozenset(
+    """
+    PIL certifi click cloudpickle contourpy cycler cytoolz dateutil donfig fontTools google_crc32c
+    importlib_metadata kiwisolver locket packaging partd pyparsing pytz six tlz toolz typing_extensions tzdata
+    yaml zipp
+    """.split()  # noqa: SIM905
+)
 _PARENT_PACKAGES = {"mpl_toolkits": "matplotlib", "pylab": "matplotlib"}
 
 _packages_with_missing_targets: set[str] = set()
@@ -31,7 +45,7 @@ def is_core(package: str) -> bool:
         return False
     if package in TESTED_VERSIONS:
         return _has_tested_version(package)
-    return package in sys.stdlib_module_names or package == "recell"
+    return package in sys.stdlib_module_names or package in _DEPENDENCIES or package == "recell"
 
 
 def exclude_from_core(package: str) -> None:

@@ -74,7 +74,7 @@ def restore_scalar(dtype: str, data: bytes) -> Any:
 def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
     cls = type(array)
     if cls is numpy.ndarray:
-        if not array.size and id(array) not in encoder.context.variable_ids:
+        if not array.size and id(array) not in encoder.context.variable_ids and _has_collection(encoder):
             # Dask collections share such arrays as their `meta`.
             encoder.findings.borrowed[id(array)] = array
             return _reduce_array_use(ArrayUse(array, False), encoder, Sharing.PRESERVED)
@@ -86,6 +86,10 @@ def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
         return reduce_unchecked(array, encoder)
     arguments = (numpy.ndarray.view(array, numpy.ndarray), cls)
     return Reduction(numpy.ndarray.view, arguments, object.__getstate__(array), state_setter=set_attributes)
+
+
+def _has_collection(encoder: Encoder) -> bool:
+    return any("dask" in name.split(".") for name in encoder.findings.modules)
 
 
 def set_attributes(array: Array, state: Any) -> None:
@@ -124,6 +128,8 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharin
         array, strides = _compact_array(array)
     data: Any = _clear_padding(array).reshape(-1).view(numpy.uint8) if array.nbytes else b""
     arguments = (pickle.PickleBuffer(data), dtype, use.array.shape, is_writable, strides)
+    if not flags.forc and encoder.context.namespace is not None and (spacing := _describe_spacing(use.array)):
+        return Reduction(spread_array, (make_call(restore_array, *arguments), spacing), sharing=sharing)
     return Reduction(restore_array, arguments, sharing=sharing)
 
 
@@ -184,6 +190,37 @@ def _compact_array(array: Array) -> tuple[Array, tuple[int, ...] | None]:
     return compact, tuple(
         stride * (length > 1) for length, stride in zip(view.shape, view.strides, strict=True)
     )
+
+
+def _describe_spacing(array: Array) -> tuple[tuple[int, bool, bool], ...]:
+    """Return each axis from the innermost on, whether its items have gaps, and whether it runs backwards.
+
+    Those decide which of numpy's loops runs, and so the rounding of sums, and whether `reshape` gives a view.
+    The width of a gap does not. Return () if there are neither gaps nor reversed axes.
+    """
+    axes = [axis for axis, stride in enumerate(array.strides) if stride and array.shape[axis] > 1]
+    spacing, dense_stride = [], array.itemsize
+    for axis in sorted(axes, key=lambda axis: abs(array.strides[axis])):
+        stride = array.strides[axis]
+        spacing.append((axis, abs(stride) != dense_stride, stride < 0))
+        dense_stride = abs(stride) * array.shape[axis]
+    return tuple(spacing) if any(has_gaps or is_reversed for _, has_gaps, is_reversed in spacing) else ()
+
+
+def spread_array(compact: Array, spacing: tuple[tuple[int, bool, bool], ...]) -> Array:
+    """Return a copy of `compact` with the `spacing` of `_describe_spacing`. Each gap is one item wide."""
+    strides, size, offset = [0] * compact.ndim, compact.itemsize, 0
+    for axis, has_gaps, is_reversed in spacing:
+        stride = size + compact.itemsize if has_gaps else size
+        size = stride * compact.shape[axis]
+        strides[axis] = -stride if is_reversed else stride
+        offset += size - stride if is_reversed else 0
+    array: Array = numpy.ndarray(
+        compact.shape, compact.dtype, numpy.zeros(size, numpy.uint8), offset, strides
+    )
+    array[...] = compact
+    array.flags.writeable = compact.flags.writeable
+    return array
 
 
 def _clear_padding(array: Array) -> Array:

@@ -1,0 +1,38 @@
+"""Reducers for h5py's read-only handles, which are opened again. A closed or writable one is refused."""
+
+import functools
+import operator
+from typing import Any
+
+import h5py
+import msgspec
+
+from recell.fingerprint.adapters.open_files import reduce_open_file
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.local_references import select_first
+from recell.fingerprint.registry import Reduction, make_call, register_reducer
+
+
+class _OpenFile(msgspec.Struct):
+    """Stands for one opening of a file. h5py makes a new `File` for it whenever code reads `.file`."""
+
+    name: str
+
+
+@functools.cache
+def _get_open_file(identifier: int, name: str) -> _OpenFile:
+    return _OpenFile(name)
+
+
+@register_reducer(_OpenFile)
+def _reduce_file(file: _OpenFile, encoder: Encoder) -> Reduction:
+    return Reduction(h5py.File, (reduce_open_file(file.name, encoder), "r"))
+
+
+@register_reducer(h5py.File, h5py.Group, h5py.Dataset)
+def _reduce_handle(handle: Any, encoder: Encoder) -> Reduction:
+    file = handle if type(handle) is h5py.File or not handle else handle.file
+    if not file or file.id.get_intent() != h5py.h5f.ACC_RDONLY or file.driver != "sec2":
+        raise TypeError("it is closed, writable or not a plain file")
+    root = _get_open_file(file.id.id, file.filename)
+    return make_call(select_first, root) if handle is file else make_call(operator.getitem, root, handle.name)

@@ -1,0 +1,20 @@
+"""Identifying the file behind a native library's handle, so that a restored handle can open it again."""
+
+import os
+
+import psutil
+
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import reduce_file
+from recell.fingerprint.registry import Reduction
+
+
+def reduce_open_file(name: str, encoder: Encoder) -> Reduction:
+    """Return a stand-in for the path `name`. Raises TypeError unless that file is open, and only to be read.
+
+    The descriptors of the process show whether `name` still leads to the file that the handle opened.
+    """
+    target = os.path.realpath(name)
+    if {file.mode for file in psutil.Process().open_files() if file.path == target} != {"r"}:
+        raise TypeError(f"{name} is open for writing, or is not the file that it opened")
+    return reduce_file(os.path.abspath(name), encoder)

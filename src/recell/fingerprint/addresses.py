@@ -1,12 +1,20 @@
-"""The ids of many objects at once. Each call of `id` raises an audit event, which is slow in a kernel."""
+"""The ids and version tags of many objects at once. Each call of `id` raises a slow audit event."""
 
 import ctypes
-from collections.abc import Collection, Iterable
+import operator
+import struct
+import sys
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 _POINTER_SIZE = ctypes.sizeof(ctypes.c_void_p)
 _LIST_ITEMS_OFFSET = list.__basicsize__ - 2 * _POINTER_SIZE
 _MIN_BULK_COUNT = 32
+MIN_VECTORIZED_COUNT = 128
+# `ma_version_tag` of PEP 509 follows the object header and the length of a dict. Python 3.14 removed it.
+_VERSION_OFFSET = object.__basicsize__ + 8
+# numpy rejects a buffer at address 0, so this starts at the second word.
+_MEMORY_WORDS = memoryview((ctypes.c_char * (sys.maxsize & ~7)).from_address(8)).cast("B").cast("Q")
 
 
 def pack_ids(items: list[Any]) -> bytes:
@@ -17,3 +25,21 @@ def pack_ids(items: list[Any]) -> bytes:
 
 def iterate_ids(items: Collection[Any]) -> Iterable[int]:
     return map(id, items) if len(items) < _MIN_BULK_COUNT else memoryview(pack_ids(list(items))).cast("P")
+
+
+def create_version_reader(dictionaries: list[dict[Any, Any]]) -> Callable[[], bytes]:
+    """Return a function that gives eight bytes for each of `dictionaries`, which change whenever it does.
+
+    numpy's loop is three times as fast after a task, because its cache misses overlap.
+    """
+    if not dictionaries:
+        return bytes
+    indexes = [(address + _VERSION_OFFSET) // 8 - 1 for address in iterate_ids(dictionaries)]
+    numpy: Any = sys.modules.get("numpy")
+    # The default argument keeps the memory of the dictionaries allocated.
+    if len(indexes) >= MIN_VECTORIZED_COUNT and hasattr(numpy, "frombuffer"):
+        take_words, index_array = numpy.frombuffer(_MEMORY_WORDS, "Q").take, numpy.array(indexes)
+        return lambda _=dictionaries: take_words(index_array).tobytes()  # type: ignore[misc]
+    get_words = operator.itemgetter(*indexes, indexes[0])  # The repeated index makes the result a tuple.
+    pack_words = struct.Struct(f"{len(indexes) + 1}Q").pack
+    return lambda _=dictionaries: pack_words(*get_words(_MEMORY_WORDS))  # type: ignore[misc]

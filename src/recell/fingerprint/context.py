@@ -46,6 +46,8 @@ class EncodingContext(msgspec.Struct):
     probes: dict[int, tuple[bool, object]] = {}
     scopes: dict[int, object] = {}
     reducers: dict[type, Any] = {}
+    # The classes whose instances reduce to a new object and their dict, and whether they are memoized.
+    record_types: dict[type, bool] = {}
     # One stand-in for each group of equal library constants, by content.
     constants: dict[object, object] = {}
     # The reference of each bare `object()` that is a global of a library.
@@ -128,6 +130,10 @@ def copy_loaded_arrays() -> Iterator[None]:
         yield
     finally:
         copies_arrays.reset(token)
+
+
+def is_decoding() -> bool:
+    return _decoding_context.get(None) is not None
 
 
 def decode_frames(

@@ -84,7 +84,7 @@ def has_token(definition: object) -> bool:
 
 
 def set_token(definition: object, token: Digest) -> None:
-    """Save `definition` under `token` from now on. A copy with an earlier token then loads as a new object."""
+    """Save `definition` under `token` from now on. A copy with an earlier token loads as a new object."""
     if definition in _first_tokens:
         for key in [key for key, item in _definitions.items() if item is definition]:
             del _definitions[key]

@@ -5,10 +5,13 @@ Unlike pickle's, its output depends only on the value and on sharing among mutab
 
 import collections
 import copy
+import itertools
+import operator
 import pickle
 from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
+from recell.fingerprint.addresses import iterate_ids
 from recell.fingerprint.atoms import (
     ATOM_ENCODERS,
     CONTAINER_TYPES,
@@ -17,6 +20,7 @@ from recell.fingerprint.atoms import (
 )
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.pickle_writer import PickleWriter, encode_memo_lookup
+from recell.fingerprint.record_lists import MIN_RECORD_COUNT, encode_atoms, encode_states
 from recell.fingerprint.registry import (
     NEW_OBJECT,
     Reducer,
@@ -115,7 +119,7 @@ class Encoder(PickleWriter):
 
     def find_shared_dict_ids(self) -> set[int]:
         findings = self.findings
-        return findings.repeated_dict_ids | {key for key in findings.attribute_dict_ids if key in self._memo}
+        return findings.repeated_dict_ids | self._memo.keys() & findings.attribute_dict_ids  # type: ignore[return-value]
 
     def create_sibling(self, context: EncodingContext) -> "Encoder":
         """Return an empty encoder with the same reducer."""
@@ -147,6 +151,44 @@ class Encoder(PickleWriter):
             except SerializationError as error:
                 raise SerializationError(f"{error}{subject and f' (reached through {subject})'}") from error
         self._is_flushing = False
+
+    def _fill_container(self, value: Any) -> None:
+        is_list = type(value) is list
+        if len(value) < MIN_RECORD_COUNT or len(set(map(type, value if is_list else value.values()))) > 1:
+            super()._fill_container(value)
+            return
+        # The first item takes the general path, which encodes its class and reports what that needs.
+        keys, (first, *others) = [] if is_list else list(value), value if is_list else value.values()
+        self._encode_items([*keys[:1], first], b"")
+        if not self._encode_records(keys[1:], others):
+            pairs = zip(keys[1:], others, strict=True)
+            for item in others if is_list else itertools.chain.from_iterable(pairs):
+                self.encode(item)
+        self._output += pickle.APPENDS if is_list else pickle.SETITEMS
+
+    def _encode_records(self, keys: list[Any], records: list[Any]) -> bool:
+        """Encode `records`, each after its key if there are `keys`, in bulk. Return whether that applies."""
+        cls, context, findings = type(records[0]), self.context, self.findings
+        if cls not in context.record_types or cls in context.repairs or id(cls) not in self._memo:
+            return False
+        is_memoized, states = context.record_types[cls], list[Any](map(vars, records))
+        prefix = encode_memo_lookup(self._memo[id(cls)][0]) + pickle.MARK + pickle.TUPLE + pickle.NEWOBJ
+        encodings = encode_states(states, prefix + pickle.MEMOIZE if is_memoized else prefix)
+        if encodings is None or (key_encodings := encode_atoms(keys) if keys else []) is None:
+            return False
+        if is_memoized:
+            record_ids, state_ids = list(iterate_ids(records)), list(iterate_ids(states))
+            objects = dict(zip(record_ids + state_ids, records + states, strict=True))
+            known_ids = (self._memo.keys(), findings.attribute_dict_ids, context.shared_dict_ids)
+            if len(objects) < 2 * len(records) or not all(map(objects.keys().isdisjoint, known_ids)):
+                return False
+            self._memo.update(zip(record_ids, enumerate(records, len(self._memo)), strict=True))
+            findings.attribute_dict_ids.update(state_ids)
+            findings.objects |= objects
+        elif states[0].keys() != cls.__dataclass_fields__.keys():
+            return False
+        self._output += b"".join(map(operator.add, key_encodings, encodings) if keys else encodings)
+        return True
 
     def _encode_set(self, value: set[Any], key: int) -> None:
         if reduction := reduce_ordered_set(value, self):

@@ -119,7 +119,7 @@ def reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
             names = encoder.context.repairs[cls]
             return reduce_by_attributes(value) if names is None else reduce_with_attributes(value, names)
         if cls not in reducers:
-            reducers[cls] = find_reducer(cls) or _create_instance_reducer(cls)
+            reducers[cls] = find_reducer(cls) or _create_instance_reducer(cls, encoder.context)
         return reducers[cls](value, encoder)
     except (RecellError, MemoryError):
         raise
@@ -140,7 +140,7 @@ def _count_frames(traceback: types.TracebackType | None) -> int:
     return frame_count
 
 
-def _create_instance_reducer(cls: Any) -> Reducer:
+def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
     """Return a reducer by the pickle protocol, which is valid until `cls` changes."""
     is_user_class = is_user_module(cls.__module__)
     sharing = Sharing.IGNORED if getattr(cls, "__recell_immutable__", False) else Sharing.ALIASED
@@ -153,6 +153,9 @@ def _create_instance_reducer(cls: Any) -> Reducer:
     is_listed = has_trusted_pickle(cls)
     needs_check = not (is_listed or _is_saved_whole(cls))
     has_finalizer = hasattr(cls, "__del__") and not is_listed
+
+    if is_user_class and sharing and has_default_state and not needs_check:
+        context.record_types[cls] = not can_be_record
 
     def reduce_instance(value: Any, encoder: Encoder) -> Reduction | Reference:
         if value is encoder.context.namespace:

@@ -119,9 +119,13 @@ class PickleWriter:
             return
         self._output += pickle.EMPTY_LIST if is_list else pickle.EMPTY_DICT
         self._memoize(key, value)
-        if value and is_list:
+        if value:
+            self._fill_container(value)
+
+    def _fill_container(self, value: Any) -> None:
+        if type(value) is list:
             self._encode_items(value, pickle.APPENDS)
-        elif value:
+        else:
             self._encode_pairs(value.items())
 
     def _encode_buffer(self, value: pickle.PickleBuffer) -> None:

@@ -12,6 +12,7 @@ import msgspec
 
 from recell.fingerprint.classes import set_snapshot_classes
 from recell.fingerprint.code import encode_code, encode_sidecar, load_sidecar
+from recell.fingerprint.container_snapshot import MUTABLE_CONTAINER_TYPES, ContainerSnapshot
 from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
 from recell.fingerprint.custom_serializers import get_custom_serializers, install_serializers
 from recell.fingerprint.definitions import clear_definitions
@@ -54,6 +55,8 @@ class _Trailer(msgspec.Struct, array_like=True):
     is_stateful: bool
     sidecar: bytes
     serializers: list[list[bytes]]
+    # All that a call can change is lists, dicts and sets.
+    has_plain_state: bool = False
 
 
 def snapshot_function(
@@ -73,7 +76,14 @@ def snapshot_function(
         msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)), encoder.compute_digest()
     )
     is_stateful = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
-    trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers())
+    has_plain_state = MUTABLE_CONTAINER_TYPES.issuperset(map(type, findings.objects.values())) and not (
+        findings.borrowed
+        or findings.has_mutable_code_state
+        or findings.classes
+        or findings.links
+        or findings.indexes
+    )
+    trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers(), has_plain_state)
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
         return previous
@@ -101,7 +111,7 @@ class LoadedFunction:
         and its local modules replace those in `sys.modules`.
         """
         global _active_context, _displaced_modules
-        if self._is_used and self._trailer.is_stateful:
+        if self._is_used and self._trailer.is_stateful and not (self._state and self._state.is_unchanged()):
             self._load_function()
         self._is_used = True
         clear_definitions()
@@ -117,7 +127,9 @@ class LoadedFunction:
     def _load_function(self) -> None:
         self._context = DecodingContext(is_isolated=True, code_objects=self._code_objects)
         frames = [self._pickle, *(create_buffer() for create_buffer in self._buffer_factories)]
-        self._function: Callable[..., Any] = decode_frames(frames, self._context)
+        memo: dict[int, object] | None = {} if self._trailer.has_plain_state else None
+        self._function: Callable[..., Any] = decode_frames(frames, self._context, memo)
+        self._state: ContainerSnapshot | None = ContainerSnapshot(memo.values()) if memo else None
 
 
 _active_context: DecodingContext | None = None

@@ -5,16 +5,14 @@ every task (journal/library-state.md).
 """
 
 import collections
-import ctypes
 import gc
 import itertools
 import operator
-import struct
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-from recell.fingerprint.addresses import iterate_ids, pack_ids
+from recell.fingerprint.addresses import MIN_VECTORIZED_COUNT, create_version_reader, pack_ids
 from recell.tracing.library_state.containers import (
     ATTRIBUTES_KEY,
     LOGGER,
@@ -27,17 +25,9 @@ from recell.tracing.library_state.containers import (
 from recell.tracing.library_state.nodes import Difference, Node, compute_difference, has_identical_items
 
 _MAX_REFERRER_COUNT = 256
-_MIN_VECTORIZED_COUNT = 128
 _SIZED_TYPES = (list, set, collections.deque)
-# `ma_version_tag` of PEP 509 is the fourth word of a dictionary. Python 3.14 removed it, and 3.13 does not
-# update it for the attributes of an instance.
-_VERSION_WORD_INDEX = 3
-_HAS_VERSIONS = (
-    sys.implementation.name == "cpython" and sys.version_info < (3, 14) and object.__basicsize__ == 16
-)
+# Python 3.13 does not update the version tag for the attributes of an instance.
 _HAS_INSTANCE_VERSIONS = sys.version_info < (3, 13)
-# numpy rejects a buffer at address 0, so this starts at the second word.
-_MEMORY_WORDS = memoryview((ctypes.c_char * (sys.maxsize & ~7)).from_address(8)).cast("B").cast("Q")
 
 
 class Change(NamedTuple):
@@ -62,9 +52,7 @@ class Section:
 class _VersionedSection(Section):
     def __init__(self, nodes: list[Node]) -> None:
         super().__init__(nodes)
-        self._dictionaries = _list_dictionaries(nodes)  # Keeps the memory of their tags allocated.
-        indexes = [address // 8 - 1 + _VERSION_WORD_INDEX for address in iterate_ids(self._dictionaries)]
-        self._read_versions = _create_word_reader(indexes)
+        self._read_versions = create_version_reader(_list_dictionaries(nodes))
         self._versions = self._read_versions()
 
     def find_changes(self) -> list[Change]:
@@ -105,11 +93,7 @@ class _ReferentSection(Section):
 def create_sections(nodes: list[Node]) -> list[Section]:
     versioned, computed, referrers = list[Node](), list[Node](), list[Node]()
     for node in nodes:
-        if (
-            _HAS_VERSIONS
-            and _has_dictionary(node)
-            and (_HAS_INSTANCE_VERSIONS or not _has_instance_dictionary(node))
-        ):
+        if _has_dictionary(node) and (_HAS_INSTANCE_VERSIONS or not _has_instance_dictionary(node)):
             versioned.append(node)
         elif type(node.value) is not tuple:
             (computed if node.accessor.is_computed else referrers).append(node)
@@ -124,19 +108,8 @@ def create_sections(nodes: list[Node]) -> list[Section]:
 
 def merge_small_sections(sections: list[Section]) -> list[Section]:
     """Return fewer sections for the same nodes, which must have no uncommitted change."""
-    nodes = [node for item in sections if len(item.nodes) < _MIN_VECTORIZED_COUNT for node in item.nodes]
-    return [item for item in sections if len(item.nodes) >= _MIN_VECTORIZED_COUNT] + create_sections(nodes)
-
-
-def _create_word_reader(indexes: list[int]) -> Callable[[], bytes]:
-    """numpy's loop is three times as fast after a task, because its cache misses overlap."""
-    numpy: Any = sys.modules.get("numpy")
-    if len(indexes) >= _MIN_VECTORIZED_COUNT and hasattr(numpy, "frombuffer"):
-        take_words, index_array = numpy.frombuffer(_MEMORY_WORDS, "Q").take, numpy.array(indexes)
-        return lambda: take_words(index_array).tobytes()
-    get_words = operator.itemgetter(*indexes, indexes[0])  # The repeated index makes the result a tuple.
-    pack_words = struct.Struct(f"{len(indexes) + 1}Q").pack
-    return lambda: pack_words(*get_words(_MEMORY_WORDS))
+    nodes = [node for item in sections if len(item.nodes) < MIN_VECTORIZED_COUNT for node in item.nodes]
+    return [item for item in sections if len(item.nodes) >= MIN_VECTORIZED_COUNT] + create_sections(nodes)
 
 
 def _has_dictionary(node: Node) -> bool:

@@ -2,8 +2,8 @@
 
 Usage: python -m tests.audit PACKAGE...
 
-A cache belongs in `tracing/library_state/known_caches.py`, a native setter that affects results in
-`native_settings.py` beside it, and everything else in classified.toml.
+A cache belongs in `libraries/known_caches.py`, a native setter that affects results in
+`setters.py` beside it, and everything else in classified.toml.
 """
 
 import inspect
@@ -19,10 +19,10 @@ from itertools import count
 from pathlib import Path
 
 from recell.formats.module_names import get_package
+from recell.libraries.packages import AUDITED_PACKAGES, ENGINE_PACKAGES
 from recell.tracing.library_state import exemptions
 from recell.tracing.library_state.containers import FIELDS, NAMESPACE
 from recell.tracing.library_state.owners import find_defining_package, get_class_module
-from recell.tracing.library_state.packages import AUDITED_PACKAGES, ENGINE_PACKAGES
 from recell.tracing.library_state.watch import INITIAL_EPOCH, LibraryWatch
 from tests.audit.mutation_sites import Site, iterate_instance_sites, iterate_mutation_sites, try_import
 

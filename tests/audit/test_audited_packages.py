@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from recell.tracing.library_state.packages import AUDITED_PACKAGES, ENGINE_PACKAGES
+from recell.libraries.packages import AUDITED_PACKAGES, ENGINE_PACKAGES
 from tests.audit.mutation_sites import EXCLUDED_MODULE, iterate_mutation_sites
 
 PART_COUNT = 6

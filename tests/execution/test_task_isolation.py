@@ -30,6 +30,8 @@ def run_script(project, source):
         ("hasattr(numpy, 'leaked')", "numpy.leaked = 1"),
         ("decimal.getcontext().prec", "decimal.getcontext().prec = 3"),
         ("logging.getLogger('task').disabled", "logging.getLogger('task').disabled = True"),
+        ("os.popen('echo $LEAKED').read()", "os.putenv('LEAKED', '1')"),
+        ("int(signal.getsignal(signal.SIGUSR2))", "signal.signal(signal.SIGUSR2, signal.SIG_IGN)"),
         ("len(SEEN)", "SEEN.append(1)"),
         ("float(small[0])", "small[0] = 5"),
         ("float(large[0])", "large[0] = 5"),
@@ -37,7 +39,7 @@ def run_script(project, source):
 )
 def test_changed_state_does_not_reach_later_tasks(project, read_state, change_state):
     source = f"""
-        import decimal, logging, numpy
+        import decimal, logging, signal, numpy
         SEEN = []
 
         @recell.task
@@ -290,3 +292,39 @@ def test_busy_worker_stops_the_fork_servers_that_it_evicted(create_cluster, tmp_
         print(wait_for_evictions.submit().result(timeout=120))
     """
     assert int(run_script(project, source)) == MAX_FORK_SERVERS + 1
+
+
+@pytest.mark.parametrize("table", ["argument", "TABLE"])
+@pytest.mark.parametrize(
+    "statement",
+    ["table[0].append(1)", "table[0][0] = 5", "table[1] = None", "table[0] = table.pop(0)"],
+)
+def test_change_to_a_shared_table_does_not_reach_later_tasks(project, table, statement):
+    source = f"""
+        TABLE = {{index: [index] for index in range(5000)}}
+
+        @recell.task
+        def read_then_change(index, argument):
+            table = {table}
+            text = repr(table)
+            if index % 20 == 19:
+                {statement}
+            return text
+
+        print(set(read_then_change.map(range(100), argument=TABLE).result()) == {{repr(TABLE)}})
+    """
+    assert run_script(project, source) == "True"
+
+
+def test_task_that_reads_an_unserializable_option_fails(project):
+    source = """
+        import threading, dask
+
+        dask.config.set({"project.lock": threading.Lock()})
+        print(recell.task(lambda: dask.config.get("array.chunk-size")).submit().result())
+        try:
+            recell.task(lambda: bool(dask.config.get("project.lock", None))).submit().result()
+        except Exception as error:
+            print(error)
+    """
+    assert "128MiB\nThe task needs the dask option 'project.lock'" in run_script(project, source)

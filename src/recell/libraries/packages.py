@@ -1,7 +1,7 @@
 """What is known about the state of each installed package.
 
 A package is audited once `python -m tests.audit PACKAGE` finds nothing unclassified in it. Its caches are
-then in known_caches.py, and its native settings in native_settings.py or setter_calls.py.
+then in known_caches.py, and its native settings in setters.py or tracing/library_state/native_settings.py.
 """
 
 # ruff: noqa: SIM905
@@ -35,12 +35,12 @@ SELF_CONTAINED_PACKAGES = (
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
     _plotly_utils _polars_runtime_32 aiobotocore aiohttp astropy bokeh botocore cartopy cf_units cf_xarray
-    cffi cmocean colorcet cramjam datashader eofs erfa fastparquet flox frozenlist geopandas geoviews gsw
-    holoviews hvplot imageio intake intake_esm ipywidgets jsonschema lazy_loader llvmlite lxml metpy mpmath
-    multidict nbformat nc_time_axis networkx numba numbagg numpy_groupies openpyxl orjson panel param patsy
-    pint pint_xarray plotly polars pooch propcache pydantic pydantic_core pykdtree pyogrio pyproj pyresample
-    pyviz_comms rasterio regex regionmask requests rich rioxarray rpds s3fs seaborn shapely skimage sparse
-    statsmodels sympy tifffile tqdm urllib3 wrapt xclim xesmf xskillscore yarl
+    cffi cmocean colorcet cramjam datashader eofs erfa esmpy fastparquet flox frozenlist geopandas geoviews
+    gsw holoviews hvplot imageio intake intake_esm ipywidgets jsonschema lazy_loader llvmlite lxml metpy
+    mpmath multidict nbformat nc_time_axis networkx numba numbagg numpy_groupies openpyxl orjson panel param
+    patsy pint pint_xarray plotly polars pooch propcache pydantic pydantic_core pykdtree pyogrio pyproj
+    pyresample pyviz_comms rasterio regex regionmask requests rich rioxarray rpds s3fs seaborn shapely skimage
+    sparse statsmodels sympy tifffile tqdm urllib3 wrapt xclim xesmf xskillscore yarl
     """.split()
 )
 

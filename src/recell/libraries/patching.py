@@ -14,7 +14,9 @@ from recell.libraries.import_hooks import call_after_import
 Function = Callable[..., Any]
 
 
-def patch_function(module_name: str, qualified_name: str, wrapper: Function) -> None:
+def patch_function(
+    module_name: str, qualified_name: str, wrapper: Function, *, is_optional: bool = False
+) -> None:
     """Route the calls of a function through `wrapper(original, *args, **kwargs)`. See `replace_function`."""
 
     def create_replacement(original: Function) -> Function:
@@ -23,7 +25,7 @@ def patch_function(module_name: str, qualified_name: str, wrapper: Function) -> 
 
         return call_function
 
-    replace_function(module_name, qualified_name, create_replacement)
+    replace_function(module_name, qualified_name, create_replacement, is_optional=is_optional)
 
 
 def replace_function(

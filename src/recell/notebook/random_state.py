@@ -14,6 +14,8 @@ import msgspec
 
 from recell.client.dask.sample_counts import SampleCounts, sample_counts
 from recell.libraries.import_hooks import call_after_import
+from recell.libraries.patching import Function, patch_function
+from recell.tracing.entropy import install_entropy_hooks, take_entropy_use
 
 
 class RandomState:
@@ -25,7 +27,8 @@ class RandomState:
         self._getter_name, self._setter_name = getter_name, setter_name
         self._originals: dict[str, Callable[..., Any]] = {}
         self._applied = self._initial = b""
-        self._is_read = self._is_overwritten = False
+        self._was_seeded = False
+        self._is_read = self._is_overwritten = self._is_reseeded_randomly = False
         call_after_import(module_name, self._instrument_module)
 
     def apply_settings(self, settings: dict[str, bytes]) -> None:
@@ -33,13 +36,17 @@ class RandomState:
         if expected or self._applied:
             importlib.import_module(self._module_name)
             self._set_state(expected)
+        self._was_seeded = bool(expected)
         self._applied, self._initial = expected, expected or self._encode_state()
         self._is_read = self._is_overwritten = False
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
         """Apply `settings` temporarily, leaving no trace in the generator or in what is captured."""
-        state, tracked = self._encode_state(), (self._applied, self._is_read, self._is_overwritten)
+        state, tracked = (
+            self._encode_state(),
+            (self._applied, self._was_seeded, self._is_read, self._is_overwritten),
+        )
         initial = self._initial
         try:
             self.apply_settings(settings)
@@ -47,7 +54,7 @@ class RandomState:
         finally:
             if self._originals:
                 self._set_state(state)
-            self._applied, self._is_read, self._is_overwritten = tracked
+            self._applied, self._was_seeded, self._is_read, self._is_overwritten = tracked
             self._initial = initial or self._encode_state()
 
     def capture_changes(self) -> tuple[dict[str, bytes], set[str]]:
@@ -61,6 +68,13 @@ class RandomState:
 
     def is_seeded(self) -> bool:
         return bool(self._applied) or self._is_overwritten
+
+    def take_unseeded_use(self) -> bool:
+        """Return whether the running cell has used the generator while no seed determined its state."""
+        self._detect_draws()
+        is_used = self._is_reseeded_randomly or (self._is_read and not self._was_seeded)
+        self._is_reseeded_randomly = False
+        return is_used
 
     def _detect_draws(self) -> None:
         if not self._is_overwritten and self._encode_state() != self._initial:
@@ -85,21 +99,25 @@ class RandomState:
     def _instrument_module(self, module: Any) -> None:
         for name in ("seed", self._setter_name, self._getter_name):
             self._originals[name] = getattr(module, name)
-            setattr(module, name, self._wrap_function(name))
+            patch_function(self._module_name, name, functools.partial(self._observe_call, name))
         self._initial = self._encode_state()
 
-    def _wrap_function(self, name: str) -> Callable[..., Any]:
-        @functools.wraps(self._originals[name], updated=())
-        def wrapper(*arguments: Any, **keywords: Any) -> Any:
-            if name == self._getter_name:
-                self._is_read |= not self._is_overwritten
-            else:
-                self._detect_draws()
-                self._is_overwritten = True
-            return self._originals[name](*arguments, **keywords)
+    def _observe_call(self, name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+        if name == self._getter_name:
+            self._is_read |= not self._is_overwritten
+        else:
+            self._detect_draws()
+            self._is_overwritten = True
+            self._is_reseeded_randomly |= (*arguments, *keywords.values(), None)[0] is None
+        return original(*arguments, **keywords)
 
-        wrapper.__module__, wrapper.__qualname__ = self._module_name, name
-        return wrapper
+
+_states: list[RandomState] = []
+
+
+def take_unseeded_draws() -> bool:
+    """Return whether the cell that just ran drew numbers that no seed determines. Call it once per cell."""
+    return any([take_entropy_use(), *(state.take_unseeded_use() for state in _states)])
 
 
 def create_random_states() -> list[RandomState | SampleCounts]:
@@ -107,8 +125,7 @@ def create_random_states() -> list[RandomState | SampleCounts]:
         RandomState("random", "getstate", "setstate"),
         RandomState("numpy.random", "get_state", "set_state"),
     ]
-    return [
-        *generators,
-        RandomState("dask.array.random", "get_state", "set_state"),  # Added by client.dask.integration.
-        sample_counts,
-    ]
+    # client.dask.integration adds these two functions.
+    _states[:] = [*generators, RandomState("dask.array.random", "get_state", "set_state")]
+    install_entropy_hooks()
+    return [*_states, sample_counts]

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import itertools
 import os
-import re
 import sys
 from collections.abc import Iterator, Set
 from importlib.machinery import ModuleSpec
@@ -15,25 +14,21 @@ from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.function_caches import is_mutable
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
+from recell.libraries.generators import NUMBA_GENERATORS
 from recell.libraries.packages import AUDITED_PACKAGES, ENGINE_PACKAGES, SELF_CONTAINED_PACKAGES
 from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import FUNCTION_CACHE, MAPPING, SEQUENCE
 from recell.tracing.library_state.exemptions import is_cache, is_exempt_module
-from recell.tracing.library_state.native_settings import NUMBA_GENERATORS
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.sections import Change, Section, create_sections, merge_small_sections
 from recell.tracing.library_state.setter_calls import call_counts, install_setter_hooks
 from recell.tracing.library_state.watch import INITIAL_EPOCH, LibraryWatch
 from recell.tracing.scope import suspend_tracing
 
-# Such a function may change what the watch cannot read: a native setting or an attribute of the process.
-_SETTER_NAME = re.compile(
-    r"(re|un)?set(?!diff|xor|attr$|item$|_options?$|$)|(de|un)?register|(un)?install|enable|disable|use$|use_"
-    r"|\w+Config$|\w+_limits?$|putenv|nice$|signal$"
-)
-# With these, code can reach any package.
-_REFLECTION_NAMES = frozenset({"eval", "exec", "modules", "__globals__", "__subclasses__", "patch"})
+# With these modules, built-ins and attributes, code can reach a package without importing or naming it.
+_REFLECTIVE_PACKAGES = frozenset({"gc", "inspect", "pkgutil", "pydoc", "sys", "unittest"})
+_REFLECTIVE_NAMES = frozenset({"eval", "exec", "__globals__", "__subclasses__"})
 
 library_watch = LibraryWatch()
 _is_importing = False
@@ -61,17 +56,15 @@ class LibraryChanges:
             name for code in decoded_code.values() for item in iterate_code(code) for name in item.co_names
         }
         modules = _find_named_modules({*module_names, *map(get_package, module_names)}, names)
-        setter_names = set(filter(_SETTER_NAME.match, names))
-        self._calls_setter = any(setter_names & vars(module).keys() for module in modules)
         self._packages = {get_package(module.__name__) for module in modules}
-        if names & _REFLECTION_NAMES:
+        if names & _REFLECTIVE_NAMES or self._packages & _REFLECTIVE_PACKAGES:
             self._packages.update(map(get_package, list(sys.modules)))
         used_packages = find_usage(frozenset(module_names)).packages
         for package in used_packages - AUDITED_PACKAGES:
             self._packages |= library_watch.find_referenced_packages(package) & sys.stdlib_module_names
         library_watch.add_packages(self._packages & sys.stdlib_module_names)
         # Comparing copies memory pages of the fork server, which is wasted if the process ends anyway.
-        if not (self._calls_setter or any(map(library_watch.is_opaque, used_packages))):
+        if not any(map(library_watch.is_opaque, used_packages)):
             library_watch.commit_changes(
                 library_watch.find_changes(self._packages | used_packages), INITIAL_EPOCH
             )
@@ -88,7 +81,7 @@ class LibraryChanges:
     def has_changed(self, packages: frozenset[str]) -> bool:
         """Return whether a task that used `packages`, also indirectly, may have left state in a library."""
         if (key := (packages, len(library_watch.nodes))) not in self._merged_sections:
-            if self._calls_setter or any(map(library_watch.is_opaque, packages)):
+            if any(map(library_watch.is_opaque, packages)):
                 return True
             sections = self._sections + library_watch.list_sections(self._packages | packages)
             if any(_can_affect_tasks(change) for section in sections for change in section.find_changes()):

@@ -2,6 +2,7 @@
 
 import _thread
 import contextlib
+import gc
 import sys
 import threading
 import warnings
@@ -13,30 +14,16 @@ from recell.execution.child.library_changes import LibraryChanges
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.code import decoded_code
 from recell.formats.module_names import get_package
+from recell.libraries.loggers import read_logger_settings
 from recell.libraries.option_stores import OPTION_STORES, copy_containers, is_equal
 from recell.tracing.library_graph import find_usage
 from recell.tracing.scope import suspend_tracing
-
-_DERIVED_LOGGER_ATTRIBUTES = frozenset({"name", "parent", "manager", "_cache"})
-
-
-def _read_loggers(logging: Any) -> dict[tuple[str, str], object]:
-    """Return the attributes in which loggers differ from a new one. Creating a logger is no change."""
-    defaults = vars(logging.Logger(""))
-    return {
-        (logger.name, name): value
-        for logger in (logging.root, *logging.root.manager.loggerDict.values())
-        if isinstance(logger, logging.Logger)
-        for name, value in vars(logger).items()
-        if name not in _DERIVED_LOGGER_ATTRIBUTES and (name not in defaults or value != defaults[name])
-    }
-
 
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     **{store.module_name: store.read_storage for store in OPTION_STORES.values()},
     "fsspec.implementations.memory": lambda memory: len(memory.MemoryFileSystem.store),
-    "logging": _read_loggers,
+    "logging": lambda logging: read_logger_settings(),
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),
 }
 
@@ -108,7 +95,15 @@ class ProcessState:
 
 
 def _read_interpreter_settings() -> list[object]:
-    return [sys.path, sys.stdout, sys.stderr, _thread._count() and _count_threads()]
+    return [
+        sys.path,
+        sys.stdout,
+        sys.stderr,
+        sys.gettrace(),
+        sys.getprofile(),
+        gc.isenabled(),
+        _thread._count() and _count_threads(),
+    ]
 
 
 def _count_threads() -> int:

@@ -45,7 +45,7 @@ def is_exempt_class(cls: type) -> bool:
 
 def is_cache(owner: object, name: str) -> bool:
     """Return whether the attribute `name` of an audited module, class or instance `owner` is no state."""
-    return "cache" in str(name).lower() or name in _list_owner_entries(owner)
+    return name in _list_owner_entries(owner)
 
 
 def is_lazy_registry(owner: object, name: object) -> bool:

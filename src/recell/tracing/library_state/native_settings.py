@@ -6,11 +6,10 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from recell.formats.module_names import get_package
+from recell.libraries.generators import NUMBA_GENERATORS as NUMBA_GENERATORS
+from recell.libraries.setters import SETTERS
 from recell.tracing.library_state.containers import Accessor, Items
-from recell.tracing.library_state.setter_calls import SETTERS, call_counts
-
-# The module that holds the random generators of compiled functions.
-NUMBA_GENERATORS = "numba._helperlib"
+from recell.tracing.library_state.setter_calls import call_counts
 
 
 class _Settings(NamedTuple):

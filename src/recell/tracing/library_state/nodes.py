@@ -3,6 +3,7 @@
 import operator
 import sys
 import types
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from recell.libraries.packages import is_audited
@@ -116,7 +117,9 @@ def _is_lazy_attribute(namespace: Node, name: str) -> bool:
         return name in namespace.items.get("__all__", ())
     bases = get_class_bases(type(namespace.value))
     cls = next((type(vars(base)[name]) for base in bases if name in vars(base)), object)
-    return name == "__init__" or any(word in cls.__name__.lower() for word in ("cache", "lazy", "memo"))
+    # An attribute that shadows a descriptor other than a method is the value that the descriptor computed.
+    is_computed = hasattr(cls, "__get__") and not issubclass(cls, Callable | classmethod)  # type: ignore[arg-type]
+    return name == "__init__" or is_computed
 
 
 def _is_lazy_registration(node: Node, assigned_items: Items) -> bool:

@@ -10,9 +10,14 @@ from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.tracing.library_state.containers import get_attribute_dict
 
-get_class_bases = vars(type)["__mro__"].__get__
+_get_resolution_order = vars(type)["__mro__"].__get__
 get_class_name = vars(type)["__name__"].__get__
 _get_module_attribute = vars(type)["__module__"].__get__
+
+
+def get_class_bases(cls: type) -> tuple[type, ...]:
+    """An extension type that its module left unfinished, as f2py does, has no `__mro__` before its use."""
+    return _get_resolution_order(cls) or (cls, object)
 
 
 def get_class_module(cls: type) -> str:

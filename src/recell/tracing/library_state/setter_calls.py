@@ -12,42 +12,16 @@ from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
+from recell.libraries.loggers import read_logger_settings
 from recell.libraries.packages import is_audited
+from recell.libraries.patching import Function, patch_function
+from recell.libraries.setters import SETTERS
 from recell.tracing.hooks.callers import is_library_import
-from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.owners import is_unaudited_code
 
-SETTERS = {
-    "abc": "ABCMeta.register",
-    "codecs": "register register_error unregister",
-    "csv": "register_dialect unregister_dialect",
-    "h5py.h5z": "register_filter unregister_filter",
-    "logging": "basicConfig disable Logger.setLevel Logger.addHandler Logger.removeHandler Logger.addFilter",
-    "lxml.etree": "register_namespace set_default_parser set_element_class_lookup",
-    "matplotlib": "interactive use",
-    "matplotlib.pyplot": "ioff ion switch_backend",
-    "mimetypes": "add_type",
-    "multiprocessing": "set_start_method",
-    "netCDF4": "rc_set set_alignment set_plugin_path",
-    "numba.extending": "overload overload_attribute overload_method register_jitable",
-    "numpy.random": "set_bit_generator",
-    "os": "umask",
-    "polars": "set_random_seed",
-    "pyarrow": "register_extension_type set_timezone_db_path unregister_extension_type",
-    "pyarrow.compute": """
-        register_aggregate_function register_scalar_function register_tabular_function
-        register_vector_function
-        """,
-    "pyogrio": "set_gdal_config_options",
-    "rasterio.env": "set_gdal_config set_proj_data_search_path",
-    "resource": "setrlimit",
-    "scipy.fft": "register_backend set_global_backend",
-    "time": "tzset",
-    "urllib.request": "install_opener",
-    "warnings": "filterwarnings simplefilter",
-}
-
+# These call a setter on behalf of their caller.
+_FORWARDING_MODULES = ("logging.config", "recell.tracing.hooks.patching", "recell.tracing.hooks.signals")
 # Stands for a setting that cannot be described, and so equals that of no other process.
 _PROCESS_TOKEN = os.urandom(16).hex()
 
@@ -63,7 +37,8 @@ _added_filters: set[object] = set()
 def install_setter_hooks() -> None:
     for module_name, names in SETTERS.items():
         for name in names.split():
-            wrap_permanently(module_name, name, functools.partial(_call_setter, module_name))
+            # A version without the function has no such setting.
+            patch_function(module_name, name, functools.partial(_call_setter, module_name), is_optional=True)
 
 
 def read_standard_library_settings() -> Items:
@@ -74,7 +49,7 @@ def read_standard_library_settings() -> Items:
     filters = (item for item in warnings.filters if item[0] == "error" and item[2].__module__ == "builtins")
     return {
         "calls": tuple(_call_descriptions),
-        "loggers": tuple(sorted(map(_describe_logger, _configured_loggers))),
+        "loggers": tuple(sorted(map(_describe_logger, filter(_is_user_logger, read_logger_settings())))),
         "warning filters": tuple(map(repr, filters)),
     }
 
@@ -91,7 +66,10 @@ def record_generator_use(packages: set[str]) -> None:
 
 
 def _call_setter(module_name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
-    caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
+    frame: Any = sys._getframe(2)
+    while frame.f_back and dict.get(frame.f_globals, "__name__") in _FORWARDING_MODULES:
+        frame = frame.f_back
+    caller = get_package(dict.get(frame.f_globals, "__name__"))
     result = original(*arguments, **keywords)
     if module_name == "warnings":
         if caller == "__main__" or (not is_audited(caller) and is_user_module(caller)):
@@ -104,7 +82,7 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
     if is_method and (is_library_import() or (module_name == "abc" and is_user_class(arguments[0]))):
         return result
     call_counts[module_name] += 1
-    if module_name == "logging":
+    if module_name == "logging" and original.__name__ != "captureWarnings":
         _configured_loggers.add(arguments[0] if is_method else logging.root)
     elif get_package(module_name) in sys.stdlib_module_names:
         is_literal = is_flat((*arguments, *keywords.values()))
@@ -112,6 +90,11 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
             f"{original.__name__}{arguments}{keywords}" if is_literal else _PROCESS_TOKEN
         )
     return result
+
+
+def _is_user_logger(logger: logging.Logger) -> bool:
+    """Return whether user code has called a setter of `logger`, or it belongs to a user's module."""
+    return logger in _configured_loggers or (logger.name in sys.modules and is_user_module(logger.name))
 
 
 def _describe_logger(logger: logging.Logger) -> str:

@@ -3,11 +3,11 @@
 They travel in the view, by group, as differences from the defaults. A task observes the groups that it used.
 """
 
-import contextlib
 import functools
 import itertools
 import re
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import msgspec
 
@@ -30,6 +30,14 @@ _FIXED_OPTIONS: dict[str, Options] = {"pandas": {"compute.use_numexpr": False}}
 
 # For each store, a copy of its storage and the result of packing that.
 _captured: dict[OptionStore, tuple[Options, dict[str, PackedOptions]]] = {}
+# In a task process, the error of a task that uses each group with an UnavailableOption.
+_errors_by_group: dict[str, str] = {}
+
+
+class UnavailableOption(NamedTuple):
+    """Stands for the value of an option that could not be serialized for `reason`."""
+
+    reason: str
 
 
 def capture_options() -> dict[str, PackedOptions]:
@@ -55,6 +63,7 @@ class TaskOptions:
     def adopt_options(self, options: Mapping[str, PackedOptions]) -> None:
         if options != self._options:
             self._options = options
+            _errors_by_group.clear()
             for package in OPTION_STORES:
                 self._apply_options(package)
 
@@ -63,7 +72,11 @@ class TaskOptions:
         if (storage := store.find_storage()) is None:
             return
         for group, packed in self._options.items():
-            values |= _unpack_options(packed) if group.startswith(f"{package} ") else {}
+            for key, value in _unpack_options(packed).items() if group.startswith(f"{package} ") else ():
+                if type(value) is UnavailableOption:
+                    _errors_by_group[group] = f"The task needs the {package} option {key!r}. {value.reason}"
+                else:
+                    values[key] = value
         if (replaced := self._replaced.pop(package, {})) or values:
             initial = store.list_options(storage) | replaced
             self._replaced[package] = {key: initial.get(key) for key in values}
@@ -72,13 +85,19 @@ class TaskOptions:
 
 
 def list_option_subjects(packages: frozenset[str]) -> frozenset[tuple[ObservationKind, str]]:
-    """Return the groups of options on which the task that just ran, and could reach `packages`, depends."""
+    """Return the groups of options on which the task that just ran, and could reach `packages`, depends.
+
+    Raises SerializationError if it ran without the client's value of one of those options.
+    """
     options = (
         (package, key)
         for package, key in monitor.list_used_options(packages)
         if not re.match(OPTION_STORES[package].client_pattern, key)
     )
-    return frozenset((ObservationKind.OPTIONS, group) for group in monitor.list_groups(options, packages))
+    groups = monitor.list_groups(options, packages)
+    if unavailable_groups := groups & _errors_by_group.keys():
+        raise SerializationError(_errors_by_group[min(unavailable_groups)])
+    return frozenset((ObservationKind.OPTIONS, group) for group in groups)
 
 
 def _pack_changes(store: OptionStore, storage: Options) -> dict[str, PackedOptions]:
@@ -87,9 +106,11 @@ def _pack_changes(store: OptionStore, storage: Options) -> dict[str, PackedOptio
     options, groups = store.list_options(storage), dict[str, Options]()
     changes = subtract_options(options, _list_defaults(store, frozenset(options)))
     for key in sorted(itertools.filterfalse(re.compile(store.client_pattern).match, changes)):
-        with contextlib.suppress(SerializationError):
-            hash_value(changes[key])
-            groups.setdefault(store.get_group(key), {})[key] = changes[key]
+        try:
+            serialize(value := changes[key])
+        except SerializationError as error:
+            value = UnavailableOption(str(error))
+        groups.setdefault(store.get_group(key), {})[key] = value
     packed = {
         group: PackedOptions(hash_value(items), msgspec.msgpack.encode(serialize(items).frames))
         for group, items in groups.items()

@@ -1,0 +1,38 @@
+"""The functions of audited packages that change a setting which cannot be read back, by module."""
+
+SETTERS = {
+    "abc": "ABCMeta.register",
+    "codecs": "register register_error unregister",
+    "csv": "register_dialect unregister_dialect",
+    "esmpy.api.esmpymanager": "Manager.set_moab",
+    "h5py.h5z": "register_filter unregister_filter",
+    "logging": """
+        basicConfig captureWarnings disable Logger.setLevel Logger.addHandler Logger.removeHandler
+        Logger.addFilter
+        """,
+    "lxml.etree": "register_namespace set_default_parser set_element_class_lookup",
+    "matplotlib": "interactive use",
+    "matplotlib.font_manager": "FontManager.addfont",
+    "matplotlib.pyplot": "ioff ion switch_backend",
+    "mimetypes": "add_type",
+    "multiprocessing": "set_start_method",
+    "netCDF4": "rc_set set_alignment set_plugin_path",
+    "numba.extending": "overload overload_attribute overload_method register_jitable",
+    "numpy.random": "set_bit_generator",
+    "os": "nice putenv umask unsetenv",
+    "polars": "set_random_seed",
+    "pyarrow": "register_extension_type set_timezone_db_path unregister_extension_type",
+    "pyarrow.compute": """
+        register_aggregate_function register_scalar_function register_tabular_function
+        register_vector_function
+        """,
+    "pyogrio": "set_gdal_config_options",
+    "rasterio.env": "set_gdal_config set_proj_data_search_path",
+    "resource": "setrlimit",
+    "scipy.fft": "register_backend set_global_backend",
+    "signal": "alarm setitimer signal",
+    "sys": "addaudithook",
+    "time": "tzset",
+    "urllib.request": "install_opener",
+    "warnings": "filterwarnings simplefilter",
+}

@@ -4,7 +4,6 @@ import contextlib
 import errno
 import os
 import select
-import shutil
 import signal
 import socket
 import weakref
@@ -12,6 +11,7 @@ import weakref
 import msgspec
 
 from recell.tracing.access_log import AccessLog
+from recell.tracing.outputs.staging_area import remove_staging_root
 from recell.tracing.recorder import Recorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
@@ -85,14 +85,14 @@ class _Tracee:
             reply = msgspec.msgpack.encode(recorder.finish_log())
         except Exception as error:
             reply = msgspec.msgpack.encode(AccessLog(failure=ascii(error)))
-            shutil.rmtree(recorder.overlay.directory, ignore_errors=True)
+            recorder.discard_changes()
         self.channel.send_message(reply)
 
     def abandon_observation(self) -> None:
         """Discard what a process that exited had staged. Its surviving children run unobserved."""
         self.channel.observation_number[0] = 0
         if self._handler:
-            shutil.rmtree(self._handler.recorder.overlay.directory, ignore_errors=True)
+            self._handler.recorder.discard_changes()
         self._handler = None
 
     def _attach_thread(self, request: Attach) -> bytes:
@@ -198,4 +198,4 @@ def run_supervisor(attach_descriptor: int, staging_root: str) -> None:
     try:
         _EventLoop(socket.socket(fileno=attach_descriptor), staging_root).serve_tracees()
     finally:
-        shutil.rmtree(staging_root, ignore_errors=True)
+        remove_staging_root(staging_root)

@@ -17,6 +17,15 @@ from recell.tracing.file_states import (
     guard_racy_read,
     hash_listing,
 )
+from recell.tracing.files.change_feed import (
+    Event,
+    FileOpened,
+    PathChanging,
+    PeerContacted,
+    WorkEnded,
+    append_event,
+)
+from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.files.status import StatusReader
 from recell.tracing.output_set import OutputSet
 from recell.tracing.overlay import Overlay
@@ -36,6 +45,7 @@ class InputSet:
         self._first_statuses: dict[str, os.stat_result] = {}
         self._is_overwriting: dict[str, bool] = {}
         self._reader = StatusReader()
+        outputs.on_change = lambda path: self._report_event(PathChanging(path) if path else PeerContacted())
 
     def add_probe(self, path: str, is_overwriting: bool = False) -> None:
         """If `is_overwriting` for every probe of `path`, it is an input unless it becomes an output."""
@@ -59,6 +69,8 @@ class InputSet:
         elif stat.S_ISREG(status.st_mode):
             digest = b"" if self.ignore_depth else guard_racy_read(path, status)
             self.add_input(ObservationKind.FILE, path, digest, get_signature(status))
+            if not find_device_mount(status.st_dev).is_local:
+                self._report_event(FileOpened(path, get_signature(status)))
         else:
             self._log.mark_volatile(f"opened {path}, which is not a regular file")
 
@@ -115,6 +127,11 @@ class InputSet:
             item for (path, _), item in self._listings.items() if not self._outputs.is_temporary(path)
         ]
         log.inputs += self._observe_metadata()
+        self._report_event(WorkEnded(is_volatile=bool(log.volatile_reasons or log.connections)))
+
+    def _report_event(self, event: Event) -> None:
+        if self._policy.change_feed_path:
+            append_event(self._policy.change_feed_path, event)
 
     def _observe_metadata(self) -> list[Observation]:
         """Find the files whose stat fields were read. The times of the work's own outputs are its clock."""

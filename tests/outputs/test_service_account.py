@@ -43,6 +43,8 @@ CASES = {
     "no files, private directory": ("1 + 1", 0o700, True),
     "absolute path, private directory": ("Path('{root}/public').read_text()", 0o700, True),
     "library, private directory": ("float(__import__('xarray').DataArray([1.0]).sum())", 0o700, True),
+    "absent file, private directory": ("os.path.exists('absent')", 0o700, True),
+    "present file, private directory": ("os.path.exists('input.txt')", 0o700, False),
     "glob, private directory": ("glob.glob('*.txt')", 0o700, False),
     "parent, private directory": ("os.path.exists(os.path.abspath('../../public'))", 0o700, False),
     "location, private directory": ("str(Path.cwd().parent)", 0o700, False),
@@ -178,3 +180,9 @@ def test_dask_writes_zarr_and_netcdf_as_the_user(site, parent_directory, directo
         (item[0], item[2]) for name, item in describe_permissions(directory).items() if "out" in name
     }
     assert permissions == {(site.alice.id, "drwxr-x---"), (site.alice.id, "-rw-r-----")}
+
+
+def test_account_problems_name_the_directory_that_workers_cannot_read(site, parent_directory):
+    source = "from recell.client.account_checks import *; print(*list_account_problems())"
+    assert site.alice.run_python("-c", source, cwd=parent_directory).stdout == "\n"
+    assert f"cannot read {site.alice.home}" in site.alice.run_python("-c", source).stdout

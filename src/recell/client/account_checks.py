@@ -5,7 +5,7 @@ import tempfile
 
 from recell.client.session import get_session
 from recell.client.task import task
-from recell.tracing.accounts import describe_user
+from recell.tracing.accounts import ACCOUNT_REMEDY, describe_user
 from recell.tracing.outputs.free_space import measure_free_space
 from recell.tracing.outputs.staging_area import MIN_LOCAL_FREE_SIZE
 from recell.tracing.scope import suspend_tracing
@@ -28,8 +28,7 @@ def _examine_directories(directories: list[str]) -> list[str]:
     with suspend_tracing():
         worker = f"{describe_user(os.geteuid())} on {os.uname().nodename}"
         problems = [
-            f"{worker} cannot read {directory}, so tasks that use it run on this machine; "
-            "give that account access, or start workers of your own with `recell node --owner-only`"
+            f"{worker} cannot read {directory}, so tasks that use it run on this machine. {ACCOUNT_REMEDY}"
             for directory in directories
             if not os.access(directory, os.R_OK | os.X_OK)
         ]

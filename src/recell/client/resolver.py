@@ -21,9 +21,8 @@ from recell.execution.submission import Submission
 from recell.execution.task_context import get_task_context
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
-from recell.tracing.accounts import find_denied_input
+from recell.tracing.accounts import ACCOUNT_REMEDY, find_account_mismatch
 from recell.tracing.library_inputs import find_required_versions
-from recell.tracing.paths import PathMapper, strip_selector
 from recell.tracing.scope import suspend_thread
 
 if TYPE_CHECKING:
@@ -303,15 +302,15 @@ class Resolver:
         await self._enqueue_misses(misses)
 
     async def _repeat_unreadable(self, candidate: Candidate) -> bool:
-        """If the worker read an input that the user may not, submit the task under the user's own account."""
-        batch, mapper = candidate.batch, PathMapper(candidate.batch.definition.group.view)
-        inputs = [
-            msgspec.structs.replace(item, subject=mapper.to_path(strip_selector(item.subject)) or "")
-            for item in candidate.changes
-        ]
-        if not (path := await asyncio.to_thread(find_denied_input, inputs, None)):
+        """If the worker's account explains the `changes`, submit the task under the user's own account."""
+        batch, view = candidate.batch, candidate.batch.definition.group.view
+        is_last = batch.retry_counts[candidate.index] + 1 >= MAX_RETRY_COUNT
+        if not (path := await asyncio.to_thread(find_account_mismatch, candidate.changes, view, is_last)):
             return False
-        message = f"Task {batch.name} read {path} under the workers' account, which yours may not read"
+        message = (
+            f"Task {batch.name} used {path}, to which the workers' account has other access than yours. "
+            + ACCOUNT_REMEDY
+        )
         failures = {candidate.index: Failure(message, needs_own_account=True)}
         self._repeat_abandoned(batch, failures, {candidate.index: tuple(candidate.rejected_variants)})
         return not failures

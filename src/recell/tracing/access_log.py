@@ -62,7 +62,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `dual_paths` were named both as literals and relative to a root.
     `new_paths` were created by a cell, and `temporary_trees` are those that it removed again from TMPDIR.
     Removing `staged_paths` discards a task's files, and `staging_failure` says why they cannot be trusted.
-    `denied_path` is one that a task could use only under its user's own account.
+    `denied_path` is one that a task could use only under its user's own account, and `unverified_path`
+    one that it took for absent because it could not enter the working directory.
     For a cell, `overwritten_paths` were changed by another process after the cell closed them, and
     `closed_versions` has the versions that the others may have (outputs/close_watch.py). `probe_times` has
     the monotonic time of the first probe of each path, and `change_times` that of its last change.
@@ -88,6 +89,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     staged_paths: list[str] = []
     staging_failure: str = ""
     denied_path: str = ""
+    unverified_path: str = ""
     overwritten_paths: set[str] = set()
     closed_versions: dict[str, list[tuple[int, int, int] | None]] = {}
     probe_times: dict[str, float] = {}

@@ -18,11 +18,12 @@ import stat
 import struct
 from collections.abc import Iterable
 
-from recell.formats.trace import Account, Observation, ObservationKind
-from recell.tracing.paths import iterate_ancestors, strip_selector
+from recell.formats.trace import Account, Observation, ObservationKind, View
+from recell.tracing.paths import PathMapper, iterate_ancestors, strip_selector
 
 # A task whose working directory is unreachable runs in an empty copy of that path below this name.
 UNREACHABLE_ROOT_NAME = "/recell-unreachable"
+ACCOUNT_REMEDY = "Adjust the permissions, or start workers of your own with `recell node --owner-only`"
 
 _ACL_ENTRY = struct.Struct("<HHI")  # tag, permissions, id; see linux/posix_acl_xattr.h
 _ACL_HEADER_SIZE = 4
@@ -78,6 +79,23 @@ def find_denied_input(inputs: Iterable[Observation], account: Account | None) ->
         searched_directories.update(parents)
         if _is_denied(account, path, mode) or any(_is_denied(account, parent, os.X_OK) for parent in parents):
             return path
+    return ""
+
+
+def find_account_mismatch(changes: Iterable[Observation], view: View, is_persistent: bool) -> str:
+    """In a client, return a path that a worker saw differently only because of its account, or else "".
+
+    If the `changes` were seen only once and not `is_persistent`, a file may simply have appeared since.
+    """
+    mapper = PathMapper(view)
+    for item in changes:
+        if item.kind in _ACCESS_MODES and (path := mapper.to_path(strip_selector(item.subject))):
+            # See `AccessLog.unverified_path`.
+            may_be_assumed = (
+                item.kind is ObservationKind.PROBE and not item.state and item.subject[:2] == "./"
+            )
+            if (may_be_assumed and is_persistent) or _is_denied(None, path, _ACCESS_MODES[item.kind]):
+                return path
     return ""
 
 

@@ -18,6 +18,8 @@ class PathNormalizer:
 
     def __init__(self, policy: PathPolicy, outputs: OutputSet, log: AccessLog) -> None:
         self.has_made_symlinks = False
+        # The real path for each use of a substitute working directory (view.py).
+        self.unreachable_paths: list[str] = []
         self._policy, self._outputs, self._log = policy, outputs, log
         self._absolute_paths: set[str] = set()
         self._relative_paths: set[str] = set()
@@ -64,6 +66,7 @@ class PathNormalizer:
             self.add_input(path)
 
     def complete_log(self) -> None:
+        self._log.denied_path = self._log.denied_path or next(iter(self.unreachable_paths), "")
         paths = self._absolute_paths - self._relative_paths
         self._log.literal_paths = {path for path in paths if path.startswith(self._policy.notebook_prefix)}
         self._log.dual_paths = self._literal_inputs & self._relative_paths
@@ -78,9 +81,10 @@ class PathNormalizer:
         path = os.path.normpath(path).replace("//", "/")
         _, is_unreachable, real_path = path.partition(UNREACHABLE_ROOT_NAME)
         if is_unreachable:
-            if self._policy.is_tracked(real_path):
-                self._log.denied_path = self._log.denied_path or real_path or "/"
-            return None
+            if not self._policy.is_tracked(real_path):
+                return None
+            self.unreachable_paths.append(real_path or "/")
+            return path
         if not self._policy.is_tracked(path):
             if self._log.commands and (match := _INSTALLED_MODULE.search(path)):
                 # A Python subprocess has no import hooks.

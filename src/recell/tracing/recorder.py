@@ -9,7 +9,7 @@ import time
 
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.tracing.access_log import AccessLog, Note, NoteKind
-from recell.tracing.accounts import AccountError, has_permission, is_foreign
+from recell.tracing.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.file_states import ABSENT, get_signature, get_status, read_link
 from recell.tracing.input_set import InputSet
 from recell.tracing.output_set import OutputSet
@@ -74,6 +74,10 @@ class Recorder:
                 self.log.anchors[path + "/"] = note.detail
 
     def record_probe(self, path: str, is_overwriting: bool = False) -> None:
+        if self.paths.unreachable_paths and self._can_assume_absence(path):
+            self.log.unverified_path = real_path = self.paths.unreachable_paths.pop()
+            self.inputs.add_input(ObservationKind.PROBE, real_path, ABSENT)
+            return
         path = self.paths.follow_own_links(path)
         self.paths.add_probe(path)
         self.log.probe_times.setdefault(path, time.monotonic())
@@ -253,6 +257,12 @@ class Recorder:
         """No other process can write to a staged file."""
         return None if self.overlay.directory else CloseWatch()
 
+    def _can_assume_absence(self, path: str) -> bool:
+        """Libraries test for optional files in the working directory. The client confirms their absence."""
+        real_path = self.paths.unreachable_paths[-1]
+        is_substitute = path.endswith(UNREACHABLE_ROOT_NAME + real_path) and not os.path.lexists(path)
+        return is_substitute and real_path.startswith(self.policy.notebook_prefix)
+
     def _check_staged_files(self) -> None:
         self.overlay.check_files()
         self.log.staged_paths, self.log.staging_failure = self._area.close(), self._area.failure
@@ -287,7 +297,7 @@ class Recorder:
             )
             if not (is_temporary if is_creation else os.access(path, os.W_OK)):
                 self.log.denied_path = path
-        if self.log.denied_path:
+        if self.log.denied_path or self.paths.unreachable_paths:
             raise AccountError(errno.EACCES, os.strerror(errno.EACCES), path)
 
     def _pass_gate(self) -> None:

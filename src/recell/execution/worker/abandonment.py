@@ -5,7 +5,7 @@ import os
 from recell.execution.messages import Failure, TaskGroup
 from recell.formats.trace import EffectKind
 from recell.tracing.access_log import AccessLog
-from recell.tracing.accounts import describe_user, find_denied_input, is_foreign
+from recell.tracing.accounts import ACCOUNT_REMEDY, describe_user, find_denied_input, is_foreign
 from recell.tracing.file_states import get_status
 from recell.tracing.outputs.handoff import find_existing_parent
 
@@ -18,7 +18,7 @@ def find_abandonment(group: TaskGroup, log: AccessLog | None, is_saved: bool) ->
     """
     if log is None:
         return None
-    view, denied_path = group.view, log.denied_path
+    view, denied_path = group.view, log.denied_path or ("" if is_saved else log.unverified_path)
     if not denied_path and not is_saved and is_foreign(view.account):
         denied_path = find_denied_input(log.inputs, view.account)
     if not denied_path and not log.staging_failure:
@@ -28,7 +28,7 @@ def find_abandonment(group: TaskGroup, log: AccessLog | None, is_saved: bool) ->
     if denied_path:
         message = (
             f"Task {group.name} cannot use {denied_path} as {worker} in the way that your own process would. "
-            "Give that account access, or start workers of your own with `recell node --owner-only`"
+            + ACCOUNT_REMEDY
         )
     else:
         message = (

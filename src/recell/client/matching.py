@@ -141,7 +141,7 @@ def _install_effects(candidates: list[Candidate], view: View, session: "Session"
         try:
             effects = [records[item.match.effects] for item in group if item.match]
             if files := [file for record in effects for file in record.files]:
-                session.install_effects(files, view)
+                session.install_effects(files, view, is_fresh=all(item.is_executed for item in group))
         except (KeyError, ContentMissingError):
             if len(group) == 1:
                 group[0].lost_entry, group[0].match = group[0].match, None

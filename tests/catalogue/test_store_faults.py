@@ -99,6 +99,16 @@ async def test_corrupt_copy_is_no_miss_while_the_other_replica_is_down(replica_i
 
 
 @simulated
+async def test_entry_that_only_the_primary_has_lost_is_no_miss():
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        await client.publish([(KEY, FIRST_ENTRY)])
+        cluster.get_replicas(KEY)[0].storage.engine.delete_records([KEY])
+        assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
+        check_replicas_equal(cluster)
+
+
+@simulated
 async def test_c12_blob_without_an_intact_copy_is_a_miss_until_it_is_stored_again():
     async with SimulatedCluster() as cluster:
         client = await cluster.connect_client()

@@ -212,6 +212,7 @@ async def damage_replicas(user, damage, replica_indexes):
         (corrupt_blob, 0, "corrupt copy"),
         (corrupt_blob, 1, "corrupt copy"),
         (drop_blob, 1, "replicas differ"),
+        (drop_entry, 0, "replicas differ"),
         (drop_entry, 1, "replicas differ"),
     ],
 )

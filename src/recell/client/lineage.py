@@ -9,7 +9,6 @@ from recell.client.failures import ResultDivergedError
 from recell.client.lost_results import discard_tasks, flag_tasks
 from recell.client.results import ResultColumn
 from recell.cluster.blocking_store import BlockingStore
-from recell.cluster.imports import uses_import
 from recell.cluster.reachability import find_missing_contents
 from recell.formats.content import Content, get_digest, is_stored, make_stored_content
 from recell.formats.digest import Buffer
@@ -38,7 +37,7 @@ class Lineage:
     async def recover_results(self, error: ContentMissingError) -> None:
         """Rerun the producers of `error.digests`. Raises `error` if one has no repeatable producer."""
         lost = set(error.digests)
-        if uses_import(client := self._store.client):
+        if (client := self._store.client).uses_import:
             # A worker also reports an input as missing while its attached bundle is unreadable.
             contents = [make_stored_content(digest, 0) for digest in lost]
             lost = set(map(get_digest, await find_missing_contents(client, contents)))

@@ -30,6 +30,7 @@ class CatalogTransport(Protocol):
     """The part of StoreClient that the catalog uses."""
 
     gc_epoch: int
+    uses_import: bool
 
     async def call_any(self, method: Method[Request, Response], request: Request) -> Response: ...
 
@@ -85,11 +86,17 @@ class CatalogClient:
         await self.transport.call_any(messages.CHECK_WRITABLE, name)
 
     async def get_head(self, name: str) -> Run | None:
-        return await self.transport.call_any(messages.GET_HEAD, name)
+        run = await self.transport.call_any(messages.GET_HEAD, name)
+        if run and run.namespace:
+            self.transport.uses_import = True
+        return run
 
     async def get_log(self, name: str) -> list[Run]:
         """Return the runs of `name`, newest first. The list is empty if there is no such notebook."""
-        return await self.transport.call_any(messages.GET_LOG, name)
+        runs = await self.transport.call_any(messages.GET_LOG, name)
+        if any(run.namespace for run in runs):
+            self.transport.uses_import = True
+        return runs
 
     async def list_notebooks(self) -> list[NotebookRef]:
         return await self.transport.call_any(messages.LIST_NOTEBOOKS, None)

@@ -27,7 +27,6 @@ FIND_ATTACHED_BLOBS = Method("bundle.find_attached_blobs", AttachedRequest, list
 INDEX_IMPORT = Method("bundle.index_import", str, None)
 
 _indexed_namespaces: weakref.WeakKeyDictionary[StoreClient, set[str]] = weakref.WeakKeyDictionary()
-_import_users: weakref.WeakSet[CatalogTransport] = weakref.WeakSet()
 
 
 class ImportDetails(msgspec.Struct, omit_defaults=True):
@@ -47,7 +46,7 @@ async def load_import_details(
     catalog: CatalogClient, contents: ContentClient, namespace: str
 ) -> ImportDetails:
     if namespace:
-        _import_users.add(catalog.transport)
+        catalog.transport.uses_import = True
     for record in await catalog.list_imports():
         if record.namespace == namespace and record.details:
             return (await contents.load_records([record.details], ImportDetails))[0]
@@ -72,14 +71,9 @@ async def wait_for_task_entries(client: StoreClient, namespace: str) -> None:
     Raises the cause if the bundle's entries are unreadable or unsafe.
     """
     if namespace and namespace not in _indexed_namespaces.setdefault(client, set()):
-        _import_users.add(client)
+        client.uses_import = True
         await call_driver(client, INDEX_IMPORT, namespace)
         _indexed_namespaces[client].add(namespace)
-
-
-def uses_import(store: CatalogTransport) -> bool:
-    """Return whether the client `store` has opened the namespace of an import."""
-    return store in _import_users
 
 
 async def get_attached_blobs(store: CatalogTransport, digests: list[Digest]) -> list[Blob | None]:
@@ -87,7 +81,7 @@ async def get_attached_blobs(store: CatalogTransport, digests: list[Digest]) -> 
     blobs: list[Blob | None] = []
     while len(blobs) < len(digests):
         blobs += await store.call_any(
-            GET_ATTACHED_BLOBS, AttachedRequest(digests[len(blobs) :], uses_import(store))
+            GET_ATTACHED_BLOBS, AttachedRequest(digests[len(blobs) :], store.uses_import)
         )
     return blobs
 
@@ -95,7 +89,7 @@ async def get_attached_blobs(store: CatalogTransport, digests: list[Digest]) -> 
 async def exclude_attached(store: CatalogTransport, digests: list[Digest]) -> list[Digest]:
     """Return those of the missing `digests` that no attached bundle holds either."""
     is_found = (
-        await store.call_any(FIND_ATTACHED_BLOBS, AttachedRequest(digests, uses_import(store)))
+        await store.call_any(FIND_ATTACHED_BLOBS, AttachedRequest(digests, store.uses_import))
         if digests
         else []
     )

@@ -38,6 +38,8 @@ class StoreClient(StoreRouter):
 
     gc_epoch = 0
     """The epoch of the GC session that protects what this client writes or confirms. 0: no session."""
+    uses_import = False
+    """Whether this client has seen a run under an import, whose blobs may be in an attached bundle."""
     on_session_expired: Callable[[], Awaitable[object]] | None = None
     """Awaited when a node refuses `gc_epoch`. If it changes `gc_epoch`, the refused request is repeated."""
 

@@ -1,6 +1,7 @@
 """The phases of fsck that read every stored byte and compare the replicas."""
 
 from recell.cluster.gc import marks
+from recell.cluster.gc.guard import NO_SESSION_EPOCH
 from recell.cluster.gc.messages import READ_REPLICA
 from recell.cluster.gc.traversal import Traversal
 from recell.cluster.placement import NodeId, ObjectName
@@ -57,7 +58,12 @@ async def compare_replicas(traversal: Traversal) -> None:
                 traversal.report_problem(
                     "replicas differ", name, "" if current is None else differences[name]
                 )
-                await (store.repair_blobs if len(name) == DIGEST_SIZE else store.touch_records)([name])
+                if len(name) == DIGEST_SIZE:
+                    await store.repair_blobs([name])
+                elif current is None:
+                    await store.lookup([name], NO_SESSION_EPOCH)  # A miss is checked against the backups.
+                else:
+                    await store.touch_records([name])
 
 
 async def _mark_suspects(traversal: Traversal, names: list[ObjectName]) -> None:

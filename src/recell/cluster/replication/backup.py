@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import dataclasses
+import itertools
 from collections.abc import Mapping
 from typing import TypeVar
 
@@ -67,7 +68,8 @@ class Backup:
         await self._require_membership(batch.version)
         space_error = self._get_space_error(may_use_reserve=False)
         has_reserve = not (space_error and self._get_space_error(may_use_reserve=True))
-        return WriteReceipt(self._tracker.placement.version, space_error, has_reserve)
+        found_keys = list(itertools.compress(batch.missed_keys, self._engine.get_records(batch.missed_keys)))
+        return WriteReceipt(self._tracker.placement.version, space_error, has_reserve, found_keys)
 
     def _get_space_error(self, *, may_use_reserve: bool) -> str:
         try:

@@ -33,6 +33,8 @@ class WriteBatch(msgspec.Struct, array_like=True):
     version: int
     records: dict[Key, Record | None] = {}
     blobs: dict[Digest, Blob | None] = {}
+    missed_keys: list[Key] = []
+    """Keys that the primary is about to report as absent."""
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):
@@ -41,6 +43,9 @@ class WriteReceipt(msgspec.Struct, array_like=True):
     version: int
     space_error: str
     has_reserve: bool = True
+    """Whether a nearly full disk still has room for repairs."""
+    found_keys: list[Key] = []
+    """Those `missed_keys` that the backup holds."""
 
 
 class ReadRequest(msgspec.Struct, array_like=True):

@@ -6,6 +6,7 @@ state is durable on every replica and that no later epoch has begun. No operatio
 
 import itertools
 import math
+import operator
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -62,10 +63,18 @@ class Primary:
         self._replicator = replicator
         self._reconciler = reconciler
 
-    async def lookup(self, keys: Sequence[Key], gc_epoch: int, max_size: float = math.inf) -> bytes:
-        """Return the entry lists in the encoding of `join_records`, or a prefix of up to `max_size` bytes."""
+    async def lookup(
+        self, keys: Sequence[Key], gc_epoch: int, max_size: float = math.inf, *, checks_misses: bool = True
+    ) -> bytes:
+        """Return the entry lists in the encoding of `join_records`, or a prefix of up to `max_size` bytes.
+
+        With `checks_misses`, a key is absent only if the backups agree. No checksum reveals a row that is
+        lost with a stale or misdirected page.
+        """
         operation = await self._reconcile_names(StreamKind.RECORDS, keys, gc_epoch)
         records = self._engine.get_records(keys)
+        missed_keys = list(itertools.compress(keys, map(operator.not_, records))) if checks_misses else []
+        checks = self._replicator.attach_missed_keys(missed_keys)
         found_keys = list(itertools.compress(keys, records))
         self._tracker.guard.stamp(found_keys, gc_epoch)
         self._tracker.guard.record_uses(found_keys)
@@ -73,6 +82,12 @@ class Primary:
             del records[len(records) // 2 :]
         joined_records = join_records(records)
         await self._confirm_operation(operation)
+        held_keys = {key for check in checks for key in (await check.wait_for_receipt()).found_keys}
+        disputed = sorted(held_keys.intersection(missed_keys)) if held_keys else []
+        if disputed:
+            if not all(self._engine.get_records(disputed)):
+                await self._reconciler.restore_records(disputed)
+            return await self.lookup(keys, gc_epoch, max_size, checks_misses=False)
         return joined_records
 
     async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]:

@@ -58,6 +58,22 @@ class Reconciler:
             self._reconcile_record_group(group, will_reveal) for group in self._group_names(keys)
         )
 
+    async def restore_records(self, keys: Sequence[Key]) -> None:
+        """Copy the records that a backup has and this node's disk has lost, in clean partitions."""
+        guard = self._tracker.guard
+        gc_state = guard.state
+        guard.stamp(keys, gc_state.epoch)  # No deletion begins from now on, and the commit ends earlier ones.
+        for group in self._group_names(keys):
+            await self._replicator.commit(StreamKind.RECORDS, group.indexes)
+            request = ReadRequest(group.version, group.names)
+            for node_id in group.partition.backups if group.partition.has_all_records else ():
+                copies = await self._peers.call(node_id, messages.READ_RECORDS, request)
+                self._tracker.check_primary(group.indexes, group.version)
+                if guard.state != gc_state:
+                    raise ClusterUnavailableError("a GC cycle began while a record was being restored")
+                rows = zip(group.names, copies, self._engine.get_records(group.names), strict=True)
+                self._replicator.write_records({key: copy for key, copy, local in rows if copy and not local})
+
     async def reconcile_blobs(self, digests: Sequence[Digest], *, may_use_reserve: bool = True) -> None:
         """Copy each blob that any holder has intact to the replicas that lack it.
 
@@ -113,7 +129,13 @@ class Reconciler:
         groups_by_index = {}
         for index in set(indexes):
             partition = placement.partitions[index]
-            signature = (partition.epoch, partition.replicas, partition.sources, *partition.holders.items())
+            signature = (
+                partition.epoch,
+                partition.replicas,
+                partition.sources,
+                partition.has_all_records,
+                *partition.holders.items(),
+            )
             groups_by_index[index] = groups.setdefault(signature, _Group(placement.version, partition))
             groups_by_index[index].indexes.add(index)
         for index, name in zip(indexes, names, strict=True):

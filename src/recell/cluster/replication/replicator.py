@@ -109,6 +109,19 @@ class Replicator:
         batches = self._open_batches(StreamKind.EPOCH_CHECKS, indexes)
         await self._verify_receipts(batches, indexes, self._tracker.placement.version)
 
+    def attach_missed_keys(self, keys: Sequence[Key]) -> list[PendingBatch]:
+        """Have the next epoch checks ask the backups of `keys` whether they hold them."""
+        placement = self._tracker.placement
+        keys_by_node = collections.defaultdict(list)
+        for key, index in zip(keys, placement.get_indexes(keys), strict=True):
+            for node_id in placement.partitions[index].backups:
+                keys_by_node[node_id].append(key)
+        batches = [self._open_batch(node_id, StreamKind.EPOCH_CHECKS) for node_id in keys_by_node]
+        for pending, node_keys in zip(batches, keys_by_node.values(), strict=True):
+            pending.batch.missed_keys += node_keys
+            pending.byte_count += KEY_SIZE * len(node_keys)
+        return batches
+
     def check_free_space(self, indexes: Collection[int], *, may_use_reserve: bool = False) -> None:
         """Raise StorageFullError if a replica of these partitions was nearly full when it last answered."""
         self._storage.engine.check_free_space(may_use_reserve=may_use_reserve)

@@ -34,7 +34,6 @@ from recell.formats.trace import (
 )
 from recell.tracing.accounts import is_foreign
 from recell.tracing.effects import discard_staged, save_effects
-from recell.tracing.file_digests import FileDigests
 from recell.tracing.outputs.handoff import MIN_HANDOFF_SIZE, offer_file, remove_entries
 from recell.tracing.paths import PathMapper
 from recell.tracing.resolution import resolve_trace
@@ -75,7 +74,7 @@ class ResultWriter:
     def __init__(self, store: StoreAccess, claims: Claims, slot_count: int) -> None:
         self._claims = claims
         self._store = store
-        self._digests = FileDigests(store)
+        self._digests = store.digests
         # These threads wait for store calls that use the default executor, so they cannot be part of it.
         # More threads only contend for the GIL, which every file operation releases.
         self._executor = ThreadPoolExecutor(slot_count + 1, "result-writer")

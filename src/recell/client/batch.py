@@ -12,6 +12,7 @@ from blake3 import blake3
 from recell.client.capture import CapturedArgument, Unhashed, resolve_argument
 from recell.client.refs import RefList
 from recell.client.results import ResultColumn
+from recell.client.samples import SampleRanks
 from recell.client.written_files import WrittenFiles
 from recell.execution.messages import TaskGroup
 from recell.formats.arguments import Argument
@@ -34,6 +35,7 @@ class Batch(ResultColumn):
     `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
     `written_files` are those of that log.
     `withdrawn_indices` are calls that the submitter then made itself.
+    With `samples`, equal calls that draw unseeded random numbers do not share a result.
     """
 
     def __init__(
@@ -55,6 +57,7 @@ class Batch(ResultColumn):
         self.sequence_number = 0
         self.fingerprints = [b""] * task_count
         self.variants = [b""] * task_count
+        self.samples: SampleRanks | None = None
         self.is_logged = False
         self.written_files: WrittenFiles | None = None
         self.executed_count = 0
@@ -104,6 +107,8 @@ class Batch(ResultColumn):
         columns = [_resolve_column(column, indices, is_for_identity=True) for column in self.arguments]
         rows = map(msgspec.msgpack.Encoder().encode, _iterate_rows(columns, len(indices)))
         fingerprints = list(map(blake3.digest, map(blake3, map(self._prefix.__add__, rows))))
+        if self.samples and self.samples.random_indices:
+            fingerprints = list(map(self.samples.add_rank, indices, fingerprints))
         for index, fingerprint in zip(indices, fingerprints, strict=True):
             self.fingerprints[index] = fingerprint
         return fingerprints

@@ -271,6 +271,7 @@ class Resolver:
         misses: Misses = {}
         hits: dict[Batch, dict[int, bytes]] = {}
         lost_entries = []
+        shared_samples: dict[Batch, list[int]] = {}
         for candidate in candidates:
             batch, index, match = candidate.batch, candidate.index, candidate.match
             if match and not match.flags & DIGEST_ONLY:
@@ -278,6 +279,9 @@ class Resolver:
                 batch.executed_count += candidate.is_executed
                 batch.observations.update(candidate.observations)
                 if match.flags & NONDETERMINISTIC:
+                    if batch.samples and not batch.samples.accept_sample(index):
+                        shared_samples.setdefault(batch, []).append(index)
+                        continue
                     self._session.add_random_task(batch, index)
                 if candidate.effects:
                     batch.effects[index] = candidate.effects
@@ -298,8 +302,15 @@ class Resolver:
         _record_written_files(candidates)
         for batch, results in hits.items():
             batch.set_results(list(results), list(results.values()))
+        for part in shared_samples.items():
+            self._background.start_producer(self._separate_samples(*part), [part])
         await flag_entries(self._store.client, lost_entries)
         await self._enqueue_misses(misses)
+
+    async def _separate_samples(self, batch: Batch, indices: list[int]) -> None:
+        assert batch.samples is not None
+        await batch.samples.rank_calls(indices)
+        await self.resolve_tasks([(batch, indices)])
 
     async def _repeat_unreadable(self, candidate: Candidate) -> bool:
         """If the worker's account explains the `changes`, submit the task under the user's own account."""

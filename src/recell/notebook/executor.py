@@ -134,6 +134,9 @@ class Executor:
             capture.record.volatile_reasons.insert(0, "raised an exception")
         files = BatchedFiles(self._session.store, self._session.store.put_trees)
         capture.effects = save_effects(capture.trace.writes, files)
+        capture.record.volatile_reasons += cell.tasks.written_files.describe_cell_conflicts(
+            self._tracer.log, capture.trace.observations, cell.view
+        )
         capture.variables.trees += files.take_trees()
         return capture
 

@@ -49,6 +49,7 @@ class Engine:
 
     def __init__(self, session: Session, name: str, namespace: str, on_notice: Callable[[str], None]) -> None:
         self.session = session
+        session.files.begin_period()
         self.on_notice = on_notice
         self.index = CellIndex(session)
         self.steps: list[Step] = []

@@ -4,6 +4,8 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
+from recell.tracing.files.activity import describe_file_activity
+
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
 
@@ -72,8 +74,13 @@ def format_duration(seconds: float) -> str:
     return f"{minutes} min {int(seconds % 60)} s" if minutes < 60 else f"{minutes // 60} h {minutes % 60} min"
 
 
-def describe_progress(tasks: "TaskLog", elapsed: float) -> str:
-    """Return a one-line progress bar for a cell that has been running for `elapsed` seconds."""
+def describe_progress(tasks: "TaskLog | None", elapsed: float) -> str:
+    """Return one line for a cell that started `elapsed` seconds ago. It has no `tasks` during its lookup."""
+    work = _describe_tasks(tasks, elapsed) if tasks else f"looking up for {format_duration(elapsed)}"
+    return "; ".join(filter(None, [describe_file_activity(), work]))
+
+
+def _describe_tasks(tasks: "TaskLog", elapsed: float) -> str:
     counts = tasks.get_counts()
     if not counts.submitted:
         return f"running for {format_duration(elapsed)}"

@@ -75,6 +75,8 @@ class InteractiveEngine:
     def begin_request(self, request: CellRequest) -> CellExecution | None:
         """Restore the cell and return None, or start observing its execution."""
         engine, report, self._request = self.engine, request.report, request
+        engine.session.files.begin_period()
+        request.status_line.start_progress(engine.session.store.loop)
         self.leave_idle_state()
         # A top-to-bottom run defines the classes of a cell once, so a second "Run All" may restore them.
         set_class_merging(any(step.cell_id and step.cell_id == request.cell_id for step in engine.steps))
@@ -95,7 +97,7 @@ class InteractiveEngine:
         request.running = self.executor.begin_cell(report.index, request.source)
         if self._unrecorded_index:  # It may have changed libraries in ways that the state lacks.
             mark_volatile(f"cell [{self._unrecorded_index}] could not be recorded; restart the kernel")
-        request.status_line.follow_tasks(request.running.tasks, engine.session.store.loop)
+        request.status_line.tasks = request.running.tasks
         return request.running.execution
 
     def finish_request(self, request: CellRequest, error: BaseException | None) -> None:

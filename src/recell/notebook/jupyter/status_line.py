@@ -13,6 +13,7 @@ from recell.client.task_log import TaskLog
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.records import Message
 from recell.notebook.report import CellReport, describe_progress
+from recell.tracing.files.activity import describe_file_activity
 
 REFRESH_INTERVAL = 0.25
 
@@ -25,6 +26,7 @@ class StatusLine:
 
     def __init__(self, shell: KernelShell, is_enabled: bool) -> None:
         self.notices: list[str] = []
+        self.tasks: TaskLog | None = None
         self._shell = shell
         self._is_enabled = is_enabled
         self._request = shell.parent_header
@@ -32,12 +34,12 @@ class StatusLine:
         self._is_finished = threading.Event()
         self._lock = threading.Lock()
 
-    def follow_tasks(self, tasks: TaskLog, loop: asyncio.AbstractEventLoop) -> None:
-        """Show the progress of `tasks`, once there are any, until `finish`. `loop` runs on another thread."""
+    def start_progress(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Show the progress of file checks and of `tasks`, until `finish`. `loop` runs on another thread."""
         if self._is_enabled:
-            asyncio.run_coroutine_threadsafe(self._refresh_progress(tasks), loop)
+            asyncio.run_coroutine_threadsafe(self._refresh_progress(), loop)
 
-    def show_progress(self, tasks: TaskLog, elapsed: float) -> None:
+    def show_progress(self, tasks: TaskLog | None, elapsed: float) -> None:
         with self._lock:
             if self._is_enabled and not self._is_finished.is_set():
                 self._display_text(describe_progress(tasks, elapsed), {})
@@ -50,12 +52,16 @@ class StatusLine:
             if text or self.notices or self._display_id:
                 self._display_text(text, msgspec.to_builtins(report) or {})
 
-    async def _refresh_progress(self, tasks: TaskLog) -> None:
+    async def _refresh_progress(self) -> None:
         start_time = time.monotonic()
         while not self._is_finished.is_set():
             await asyncio.sleep(REFRESH_INTERVAL)
-            if tasks.get_counts().submitted:
-                self.show_progress(tasks, time.monotonic() - start_time)
+            if (
+                self._display_id
+                or describe_file_activity()
+                or (self.tasks and self.tasks.get_counts().submitted)
+            ):
+                self.show_progress(self.tasks, time.monotonic() - start_time)
 
     def _display_text(self, text: str, metadata: dict[str, Any]) -> None:
         notices = "".join(

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, TextIO
 from recell.notebook.outputs import get_plain_text
 from recell.notebook.records import Message
 from recell.notebook.report import CellReport, describe_progress
+from recell.tracing.files.activity import describe_file_activity
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 REFRESH_INTERVAL = 0.1
 # Seconds between progress lines when standard error is not a terminal.
 LOG_INTERVAL = 30.0
+# The first such line of a cell comes sooner if inputs are being checked or hashed.
+ACTIVITY_LOG_DELAY = 2.0
 
 _CLEAR_LINE = "\r\x1b[K"
 
@@ -31,17 +34,12 @@ class TerminalObserver:
             os.fdopen(os.dup(item), "w", encoding="utf-8", errors="replace") for item in (1, 2)
         )
         self._lock = threading.RLock()
-        self._is_finished = threading.Event()
         self._has_progress_line = self._has_partial_line = False
+        self._start_progress(1, None)
 
     def handle_start(self, index: int, tasks: "TaskLog") -> None:
-        self._is_finished = threading.Event()
-        threading.Thread(
-            target=self._show_progress,
-            name="recell-progress",
-            args=(index, tasks, self._is_finished),
-            daemon=True,
-        ).start()
+        self.stop_progress()
+        self._start_progress(index, tasks)
 
     def handle_message(self, message: Message) -> None:
         if self._shows_outputs or message.type == "error":
@@ -55,6 +53,8 @@ class TerminalObserver:
         self.stop_progress()
         if cell.status != "skipped":
             self.write_line(f"{self._format_position(cell.index)} {cell.describe()}")
+        if cell.status != "failed" and cell.index < self._cell_count:
+            self._start_progress(cell.index + 1, None)
 
     def stop_progress(self) -> None:
         self._is_finished.set()
@@ -65,10 +65,30 @@ class TerminalObserver:
     def _format_position(self, index: int) -> str:
         return f"[{index:>{len(str(self._cell_count))}}/{self._cell_count}]"
 
-    def _show_progress(self, index: int, tasks: "TaskLog", is_finished: threading.Event) -> None:
+    def _start_progress(self, index: int, tasks: "TaskLog | None") -> None:
+        """There are no `tasks` while the cell is looked up."""
+        self._is_finished = threading.Event()
+        arguments = (index, tasks, self._is_finished)
+        threading.Thread(
+            target=self._show_progress, name="recell-progress", args=arguments, daemon=True
+        ).start()
+
+    def _show_progress(self, index: int, tasks: "TaskLog | None", is_finished: threading.Event) -> None:
         is_terminal, start_time = self._stderr.isatty(), time.monotonic()
-        while not is_finished.wait(REFRESH_INTERVAL if is_terminal else LOG_INTERVAL):
-            line = f"{self._format_position(index)} {describe_progress(tasks, time.monotonic() - start_time)}"
+        log_time = start_time
+        while not is_finished.wait(REFRESH_INTERVAL if is_terminal else ACTIVITY_LOG_DELAY):
+            now, has_file_activity = time.monotonic(), bool(describe_file_activity())
+            is_due = (
+                is_terminal
+                or now - log_time >= LOG_INTERVAL
+                or (has_file_activity and log_time == start_time)
+            )
+            if not is_due or not (tasks or has_file_activity):
+                continue
+            log_time, line = (
+                now,
+                f"{self._format_position(index)} {describe_progress(tasks, now - start_time)}",
+            )
             with self._lock:
                 if is_finished.is_set() or self._has_partial_line:
                     continue

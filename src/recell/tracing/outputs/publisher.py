@@ -22,6 +22,7 @@ from recell.formats.trace import EffectKind, FileEffect
 from recell.tracing.accounts import describe_user
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, list_directory, read_link
+from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.outputs.handoff import (
     MAX_ATTEMPT_COUNT,
@@ -49,6 +50,7 @@ class Publisher:
         self._store = store
         self._digests = digests
         self._before_removal = before_removal
+        self._moosefs_directories: set[str] = set()
         self._large_files: list[tuple[str, os.stat_result, Digest]] = []
 
     def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
@@ -83,6 +85,8 @@ class Publisher:
             replaced = self._find_different_files(effects)
             for directory in {path.rpartition("/")[0] or "/" for path in replaced}:
                 _prepare_directory(directory)
+                if find_device_mount(os.stat(directory).st_dev).is_moosefs:
+                    self._moosefs_directories.add(directory)
             offers = {
                 path: offer
                 for path in replaced
@@ -209,6 +213,8 @@ class Publisher:
                 copy_permissions(path, source)
         adjust_mode(source, effect.mode, replaced)
         if get_size(effect.content) < MAX_BATCHED_FILE_SIZE:
+            if path.rpartition("/")[0] in self._moosefs_directories:
+                os.utime(source)  # Otherwise the time can change seconds later, while a task reads the file.
             os.replace(source, path)
             return
         with open(source, "rb", buffering=0) as file:

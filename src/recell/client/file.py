@@ -1,8 +1,8 @@
 """`File`: a file or directory that travels through the store."""
 
 import contextlib
+import functools
 import os
-import shutil
 import stat
 import tempfile
 import time
@@ -11,16 +11,16 @@ from typing import Any
 import msgspec
 
 import recell.client.session  # noqa: F401 (installs the default process store)
+from recell.client.file_cache import FileCache
 from recell.cluster.process_store import get_process_store
-from recell.formats.content import NO_CONTENT, Content, Links, pack_links
+from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_links
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import hash_stream
 from recell.tracing.file_states import get_signature
 from recell.tracing.scope import locate_output, make_absolute, record_read, suspend_tracing
 
-# A received copy is deleted once no process has requested it for this many seconds.
-CACHE_RETENTION = 3 * 24 * 3600
+_get_cache = functools.cache(FileCache)
 
 
 class _Member(msgspec.Struct, array_like=True, frozen=True):
@@ -110,19 +110,15 @@ def _materialize_members(members: list[_Member]) -> str:
     """Return the path of a verified copy in this user's cache."""
     from recell.cluster.embedded import get_home_directory
 
-    cache_directory = get_home_directory() / "files"
-    cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    directory = cache_directory / hash_parts(msgspec.msgpack.encode(members)).hex()[:32]
-    directory.mkdir(exist_ok=True)
-    os.utime(directory)
-    if directory.name.startswith("00"):  # About one request in 256 pays for the scan.
-        _evict_copies(str(cache_directory))
+    name = hash_parts(msgspec.msgpack.encode(members)).hex()[:32]
+    size = sum(get_size(member.content) for member in members)
+    directory = _get_cache(get_home_directory() / "files").reserve_copy(name, size)
     for member in members:
         path = str(directory / member.path)
         if not member.content:
             os.makedirs(path, exist_ok=True)
         elif not _has_content(path, member.content):
-            with tempfile.TemporaryDirectory(dir=cache_directory) as staging_directory:
+            with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
                 staged_path = os.path.join(staging_directory, "file")
                 get_process_store().get_file(member.content, staged_path)
                 os.chmod(staged_path, 0o555 if member.is_executable else 0o444)
@@ -134,10 +130,3 @@ def _has_content(path: str, content: Content) -> bool:
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
         return hash_stream(file) == content
     return False
-
-
-def _evict_copies(cache_directory: str) -> None:
-    for entry in os.scandir(cache_directory):
-        with contextlib.suppress(FileNotFoundError):
-            if time.time() - entry.stat().st_mtime > CACHE_RETENTION:
-                shutil.rmtree(entry.path)

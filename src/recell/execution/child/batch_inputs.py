@@ -7,6 +7,7 @@ import pickle
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
+from recell.execution.child.argument_cache import argument_cache
 from recell.execution.child.channel import RunBatch
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
@@ -23,7 +24,7 @@ class _DataUnpickler(pickle.Unpickler):
 
 
 class BatchInputs:
-    """Each task gets its own copy of every mutable argument.
+    """No task sees another's change to an argument.
 
     Atoms are loaded up front. Between two tasks that takes ten times as long, because the processor's caches
     are cold (journal/task-overhead.md).
@@ -33,6 +34,8 @@ class BatchInputs:
         self._store = store
         self._group = group
         self._contents = batch.contents
+        if batch.group_data:
+            argument_cache.clear()
         arguments = itertools.chain(group.shared_keywords.values(), *batch.argument_lists)
         self._atoms = _load_atoms(
             {item for item in arguments if isinstance(item, bytes) and not is_stored(item)}
@@ -40,9 +43,9 @@ class BatchInputs:
 
     def load_arguments(self, arguments: Sequence[Argument]) -> tuple[list[Any], dict[str, Any]]:
         """Return the positional and keyword values of the call with `arguments`."""
-        values, keywords = list(map(self._load_argument, arguments)), {}
+        values, keywords = list(map(self._load_argument, arguments, itertools.count())), {}
         for name, argument in self._group.shared_keywords.items():
-            keywords[name] = self._load_argument(argument)
+            keywords[name] = self._load_argument(argument, name)
         if names := self._group.call_keywords:
             keywords.update(zip(names, values[-len(names) :], strict=True))
             del values[-len(names) :]
@@ -59,13 +62,15 @@ class BatchInputs:
             contents = [item.template, *item.inputs] if isinstance(item, Composite) else [item]
             yield from (self.get_frames(content)[0] for content in contents)
 
-    def _load_argument(self, argument: Argument) -> Any:
+    def _load_argument(self, argument: Argument, parameter: int | str | None = None) -> Any:
         if not isinstance(argument, bytes):
             inputs = list(map(self._load_argument, argument.inputs))
             return fill_template(self._load_argument(argument.template), inputs)
         if argument in self._atoms:
             return self._atoms[argument]
         if is_stored(argument):
+            if parameter is not None:
+                return argument_cache.load_argument(parameter, argument, self._load_argument)
             return deserialize(self.get_frames(argument))
         return deserialize_inline((argument,))[0]
 

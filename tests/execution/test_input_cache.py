@@ -9,13 +9,14 @@ from collections import Counter
 import pytest
 
 from recell.cluster.content_client import ContentClient
-from recell.execution.child.content_files import read_frames
+from recell.execution.child.content_files import get_signature, read_frames
 from recell.execution.worker.disk_cache import DiskCache
 from recell.execution.worker.input_cache import InputCache, describe_input
 from recell.formats.content import Payload, get_digest, get_size
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import CHUNK_SIZE
 from tests.formats.test_content_round_trip import MemoryBlobStore
+from tests.support.cluster import wait_until
 
 
 class CacheDriver:
@@ -30,12 +31,12 @@ class CacheDriver:
         self.disk = DiskCache(str(directory), capacity)
         self.cache = InputCache(client, client, self.disk, self.counters)
 
-    def check_contents(self, contents, group_id=b"group"):
+    def check_contents(self, contents):
         """Fetch and compare `contents`. The result keeps their files."""
         inputs = {}
 
         async def fetch_inputs():
-            inputs.update(await self.cache.get_contents(contents, group_id))
+            inputs.update(await self.cache.get_contents(contents))
 
         asyncio.run(fetch_inputs())
         for content in contents:
@@ -69,7 +70,7 @@ def test_cached_inputs_need_no_store(tmp_path):
     driver = CacheDriver(tmp_path, [999, 200_000, 3 * CHUNK_SIZE])
     driver.check_contents(driver.contents)
     driver.store.clear()
-    driver.check_contents(driver.contents, b"edit")
+    driver.check_contents(driver.contents)
 
 
 @pytest.mark.parametrize("size", [200_000, 3 * CHUNK_SIZE])
@@ -84,12 +85,13 @@ def test_damaged_file_is_never_loaded(tmp_path, size, damage_file):
     assert driver.counters["cache_damaged_files_total"] == 1
 
 
-def test_next_group_detects_damage_that_leaves_no_trace_in_the_file_status(tmp_path, monkeypatch):
+def test_later_lease_detects_damage_that_leaves_no_trace_in_the_file_status(tmp_path):
     driver = CacheDriver(tmp_path, [3 * CHUNK_SIZE])
     [file] = driver.check_contents(driver.contents).values()
     flip_last_byte(file.path)
-    monkeypatch.setattr(file, "is_unmodified", lambda: True)
-    driver.check_contents(driver.contents, b"edit")
+    file.signature = get_signature(file.path)
+    wait_until(lambda: not file.is_verified())
+    driver.check_contents(driver.contents)
     assert driver.counters["cache_damaged_files_total"] == 1
 
 
@@ -121,7 +123,7 @@ def test_cache_takes_half_of_the_free_space_and_yields_it_to_others(tmp_path, mo
     (tmp_path / "other").write_bytes(bytes(2_000_000))
     asyncio.run(driver.disk.evict_files())
     assert os.listdir(tmp_path) == ["other"]
-    assert asyncio.run(driver.cache.get_contents([content], b"group")) == {content: None}
+    assert asyncio.run(driver.cache.get_contents([content])) == {content: None}
     assert load_input(asyncio.run(driver.cache.get_in_memory(content))) == driver.expected_frames[content]
 
     (tmp_path / "other").unlink()

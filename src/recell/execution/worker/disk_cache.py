@@ -11,6 +11,7 @@ import contextlib
 import itertools
 import os
 import shutil
+import time
 import weakref
 from collections import OrderedDict
 from typing import NamedTuple
@@ -29,6 +30,8 @@ from recell.formats.system_calls import create_anonymous_file
 LOCAL_DISK_CAPACITY_PER_SLOT = 16 * 2**30
 # A tmpfs takes the tasks' memory, and a network file system is no nearer than the store.
 OTHER_CAPACITY_PER_SLOT = 256 * 2**20
+# A file that lease after lease uses is hashed again at no more than these bytes per second: 2% of a core.
+MAX_REVERIFICATION_RATE = 100e6
 
 _LOCAL_DISK_TYPES = frozenset({"apfs", "btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "xfs", "zfs"})
 
@@ -44,8 +47,8 @@ class Extent(NamedTuple):
 class CacheFile:
     """A file in the layout of `content_files`. The body of `extents[index]` is at `index * CHUNK_SIZE`.
 
-    `signature` is the file's when its bytes were last known to be right. That knowledge holds for the
-    tasks of `verified_group` until `verification_deadline`.
+    `signature` is the file's when its bytes were last known to be right. That knowledge holds
+    until `verification_deadline`.
     """
 
     def __init__(self, path: str) -> None:
@@ -53,7 +56,6 @@ class CacheFile:
         self.chunked_frame_count = 0
         self.extents: dict[int, Extent] = {}
         self.signature: FileSignature | None = None
-        self.verified_group = b""
         self.verification_deadline = 0.0
 
     @classmethod
@@ -68,9 +70,11 @@ class CacheFile:
         digest, children, size = self.extents[index]
         return Node(digest, children, os.pread(descriptor, size, index * CHUNK_SIZE))
 
-    def is_unmodified(self) -> bool:
+    def is_verified(self) -> bool:
         try:
-            return get_signature(self.path) == self.signature
+            return (
+                time.monotonic() < self.verification_deadline and get_signature(self.path) == self.signature
+            )
         except OSError:
             return False
 
@@ -85,6 +89,7 @@ class CacheFile:
         except OSError:
             return False
         self.signature = signature
+        self.verification_deadline = time.monotonic() + signature[0] / MAX_REVERIFICATION_RATE
         return True
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import time
 import weakref
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
@@ -13,7 +12,7 @@ from recell.cluster.content_client import BATCH_SIZE, ContentClient
 from recell.cluster.pipeline import map_concurrently
 from recell.execution.child.channel import LocalContent
 from recell.execution.child.content_files import get_signature, write_nodes
-from recell.execution.protocol import MIN_CACHED_SIZE, GroupId
+from recell.execution.protocol import MIN_CACHED_SIZE
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob, Node, decode_blob
@@ -22,8 +21,6 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.memory import retain_freed_buffers
 
 MEMORY_CACHE_SIZE = 64 * 1024 * 1024
-# An input that the tasks of one group share is hashed again only after this many seconds without a use.
-VERIFICATION_LIFETIME = 10.0
 _ENTRY_OVERHEAD = 512
 
 # None stands for a content for which the disk has no room. A task process asks for it when it loads it.
@@ -56,14 +53,14 @@ class InputCache:
     def is_cached(self, content: Content) -> bool:
         return content in self._small or self._disk.find_file(content) is not None
 
-    async def get_contents(self, contents: Iterable[Content], group_id: GroupId) -> dict[Content, Input]:
+    async def get_contents(self, contents: Iterable[Content]) -> dict[Content, Input]:
         """Raises ContentMissingError. Concurrent requests for a content share one download."""
         contents = list(dict.fromkeys(contents))
         if fetches := {self._fetches[content] for content in contents if content in self._fetches}:
             await asyncio.wait(fetches)
-        found = {content: self._find_verified(content, group_id) for content in contents}
+        found = {content: self._find_verified(content) for content in contents}
         if absent := [content for content in contents if not found[content]]:
-            fetch = asyncio.create_task(self._fetch_contents(absent, group_id))
+            fetch = asyncio.create_task(self._fetch_contents(absent))
             self._fetches.update(dict.fromkeys(absent, fetch))
             found |= await fetch
         self._record_use({content: item for content, item in found.items() if isinstance(item, LocalContent)})
@@ -91,28 +88,20 @@ class InputCache:
             for content, file in files.items():
                 self._disk.add_file(content, file)
 
-    def _find_verified(self, content: Content, group_id: GroupId) -> Input:
+    def _find_verified(self, content: Content) -> Input:
         if get_size(content) < MIN_CACHED_SIZE:
             return self._small.get(content)
-        file, now = self._disk.find_file(content), time.monotonic()
-        if (
-            file
-            and file.verified_group == group_id
-            and now < file.verification_deadline
-            and file.is_unmodified()
-        ):
-            file.verification_deadline = now + VERIFICATION_LIFETIME
-            return file
-        return None
+        file = self._disk.find_file(content)
+        return file if file and file.is_verified() else None
 
-    async def _fetch_contents(self, contents: list[Content], group_id: GroupId) -> dict[Content, Input]:
+    async def _fetch_contents(self, contents: list[Content]) -> dict[Content, Input]:
         fetched: dict[Content, Input] = {}
         errors: list[ContentMissingError] = []
 
         async def fetch_batch(batch: list[Content]) -> None:
             try:
                 fetched.update(
-                    await (self._fetch_small(batch) if batch is small else self._fetch_large(batch, group_id))
+                    await (self._fetch_small(batch) if batch is small else self._fetch_large(batch))
                 )
             except ContentMissingError as error:
                 errors.append(error)
@@ -138,7 +127,7 @@ class InputCache:
             for content, frames in zip(contents, await self._contents.get(contents), strict=True)
         }
 
-    async def _fetch_large(self, contents: list[Content], group_id: GroupId) -> dict[Content, CacheFile]:
+    async def _fetch_large(self, contents: list[Content]) -> dict[Content, CacheFile]:
         """The result lacks the contents that the disk cannot hold."""
         cached = {content: file for content in contents if (file := self._disk.find_file(content))}
         files = await _select_intact(cached)
@@ -152,11 +141,6 @@ class InputCache:
                 for content, file in (await _select_intact(new_files)).items():
                     files[content] = file
                     self._disk.add_file(content, file)
-        for file in files.values():
-            file.verified_group, file.verification_deadline = (
-                group_id,
-                time.monotonic() + VERIFICATION_LIFETIME,
-            )
         return files
 
     async def _create_files(self, contents: Iterable[Content]) -> dict[Content, CacheFile]:

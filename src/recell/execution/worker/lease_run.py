@@ -63,7 +63,7 @@ class LeaseRun:
         self._lease = lease
         self._resources = resources
         self._report = Report(lease.group_id, resources.store.client.gc_epoch)
-        self._files = LeaseFiles(lease.group_id, self._report.uploads)
+        self._files = LeaseFiles(self._report.uploads)
         self._process: TaskProcess | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
@@ -142,7 +142,7 @@ class LeaseRun:
             contents = set(list_stored_contents([argument for call in calls for argument in call.arguments]))
             absent = itertools.filterfalse(inputs.is_cached, contents)
             if len(calls) <= 1 or sum(map(get_size, absent)) <= MAX_LEASE_DOWNLOAD_SIZE:
-                return await inputs.get_contents([*self._list_shared_contents(), *contents], self._group.id)
+                return await inputs.get_contents([*self._list_shared_contents(), *contents])
             self._release_last(len(calls) // 2)
 
     async def _run_batches(self, contents: dict[Content, channel.LocalContent]) -> None:

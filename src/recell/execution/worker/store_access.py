@@ -12,7 +12,7 @@ from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.execution.child import channel
 from recell.execution.files.client import ClusterFileWorkers
-from recell.execution.protocol import MIN_CACHED_SIZE, GroupId
+from recell.execution.protocol import MIN_CACHED_SIZE
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
 from recell.execution.worker.input_cache import Input, InputCache, describe_input
 from recell.execution.worker.uploads import Uploader
@@ -31,7 +31,6 @@ class LeaseFiles(msgspec.Struct):
     `uploads` must finish before the entries of its tasks are published.
     """
 
-    group_id: GroupId
     uploads: list[asyncio.Task[None]]
     requested: dict[Content, Input] = {}
     in_memory: deque[CacheFile] = msgspec.field(default_factory=lambda: deque(maxlen=MAX_MEMORY_FILE_COUNT))
@@ -108,7 +107,7 @@ class StoreAccess(EventLoopStore):
             case channel.UploadResultFile():
                 return await self._upload_result(request, files)
             case channel.GetContents(contents):
-                files.requested = await self.inputs.get_contents(contents, files.group_id)
+                files.requested = await self.inputs.get_contents(contents)
                 return [describe_input(files.requested[content]) for content in contents]
             case channel.GetInMemory(content):
                 files.in_memory.append(await self.inputs.get_in_memory(content))

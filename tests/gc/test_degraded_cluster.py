@@ -57,6 +57,18 @@ async def test_full_node_that_cannot_be_backfilled_blocks_neither_gc_nor_confirm
         assert not any([await user.lookup(EntryKind.TASK, task) for task in DELETED_CELL])
 
 
+@simulated
+async def test_nearly_full_store_commits_a_checkpoint_of_saved_cells_but_refuses_new_work():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await create_garbage(user)
+        for node in cluster.nodes.values():
+            node.disk.free_bytes = RESERVED_BYTES - 1
+        await user.verify_checkpoint(await user.run_notebook("both", KEPT_CELL, DELETED_CELL))
+        with pytest.raises(StorageFullError):
+            await user.run_notebook("new", (100,))
+
+
 @pytest.mark.parametrize("seed", range(8))
 @simulated
 async def test_gc_under_faults_loses_nothing_while_no_blob_backfill_finishes(monkeypatch, seed):

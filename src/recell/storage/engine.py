@@ -239,7 +239,7 @@ class StorageEngine:
         return {key[1:]: decode_location(value) for key, value in rows}
 
     def check_free_space(self, *, may_use_reserve: bool = False) -> None:
-        """Raise StorageFullError if the node must refuse new data. A repair `may_use_reserve`, up to half."""
+        """Raise StorageFullError if the node must refuse new data. `may_use_reserve` halves the reserve."""
         free_bytes = self.files.get_free_bytes() - self.pending_bytes
         if free_bytes < (RESERVED_BYTES // 2 if may_use_reserve else RESERVED_BYTES):
             raise StorageFullError(

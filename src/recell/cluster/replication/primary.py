@@ -37,6 +37,9 @@ from recell.storage.pacing import IterationBudget
 NAMES_PER_ITERATION = 4096
 # Requests of up to this many names overtake such a burst.
 SMALL_REQUEST_SIZE = 64
+# Uploads below this size may use a nearly full disk's reserve, so that an unchanged run can store its
+# checkpoint. New work cannot exhaust the reserve, because it fails when it publishes its first entry.
+SMALL_UPLOAD_SIZE = 1 << 20
 
 _NAME_SIZES = {StreamKind.RECORDS: KEY_SIZE, StreamKind.BLOBS: DIGEST_SIZE}
 _ENTRY_KINDS = frozenset(EntryKind)
@@ -167,7 +170,8 @@ class Primary:
         needed = operation.names if operation.is_recovering else self._engine.find_missing(operation.names)
         self._tracker.guard.record_uses(operation.names)
         if needed:
-            self._replicator.check_free_space(operation.indexes)
+            is_small = sum([blobs_by_digest[digest].size for digest in needed]) < SMALL_UPLOAD_SIZE
+            self._replicator.check_free_space(operation.indexes, may_use_reserve=is_small)
             self._replicator.write_blobs({digest: blobs_by_digest[digest] for digest in needed})
         await self._confirm_operation(operation)
 

@@ -144,9 +144,14 @@ def hash_module(package: str) -> bytes:
         return hash_parts(repr(get_installed_versions()).encode())
     if not _find_module_entries(package):
         return b""
-    from recell.fingerprint.files import hash_file
-
     return hash_parts(*map(hash_file, [] if get_providers(package) else list_module_files(package)))
+
+
+def hash_file(path: str) -> bytes:
+    from recell.formats.merkle import hash_stream
+
+    with open(path, "rb") as file:
+        return hash_stream(file)
 
 
 def get_installed_versions() -> dict[str, str]:

@@ -11,6 +11,7 @@ from recell.client.capture import Capture, CapturedArgument
 from recell.client.definitions import capture_definition
 from recell.client.local_calls import run_calls_locally
 from recell.client.refs import Ref, RefList
+from recell.client.samples import SampleRanks
 from recell.client.session import get_session
 from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
@@ -25,6 +26,8 @@ R = TypeVar("R")
 
 class Task(Generic[P, R]):
     """A function whose calls can run on the cluster. Calling it directly is an ordinary local call."""
+
+    separates_samples = False
 
     def __init__(
         self,
@@ -104,6 +107,8 @@ class Task(Generic[P, R]):
             )
         trees = captured.trees + capture.trees
         batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
+        if self.separates_samples:
+            batch.samples = SampleRanks(batch.fingerprints, batch.results)
         session.add_batch(batch)
         return RefList.from_column(batch)
 

@@ -59,8 +59,8 @@ _APPLICATION_NAME = re.compile(
 _CREDENTIAL_NAME = re.compile(r"credential|token|secret|cookie|rclone", re.IGNORECASE)
 _DATA_SUFFIX = re.compile(r"\.(nc4?|h5|hdf5?|zarr|gri?b2?|csv|parquet|np[yz]|tiff?|geojson|shp)/")
 _IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection settings
-# What process pools create in /dev/shm and the temporary directory.
-_POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapping_folder_")
+# What process pools and MPI create in /dev/shm and the temporary directory.
+_POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapping_folder_", "mpich_shm_")
 
 
 class PathPolicy(msgspec.Struct, frozen=True):

@@ -27,6 +27,9 @@ class Mode(enum.IntEnum):
     # A whole tree is being removed, so listings are not inputs either.
     REMOVE_TREE = 2
     SUSPENDED = 3
+    # As SUSPENDED, but writes fail. See seccomp/write_denial.py.
+    READ_ONLY = 4
+    WRITE_DENIED = 5
 
 
 class ThreadModes(Protocol):
@@ -108,7 +111,7 @@ def suspend_thread() -> None:
 def is_recording() -> bool:
     """Return whether the calling thread's accesses are being recorded."""
     modes = state.thread_modes
-    return state.view is not None and modes is not None and modes[threading.get_native_id()] != Mode.SUSPENDED
+    return state.view is not None and modes is not None and modes[threading.get_native_id()] < Mode.SUSPENDED
 
 
 def add_note(kind: NoteKind, subject: str = "", detail: str = "", working_directory: str = "") -> None:

@@ -21,8 +21,8 @@ from recell.cluster.catalog_messages import Pin, PinKind, Run
 from recell.cluster.imports import ImportDetails
 from recell.cluster.store_client import StoreClient
 from recell.formats.blob import Node
-from recell.formats.content import Content, get_digest, make_stored_content
-from recell.formats.digest import hash_parts
+from recell.formats.content import Content, get_digest, get_size, make_stored_content
+from recell.formats.digest import DIGEST_SIZE, hash_parts
 from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.merkle import StreamTree
 from recell.formats.records import encode_record
@@ -67,14 +67,18 @@ async def preview_export(store: StoreClient, run: Run, options: ExportOptions, v
         pass
     mapper = PathMapper(view)
     inputs = [
-        FileEffect(EffectKind.WRITE, item.subject, make_stored_content(item.state, os.path.getsize(path)))
-        for item in selection.list_input_files()
+        FileEffect(
+            EffectKind.WRITE,
+            item.subject,
+            make_stored_content(item.state or bytes(DIGEST_SIZE), os.path.getsize(path)),
+        )
+        for item in selection.list_input_files(mapper)
         if os.path.isfile(path := mapper.require_path(item.subject))
     ]
     summary = await summarize_bundle(
         selection.staging.contents, await _build_manifest(selection, run, inputs), view
     )
-    summary.bytes = sum(selection.blob_sizes.values()) + sum(item.size or 0 for item in summary.inputs)
+    summary.bytes = sum(selection.blob_sizes.values()) + sum(get_size(item.content) for item in inputs)
     summary.warnings = selection.list_warnings()
     return summary
 
@@ -168,7 +172,7 @@ class Exporter:
             raise InvalidInputError(f"{location.url} is not empty; export to a new location")
 
     async def _list_new_inputs(self, selection: Selection) -> list[Observation]:
-        inputs = selection.list_input_files()
+        inputs = await asyncio.to_thread(selection.list_input_files, self._mapper)
         for base in self._bases:
             details = await load_record(base.contents, base.manifest.details, ImportDetails)
             included = {(item.path, get_digest(item.content)) for item in details.input_files}
@@ -193,7 +197,7 @@ class Exporter:
                     f"Cannot include the input {path}: {error.strerror}; "
                     "check --notebook-directory and RECELL_DATA_ROOTS"
                 ) from error
-            if get_digest(tree.content) != item.state:
+            if item.state and get_digest(tree.content) != item.state:
                 raise RecellError(
                     f"The input {path} changed after the notebook ran, so it cannot be included"
                 )
@@ -205,7 +209,7 @@ class Exporter:
 
 
 async def _build_manifest(selection: Selection, run: Run, inputs: list[FileEffect]) -> Manifest:
-    staging = selection.staging
+    staging, inputs = selection.staging, [*inputs, *selection.earlier_outputs]
     (details,) = await staging.contents.put(
         [encode_record(ImportDetails(selection.list_assumed_inputs(), inputs, selection.list_site_inputs()))]
     )

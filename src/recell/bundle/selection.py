@@ -2,12 +2,13 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from recell.bundle.exclusions import Exclusions
+from recell.bundle.inputs import find_earlier_outputs, find_summarized_tasks, list_unread_chunks
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_record, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.cluster.catalog_messages import Run
@@ -20,13 +21,13 @@ from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.task_tree import TaskTable
-from recell.formats.trace import Observation, ObservationKind
+from recell.formats.trace import FileEffect, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
 from recell.tracing.file_states import ABSENT
 from recell.tracing.library_inputs import LIBRARY_KINDS
-from recell.tracing.paths import is_inside_root
+from recell.tracing.paths import PathMapper, is_inside_root
 
 ENTRY_BATCH_SIZE = 16384
 _MIN_SEARCHED_LENGTH = 6
@@ -40,13 +41,17 @@ _SITE_KINDS = LIBRARY_KINDS | {
 
 @dataclass(frozen=True)
 class ExportOptions:
-    """`base_urls` are earlier bundles whose blobs are left out. Exclusions are shell patterns."""
+    """`base_urls` are earlier bundles whose blobs are left out. Exclusions are shell patterns.
+
+    With `first_editable_cell`, the bundle holds what that cell and the later ones read.
+    """
 
     is_thin: bool = False
     with_inputs: bool = False
     base_urls: Sequence[str] = ()
     excluded_variables: Sequence[str] = ()
     excluded_files: Sequence[str] = ()
+    first_editable_cell: int | None = None
 
 
 class Selection:
@@ -60,6 +65,9 @@ class Selection:
         self.blob_sizes: dict[Digest, int] = {}
         self.task_count = 0
         self.omitted_result_count = 0
+        self.earlier_outputs: list[FileEffect] = []
+        self._editable_subjects: set[str] = set()
+        self._editable_results: set[Content] = set()
         self._run = run
         self._options = options
         self._exclusions = Exclusions(
@@ -86,7 +94,11 @@ class Selection:
         )
         self._find_visible_names([self.records.source.notebook, *(bytes(frames[0]) for frames in outputs)])
         self._exclusions.check_patterns(item.subject for item in self._observations)
-        self.blob_sizes, missing = await self.staging.walk_contents([self.checkpoint])
+        files = await find_earlier_outputs(self.staging.store, self._run, self._list_unwritten_files())
+        self.earlier_outputs = [item for item in files if not self._exclusions.is_file_excluded(item.path)]
+        self.blob_sizes, missing = await self.staging.walk_contents(
+            [self.checkpoint, *(item.content for item in self.earlier_outputs)]
+        )
         if missing:
             raise ContentMissingError(
                 f"The store lacks {len(missing)} blob(s) of {self._run.name}. If it is an attached import, "
@@ -94,6 +106,8 @@ class Selection:
             )
         excluded, _ = await self.staging.walk_contents(self._exclusions.contents, self.blob_sizes)
         self._excluded_digests = set(excluded)
+        if self._options.first_editable_cell is not None:
+            await self._select_editable_inputs(self._options.first_editable_cell)
 
     async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
         """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none."""
@@ -128,25 +142,74 @@ class Selection:
         kinds = _SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}
         return [item for item in self._observations if item.kind in kinds]
 
-    def list_input_files(self) -> list[Observation]:
-        """Return the files to include: those inside a root that the notebook read and did not write."""
-        written = {item.path for effects in self.records.effects for item in effects.files}
+    def list_input_files(self, mapper: PathMapper) -> list[Observation]:
+        """Return the files to include from disk. An empty state accepts any content."""
+        stored = {item.path for item in self.earlier_outputs}
+        files = [
+            item
+            for item in self._list_unwritten_files()
+            if self._is_requested(item) and item.subject not in stored
+        ]
+        chunks = list_unread_chunks(files, mapper)
+        skipped = stored | self._list_written_paths()
+        return files + [
+            item
+            for item in chunks
+            if item.subject not in skipped and not self._exclusions.is_file_excluded(item.subject)
+        ]
+
+    def _is_requested(self, item: Observation) -> bool:
+        return self._options.with_inputs or item.subject in self._editable_subjects
+
+    def _list_written_paths(self) -> set[str]:
+        return {item.path for effects in self.records.effects for item in effects.files}
+
+    def _list_unwritten_files(self) -> list[Observation]:
+        """Return the files inside a root that this run read and did not write, except excluded ones."""
+        written = self._list_written_paths()
         files = [
             item
             for item in self.list_assumed_inputs()
             if item.kind == ObservationKind.FILE and not self._exclusions.is_file_excluded(item.subject)
         ]
-        return [
-            item
-            for item in files
-            if self._options.with_inputs and is_inside_root(item.subject) and item.subject not in written
-        ]
+        return [item for item in files if is_inside_root(item.subject) and item.subject not in written]
+
+    async def _select_editable_inputs(self, first_cell: int) -> None:
+        cells, positions = self.records.checkpoint.cells, self.records.source.cell_positions
+        cells = cells if positions is None else [cells[position] for position in positions]
+        if not 1 <= first_cell <= len(cells):
+            raise InvalidInputError(
+                f"{self._run.name} has no cell {first_cell}; its checkpoint has {len(cells)} code cells"
+            )
+        contents = self.staging.contents
+        earlier_blobs, _ = await self.staging.walk_contents(cell.result for cell in cells[: first_cell - 1])
+        for cell in cells[first_cell - 1 :]:
+            tables = await load_record(contents, cell.tasks, list[TaskTable]) if cell.tasks else []
+            entries = await self._find_entries([row for table in tables for row in table.iterate_rows()])
+            self._editable_results.update(entry.result for entry in entries.values())
+            summarized = await find_summarized_tasks(contents, tables, earlier_blobs)
+            upstream = await self._list_read_files(
+                entry for task, entry in entries.items() if task[:2] in summarized
+            )
+            self._editable_subjects |= await self._list_read_files([cell]) - upstream
+            if upstream:
+                self._editable_subjects |= await self._list_read_files(
+                    entry for task, entry in entries.items() if task[:2] not in summarized
+                )
+
+    async def _list_read_files(self, entries: Iterable[Entry]) -> set[str]:
+        records = await load_records(
+            self.staging.contents, (item.observations for item in entries), list[Observation]
+        )
+        return {
+            item.subject for items in records.values() for item in items if item.kind is ObservationKind.FILE
+        }
 
     def list_warnings(self) -> list[str]:
         exclusions = self._exclusions
         outside_inputs = [
             item.subject
-            for item in (self.list_assumed_inputs() if self._options.with_inputs else ())
+            for item in filter(self._is_requested, self.list_assumed_inputs())
             if item.kind == ObservationKind.FILE and not is_inside_root(item.subject)
         ]
         lists = {
@@ -209,7 +272,8 @@ class Selection:
     def _is_omitted(self, result: Content) -> bool:
         if not is_stored(result) or (digest := get_digest(result)) in self.blob_sizes:
             return False
-        return self._options.is_thin or digest in self._excluded_digests
+        is_thin = self._options.is_thin and result not in self._editable_results
+        return is_thin or digest in self._excluded_digests
 
 
 def _omit_result(entry: Entry) -> Entry:

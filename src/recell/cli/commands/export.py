@@ -23,9 +23,16 @@ from recell.notebook.checkpoints import find_checkpoint
 @click.option("--thin", "is_thin", is_flag=True, help="Leave out task results that no variable references.")
 @click.option("--with-inputs", is_flag=True, help="Include the input files inside the roots.")
 @click.option(
+    "--editable-from",
+    "first_editable_cell",
+    type=click.IntRange(min=1),
+    metavar="N",
+    help="Include all that cell N and later cells read, so that they can be edited without the other inputs.",
+)
+@click.option(
     "--notebook-directory",
     type=click.Path(exists=True, file_okay=False),
-    help="Where --with-inputs finds the notebook's own inputs. Default: the working directory.",
+    help="Where to find the notebook's own inputs. Default: the working directory.",
 )
 @click.option("--since", "base_urls", metavar="BUNDLE", multiple=True, help="Leave out what BUNDLE holds.")
 @click.option(

@@ -21,6 +21,8 @@ from recell.formats.trace import Observation
 PAGE_LENGTH = 512
 # The name of the table in a cell's task tree that keeps its summaries alive.
 SUMMARY_TABLE_NAME = "dask:summary"
+# An empty table of this name says that the kernel itself read blocks from input files.
+LOCAL_READS_TABLE_NAME = "dask:local reads"
 
 
 class TaskRow(msgspec.Struct, array_like=True, gc=False):
@@ -62,3 +64,14 @@ class Table(msgspec.Struct, array_like=True):
 
     blocks: dict[Digest, dict[tuple[int, ...], Block]]
     pages: list[Content]
+
+
+class SummaryRecord(msgspec.Struct, array_like=True):
+    """The result of a summary's entry. `pack_digest` is that of a blob that the segment links to.
+
+    `identity` is the part of the entry's key that does not depend on the client's settings.
+    """
+
+    identity: Digest
+    tables: list[Content]
+    pack_digest: Digest

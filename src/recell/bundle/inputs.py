@@ -1,0 +1,103 @@
+"""Finds the input files that a partner needs: earlier outputs, what editable cells read, and whole stores."""
+
+import os
+from collections.abc import Collection, Container, Iterable, Sequence
+
+from recell.bundle.records import load_records
+from recell.client.dask.summaries.records import (
+    LOCAL_READS_TABLE_NAME,
+    SUMMARY_TABLE_NAME,
+    Page,
+    SummaryRecord,
+    Table,
+)
+from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.catalog_messages import Run
+from recell.cluster.content_client import ContentClient
+from recell.cluster.store_client import StoreClient
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.content import get_digest
+from recell.formats.digest import Digest
+from recell.formats.task_tree import TaskTable
+from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
+from recell.tracing.paths import PathMapper, is_covered
+
+# The metadata files of the Zarr formats 2 and 3.
+_ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json"})
+
+
+async def find_earlier_outputs(
+    store: StoreClient, run: Run, inputs: Sequence[Observation]
+) -> list[FileEffect]:
+    """Return the files among `inputs` that earlier runs of the notebook wrote.
+
+    A cell that writes an intermediate only if it is absent reads it as an input from its second run on.
+    """
+    states = {item.subject: item.state for item in inputs}
+    if not states:
+        return []
+    contents = ContentClient(store)
+    runs = sorted(await CatalogClient(store).get_log(run.name), key=lambda item: item.committed_at)
+    checkpoints = await load_records(contents, (item.checkpoint for item in runs), Checkpoint)
+    cells = [cell for checkpoint in checkpoints.values() for cell in checkpoint.cells]
+    outputs: dict[str, FileEffect] = {}
+    for effects in (await load_records(contents, (cell.effects for cell in cells), Effects)).values():
+        files = [item for item in effects.files if item.kind is EffectKind.WRITE]
+        matches = {
+            item.path: states[item.path] == get_digest(item.content) for item in files if item.path in states
+        }
+        stores = _find_zarr_stores(matches)
+        stores = {
+            root
+            for root in stores
+            if all(is_equal for path, is_equal in matches.items() if path.startswith(f"{root}/"))
+        }
+        outputs |= {
+            item.path: item for item in files if matches.get(item.path) or is_covered(item.path, stores)
+        }
+    return list(outputs.values())
+
+
+def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> list[Observation]:
+    """Return, with empty states, the other files of the Zarr stores among `inputs`.
+
+    The partner would otherwise read them as fill values.
+    """
+    subjects = {item.subject for item in inputs}
+    found: set[str] = set()
+    for root in _find_zarr_stores(subjects):
+        path = mapper.require_path(root)
+        for directory, _, names in os.walk(path):
+            found.update(root + os.path.join(directory, name).removeprefix(path) for name in names)
+    return [Observation(ObservationKind.FILE, subject, b"") for subject in sorted(found - subjects)]
+
+
+def _find_zarr_stores(subjects: Iterable[str]) -> set[str]:
+    roots = {
+        os.path.dirname(subject) for subject in subjects if os.path.basename(subject) in _ZARR_METADATA_NAMES
+    }
+    return {root for root in roots if not is_covered(os.path.dirname(root), roots)}
+
+
+async def find_summarized_tasks(
+    contents: ContentClient, tables: Collection[TaskTable], blob_digests: Container[Digest]
+) -> set[tuple[Digest, bytes]]:
+    """Return the tasks in a cell's `tables` that stand behind the saved blocks of earlier lazy variables.
+
+    `blob_digests` has the blobs of those variables. An edit of the cell needs no input of these tasks.
+    """
+    if any(table.name == LOCAL_READS_TABLE_NAME for table in tables):
+        return set()
+    roots = [content for table in tables if table.name == SUMMARY_TABLE_NAME for content in table.results]
+    summaries = (await load_records(contents, roots, SummaryRecord)).values()
+    earlier = [
+        table for summary in summaries if summary.pack_digest in blob_digests for table in summary.tables
+    ]
+    pages = [
+        page for table in (await load_records(contents, earlier, Table)).values() for page in table.pages
+    ]
+    return {
+        (row.fingerprint, row.variant)
+        for page in (await load_records(contents, pages, Page)).values()
+        for row in page.rows
+    }

@@ -1,6 +1,7 @@
 """Notebooks that rely on Dask's in-process schedulers get the same answers."""
 
 import logging
+import os
 import socket
 import warnings
 
@@ -153,9 +154,11 @@ def test_mutating_call_appends_to_a_file_once(session, tmp_path):
 
     dask.compute(dask.delayed(lambda: log.append(append_line()))(), dask.delayed(record_size)())
     assert (log, sizes) == ([4], {"line": 4})
+    dask.delayed(lambda alias: alias.append(append_line()))(log).compute()
+    assert log == [4, 4]
     with pytest.raises(recell.TaskError, match="modified a file in place"):
-        dask.delayed(lambda alias: alias.append(append_line()))(log).compute()
-    assert (tmp_path / "log.txt").read_text() == "line" * 3
+        dask.delayed(lambda: log.append(os.system("printf line >> log.txt")))().compute()
+    assert (tmp_path / "log.txt").read_text() == "line" * 4
 
 
 def test_reading_objects_and_mutating_blocks_stay_on_workers(project):
@@ -275,18 +278,87 @@ def test_log_records_reach_the_handlers_of_the_caller(session, caplog):
     assert caplog.messages == ["processed"]
 
 
-def test_subprocess_is_repeated_only_if_its_code_names_a_generator(project):
+def test_equal_delayed_call_that_ran_a_subprocess_is_repeated(project):
     source = """
     import os, subprocess
     functions = [
         lambda: COUNT("run") and subprocess.check_output(["od", "-N8", "/dev/urandom"]),
         lambda: COUNT("system") and os.system("awk 'BEGIN {random_value = rand()}'"),
-        lambda: COUNT("echo") and subprocess.check_output(["echo", "text"]),
+        lambda: COUNT("mktemp") and subprocess.check_output(["mktemp", "-u"]),
     ]
     for function in functions * 2:
         dask.delayed(function)().compute()
+    echo = dask.delayed(lambda text: COUNT(text) and subprocess.check_output(["echo", text]))
+    dask.compute(*map(echo, TEXTS))
+    dask.compute(echo("a"), echo("b"))
     """
-    assert run_script(project, source)[1] == {"run": 2, "system": 2, "echo": 1}
+    counts = run_script(project, source.replace("TEXTS", "[]"))[1]
+    assert counts == {"run": 2, "system": 2, "mktemp": 2, "a": 1, "b": 1}
+    assert run_script(project, source.replace("TEXTS", "['a']"))[1] == {"a": 1}
+
+
+def test_words_in_a_function_do_not_make_it_random(project):
+    source = """
+    import sklearn.utils
+    def scale(sample):
+        "Scales a random sample."
+        return COUNT("scale") and sklearn.utils.as_float_array([sample]).sum()
+    print([dask.delayed(scale)(2).compute() for _ in range(2)])
+    """
+    assert run_script(project, source)[1] == {"scale": 1}
+
+
+@pytest.mark.parametrize("method", ["compute()", "persist().compute()"])
+def test_equal_blocks_get_their_own_samples_under_a_client(project, method):
+    imports = f"{IMPORTS}\nfrom distributed import Client\nclient = Client()"
+    cell = f"""
+def perturb(block):
+    return block + np.random.rand() * bool(COUNT("perturb"))
+members = (da.arange(4, chunks=1) * 0.0).map_blocks(perturb, meta=np.zeros(0))
+samples = np.concatenate([members.{method} for _ in range(2)])
+print(len(set(samples)), samples)
+"""
+    first = project.run([imports, cell])
+    assert (first.texts[1][:2], first.counts) == ("8 ", {"perturb": 8})
+    second = project.run([imports, cell + "unused = 1"])
+    assert (second.texts[1], second.counts) == (first.texts[1], {})
+
+
+def test_figure_that_a_library_opens_reaches_the_caller(project):
+    cell = """
+import matplotlib.pyplot as plt, pandas as pd
+dask.delayed(lambda: pd.Series(range(5)).hist() and 1)().compute()
+print(len(plt.get_fignums()))
+plt.close()
+"""
+    assert project.check([IMPORTS, cell]).texts[1] == "1\n"
+
+
+def test_mutated_block_reaches_a_later_step(project):
+    cell = """
+def clear(block):
+    block[:] = 0
+    return block + 1
+blocks = da.arange(4.0, chunks=2).map_blocks(lambda block: np.array(list(block)), meta=np.zeros(0))
+cleared = blocks.map_blocks(clear, meta=np.zeros(0))
+print((blocks + cleared).compute(optimize_graph=False))
+"""
+    assert project.check([IMPORTS, cell]).texts[1] == "[1. 1. 1. 1.]\n"
+
+
+def test_logging_function_stays_on_workers_unless_its_saved_records_are_incomplete(project):
+    source = """
+    import logging, sys
+    logging.basicConfig(level="LEVEL", stream=sys.stdout, format="%(message)s")
+    def process():
+        logging.debug("detail")
+        logging.getLogger("analysis").info("processed %d", bool(COUNT("process")))
+    dask.delayed(process)().compute()
+    """
+    assert run_script(project, source.replace("LEVEL", "INFO")) == ("processed 1", {"process": 1})
+    assert run_script(project, source.replace("LEVEL", "INFO")) == ("processed 1", {})
+    assert run_script(project, source.replace("LEVEL", "ERROR")) == ("", {})
+    assert run_script(project, source.replace("LEVEL", "DEBUG"))[0].startswith("detail\nprocessed 1\n")
 
 
 def test_seed_of_the_notebook_applies_to_draws_inside_a_library(project):

@@ -14,32 +14,9 @@ from dask.highlevelgraph import HighLevelGraph
 
 import recell
 from recell.client.dask.graph import costs
-from tests.support.dask_workloads import write_netcdf_files, write_zarr_store
+from tests.support.dask_workloads import ARRAY_STEPS, XARRAY_ANALYSES, write_netcdf_files, write_zarr_store
 
 pytestmark = pytest.mark.usefixtures("session")
-
-XARRAY_ANALYSES = {
-    "load": lambda tas: tas,
-    "groupby": lambda tas: tas.groupby("time.month") - tas.groupby("time.month").mean(),
-    "resample": lambda tas: tas.resample(time="QS").max(),
-    "rolling": lambda tas: tas.rolling(time=5, center=True).mean().std("lon"),
-    "quantile": lambda tas: tas.chunk(time=-1, lat=8).quantile(0.9, "time"),
-    "apply_ufunc": lambda tas: xr.apply_ufunc(np.sort, tas * 2, dask="parallelized"),
-    "map_blocks": lambda tas: tas.map_blocks(lambda block: block - block.mean("lon")),
-}
-ARRAY_STEPS = [
-    lambda array, other: array + other,
-    lambda array, other: array[::-1].T,
-    lambda array, other: array.rechunk((5, 24)),
-    lambda array, other: array - other.mean(axis=0),
-    lambda array, other: da.where(array > 0.5, other, -0.0),
-    lambda array, other: da.roll(array, 7, axis=1),
-    lambda array, other: array.map_blocks(lambda block: block / 2).map_blocks(lambda block: block[:]),
-    lambda array, other: array.map_overlap(np.flip, depth=1, boundary="reflect"),
-    lambda array, other: array[np.arange(24) * 5 % 24],
-    lambda array, other: da.sin(array @ other),
-    lambda array, other: array.cumsum(axis=0),
-]
 
 
 @pytest.fixture(params=["netcdf", "zarr"])

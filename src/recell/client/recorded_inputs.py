@@ -84,7 +84,8 @@ class CheckpointInputs:
     """The files as they were after `cells`, which are the entries of the first cells of `run`."""
 
     def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
-        self._session, self._store, self._mapper = session, session.store, PathMapper(session.get_view())
+        self._store, self._mapper = session.store, PathMapper(session.get_view())
+        self.namespace = run.namespace
         later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
         self._cells, self._cell_count = (
             [*cells, *(cell for cell in later_cells if cell not in cells)],
@@ -98,12 +99,7 @@ class CheckpointInputs:
     @functools.cached_property
     def task_results(self) -> dict[tuple[Digest, bytes], Content]:
         """The result of each task of the checkpoint, by fingerprint and variant."""
-        return {row[:2]: row[2] for table in self._task_tables for row in table.iterate_rows()}
-
-    def list_task_variants(self, name: str, fingerprint: Digest) -> list[tuple[bytes, Content]]:
-        """Return the variant and result of each use of the task `fingerprint` in the tables `name`."""
-        rows = (row for table in self._task_tables if table.name == name for row in table.iterate_rows())
-        return [row[1:] for row in rows if row[0] == fingerprint]
+        return {row[:2]: row[2] for table in self.task_tables for row in table.iterate_rows()}
 
     def locate_file(self, path: str) -> str:
         version = self._versions.get(path) or self._versions.get(os.path.realpath(path))
@@ -131,7 +127,7 @@ class CheckpointInputs:
         return _RecordedDirectory(versions, directories, commit_time) if versions else None
 
     @functools.cached_property
-    def _task_tables(self) -> list[TaskTable]:
+    def task_tables(self) -> list[TaskTable]:
         return [
             table for cell in self._cells for table in load_record(self._store, cell.tasks, list[TaskTable])
         ]

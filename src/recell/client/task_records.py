@@ -4,6 +4,7 @@ A record is one marked line of the task's standard error, so it is saved and rep
 """
 
 import json
+import logging
 import re
 import sys
 import warnings
@@ -23,11 +24,6 @@ def list_records(kind: str, text: str) -> list[list[Any]]:
     return [json.loads(fields) for record_kind, fields in _RECORD.findall(text) if record_kind == kind]
 
 
-def has_only_warnings(text: str) -> bool:
-    """Return whether each record in a task's standard error is a warning."""
-    return all(kind == "warning" for kind, _ in _RECORD.findall(text))
-
-
 @contextmanager
 def forward_warnings() -> Iterator[None]:
     """Record the warnings of the body. Earlier tasks of this process suppress none of them."""
@@ -37,12 +33,15 @@ def forward_warnings() -> Iterator[None]:
 
 
 def replay_stderr(text: str, can_raise: bool = False) -> None:
-    """Write a task's standard error, without its records, and issue its warnings.
+    """Write a task's standard error, without its records, and issue its log records and warnings.
 
     A warning that a filter turns into an exception is only printed, unless `can_raise`.
     """
     if plain_text := _RECORD.sub("", text):
         sys.stderr.write(plain_text)
+    for (fields,) in list_records("log", text):
+        if (logger := logging.getLogger(fields["name"])).isEnabledFor(fields["levelno"]):
+            logger.handle(logging.makeLogRecord(fields))
     for message, category_names, filename, line_number, module_name in list_records("warning", text):
         category = next(
             filter(None, (getattr(sys.modules.get(module), name, None) for module, name in category_names))

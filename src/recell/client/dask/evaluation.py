@@ -14,6 +14,7 @@ from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key
 from recell.client.dask.layers.packing import find_segments
 from recell.client.dask.layers.segments import list_closure
 from recell.client.dask.layers.writer import get_key_name
+from recell.client.dask.local.fallback import describe_shared_process
 from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.submission import Submission
@@ -71,16 +72,17 @@ def _evaluate_graph(
     If `should_find_blocks`, the store is first asked whether it still holds those blocks.
     """
     names, emulates_threads = set(map(get_key_name, keys)), source.is_threaded and not has_client()
+    shared = describe_shared_process() if emulates_threads else None
     segments = list_closure(
         item for graph in source.high_level_graphs for item in find_segments(graph, names)
     )
     summaries = load_summaries(segments, emulates_threads) if segments else []
-    saved_blocks = SavedBlocks(summaries, emulates_threads)
+    saved_blocks = SavedBlocks(summaries, shared)
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
     graph = translate_source(source, keys)
     while not saved_blocks.confirm_nodes(graph):
         graph = translate_source(source, keys)
-    submission = Submission(graph, summaries)
+    submission = Submission(graph, summaries, shared)
     contents = RefList(graph.saved_results.values()).get_contents() if should_find_blocks else []
     if not (contents and get_session().store.find_missing(contents)):
         try:
@@ -92,7 +94,7 @@ def _evaluate_graph(
         batch.withdrawn_indices.update(range(len(batch.results)))
     source.saved_blocks = None
     graph = translate_source(source, keys)
-    return evaluate(graph, Submission(graph, summaries))
+    return evaluate(graph, Submission(graph, summaries, shared))
 
 
 def _nest_values(keys: Any, values: Iterator[Any]) -> Any:

@@ -1,5 +1,6 @@
 """Programs: the parts of a Dask graph that workers run as single tasks."""
 
+import contextlib
 import enum
 import functools
 import itertools
@@ -14,9 +15,11 @@ import msgspec
 from recell.client.dask.graph.costs import get_defining_package
 from recell.client.dask.graph.expressions import Evaluator, compile_code
 from recell.client.dask.local.mutation import Watch, call_watched
+from recell.client.dask.local.process_use import SharedProcess, forbid_file_updates, observe_process
 from recell.client.dask.planning.read_windows import ReadWindow, read_window
 from recell.client.dask.reducers import register_dask_reducers
 from recell.client.failures import InputMismatchError
+from recell.client.task_logging import forward_log_records
 from recell.client.task_records import forward_warnings
 from recell.fingerprint.values import hash_value
 from recell.formats.digest import Digest
@@ -24,6 +27,9 @@ from recell.tracing.scope import ignore_reads
 
 # An encoded Program and its inputs.
 Recipe: TypeAlias = tuple[bytes, list[Any]]
+# What an opaque call receives besides its identity: a Recipe for each input that is a BlockDigest, by index,
+# and the fields of a SharedProcess if the client expects Dask's threads.
+CallOptions: TypeAlias = tuple[dict[int, Recipe], tuple[Any, ...] | None]
 
 _LAZY_ITERATOR_TYPES = (types.GeneratorType, map, filter, zip, enumerate, itertools.chain, itertools.islice)
 
@@ -80,12 +86,21 @@ class ProgramRunner:
 
     __recell_immutable__ = True
 
-    def __call__(self, code: bytes, inputs: list[Any], recipes: dict[int, Recipe] | None) -> Any:
-        """Run the encoded Program `code`. `recipes` recompute the `inputs` that are BlockDigests."""
-        for index, recipe in (recipes or {}).items():
+    def __call__(self, code: bytes, inputs: list[Any], options: CallOptions | None) -> Any:
+        """Run the encoded Program `code`."""
+        recipes, process_fields = options or ({}, None)
+        for index, recipe in recipes.items():
             inputs[index] = _recompute_block(recipe, inputs[index])
         program = _decode_program(code)
-        with forward_warnings():
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(forward_warnings())
+            if options:
+                shared = SharedProcess(*process_fields) if process_fields else None
+                stack.enter_context(observe_process(shared))
+                stack.enter_context(forward_log_records(shared.log_levels if shared else ()))
+                if program.watch and program.watch.captured_indices:
+                    stack.enter_context(forbid_file_updates())
+                program.watch = program.watch or (Watch() if shared else None)
             outputs = _run_program(program, self.functions, inputs)
         if program.mode is ResultMode.PARTS:
             from recell.client.task import put_many

@@ -3,7 +3,7 @@
 import importlib
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Any, cast
+from typing import Any
 
 from dask.utils import key_split
 
@@ -13,13 +13,13 @@ from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.hooks.progress import report_progress
 from recell.client.dask.local.fallback import report_local_fallback, wait_for_failure, withdraw_tasks
-from recell.client.dask.local.semantics import has_client
+from recell.client.dask.local.process_use import SharedProcess
 from recell.client.dask.planning.constants import CapturedConstant, ConstantTable
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.local_blocks import replace_cheap_blocks
 from recell.client.dask.planning.saved_nodes import plan_graph, propagate_local_nodes
 from recell.client.dask.planning.stages import Part, Source, Stage, StageBuilder, identify_functions
-from recell.client.dask.program import ProgramRunner, Recipe, ResultMode
+from recell.client.dask.program import CallOptions, ProgramRunner, ResultMode
 from recell.client.dask.sample_counts import sample_counts
 from recell.client.dask.summaries.extension import extend_summaries
 from recell.client.dask.summaries.index import Summary, retain_summaries
@@ -28,16 +28,24 @@ from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.client.task import Task
 from recell.formats.cyclic_gc import pause_cyclic_gc
+from recell.formats.digest import Digest
+
+
+class _GraphTask(Task[..., Any]):
+    separates_samples = True
 
 
 class Submission:
-    """Plans `graph` and runs its tasks. The blocks that they save are added to `summaries`."""
+    """Plans `graph` and runs its tasks. The blocks that they save are added to `summaries`.
 
-    def __init__(self, graph: Graph, summaries: Sequence[Summary]) -> None:
+    With `shared`, the calls behave as under Dask's threaded scheduler.
+    """
+
+    def __init__(self, graph: Graph, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
         self._graph, self._summaries = graph, summaries
-        self._emulates_threads = graph.is_threaded and not has_client()
-        self._constants = ConstantTable(forbids_mutation=self._emulates_threads)
-        self._builder = StageBuilder(self._constants.captured, forbids_mutation=self._emulates_threads)
+        self._shared = shared
+        self._constants = ConstantTable()
+        self._builder = StageBuilder(self._constants.captured, forbids_mutation=shared is not None)
         self._builder.sources.update(
             (node, CapturedConstant(ref)) for node, ref in graph.saved_results.items()
         )
@@ -61,7 +69,7 @@ class Submission:
         except BaseException:
             RefList(self._refs.values()).cancel()
             raise
-        self._count_samples(has_finished=should_wait)
+        self._count_samples()
         if should_wait:
             extend_summaries(self._summaries, self._builder.sources, self._refs)
         retain_summaries(self._summaries)
@@ -102,38 +110,18 @@ class Submission:
         }
 
     def _withdraw_tasks(self, has_failure: bool) -> bool:
-        refs = self._list_node_tasks()
-        is_seeded = self._emulates_threads and sample_counts.has_seeded_generator()
-        seeded_draws = set(filter(self._has_unwatched_draw, refs)) if is_seeded else set()
-        return withdraw_tasks(self._graph, refs, has_failure, seeded_draws)
-
-    def _has_unwatched_draw(self, node: Node) -> bool:
-        """Return whether the task of `node` can be repeated, and drew although its code does not show it."""
-        stage = self._builder.sources[node]
-        if node.kind is not Kind.OPAQUE or not isinstance(stage, Stage):
+        if not (has_failure or self._shared):
             return False
-        batch, index = cast(Batch, self._refs[stage].column), self._refs[stage].index
-        return (
-            index not in batch.volatile_reasons
-            and get_session().is_random_task(batch.fingerprints[index])
-            and not any(function.hints.may_be_random for function in stage.functions)
-        )
+        return withdraw_tasks(self._graph, self._list_node_tasks(), has_failure, self._shared)
 
-    def _count_samples(self, has_finished: bool) -> None:
-        """Make later graphs draw new samples. Where draws cannot be observed, the code's names decide."""
-        session = get_session()
-
-        def is_random(stage: Stage) -> bool:
-            ref = self._refs[stage]
-            return any(
-                function.hints.may_be_random and (function.hints.has_native_generator or not has_finished)
-                for function in stage.functions
-            ) or (has_finished and session.is_random_task(cast(Batch, ref.column).fingerprints[ref.index]))
-
-        calls = (stage for stage in self._builder.stages if stage.root.kind is Kind.OPAQUE)
-        sample_counts.increment_counts(
-            map(identify_functions, {call.functions for call in calls if is_random(call)})
-        )
+    def _count_samples(self) -> None:
+        """Make later graphs draw new samples."""
+        calls: defaultdict[tuple[CapturedConstant, ...], list[tuple[Digest, Ref]]] = defaultdict(list)
+        for stage in self._builder.stages:
+            if stage.root.kind is Kind.OPAQUE:
+                calls[stage.functions].append((stage.call_digest, self._refs[stage]))
+        for functions, pairs in calls.items():
+            sample_counts.add_calls(identify_functions(functions), pairs)
 
     def _submit_stages(self) -> None:
         batches: defaultdict[tuple[Any, ...], list[Stage]] = defaultdict(list)
@@ -145,10 +133,10 @@ class Submission:
                 tuple(function.argument for function in functions),
                 tuple(map(importlib.import_module, sorted(packages))),
             )
-            refs = Task(runner, name=f"dask:{key_split(stages[0].root.key)}").map(
+            refs = _GraphTask(runner, name=f"dask:{key_split(stages[0].root.key)}").map(
                 [stage.code for stage in stages],
                 [self._collect_inputs(stage) for stage in stages],
-                [Unhashed(self._collect_recipes(stage)) for stage in stages],
+                [Unhashed(self._collect_options(stage)) for stage in stages],
             )
             for stage, ref in zip(stages, refs, strict=True):
                 self._refs[stage] = ref
@@ -163,13 +151,15 @@ class Submission:
         arguments = list(map(self._get_argument, stage.inputs))
         return RefList(arguments) if set(map(type, arguments)) == {Ref} else arguments
 
-    def _collect_recipes(self, stage: Stage) -> dict[int, Recipe] | None:
+    def _collect_options(self, stage: Stage) -> CallOptions | None:
+        if stage.root.kind is not Kind.OPAQUE:
+            return None
         recipes = {
             index: (source.code, list(map(self._get_argument, source.inputs)))
             for index, source in enumerate(stage.inputs)
             if isinstance(source, Stage) and source.mode is ResultMode.DIGEST
         }
-        return recipes or None
+        return recipes, tuple(self._shared) if self._shared else None
 
 
 def _is_task_step(node: Node) -> bool:

@@ -3,21 +3,68 @@
 import functools
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from types import CodeType
 
 from recell.execution.child.channel import TaskDetails
 from recell.fingerprint.code import decoded_code
 from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.locators import restored_roots
+from recell.fingerprint.values import serialize_many
+from recell.formats.content import Content, Payload
 from recell.formats.digest import Buffer
-from recell.formats.trace import View
+from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.access_log import AccessLog
+from recell.tracing.file_digests import FileDigests
+from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.path_literals import find_literals, mark_dual_paths, mark_exposed_paths
 from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper
 from recell.tracing.resolution import is_written, observe_location
 
 _STATUS_CLASS = re.compile(b"stat_result")
+
+
+class TaskFileResolver(ViewFileResolver):
+    """Finds the files that a task receives as lazy values and returns, perhaps without reading them.
+
+    Such a result holds the file's state, and loads only while that holds, so the file is an input.
+    """
+
+    def __init__(self, view: View, digests: FileDigests) -> None:
+        super().__init__(view, digests)
+        self._received_subjects: dict[str, str] = {}
+        self._states: dict[str, bytes] = {}
+
+    def get_absolute_path(self, logical_path: str, is_retained: bool) -> str:
+        path = super().get_absolute_path(logical_path, is_retained)
+        self._received_subjects[path] = logical_path
+        return path
+
+    def get_file_states(self, paths: Sequence[str]) -> list[bytes]:
+        states = super().get_file_states(paths)
+        self._states.update(zip(paths, states, strict=True))
+        return states
+
+    def serialize_result(
+        self, value: object, log: AccessLog | None, details: TaskDetails
+    ) -> Content | Payload:
+        """Return the serialized `value` of a task, and add its unobserved files to `details`."""
+        self._states.clear()
+        serialized = serialize_many((value,))[0]
+        if self._states and log:
+            observed = {item.subject for item in log.inputs if item.kind is ObservationKind.FILE}
+            paths = (
+                (self._states.keys() & self._received_subjects.keys())
+                - observed
+                - {item.path for item in log.writes}
+            )
+            details.observations += [
+                Observation(ObservationKind.FILE, self._received_subjects[path], self._states[path])
+                for path in paths
+                if not os.path.isdir(path)
+            ]
+        self._received_subjects.clear()
+        return serialized
 
 
 def observe_file_references(

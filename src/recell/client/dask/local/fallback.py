@@ -8,21 +8,36 @@ from recell.client.dask.futures import has_failed
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.local.mutation import MUTATION_REASON, MutationError, read_report
+from recell.client.dask.local.process_use import ProcessPart, SharedProcess, read_changed_parts
 from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.shared_operands import find_visible_mutations
 from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.planning.saved_nodes import propagate_local_nodes
+from recell.client.dask.sample_counts import sample_counts
 from recell.client.failures import DeferredFailure, TaskError
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
+from recell.client.task_logging import get_log_levels, has_lost_log_records
 from recell.fingerprint.values import deserialize
 from recell.formats.errors import RecellError, SerializationError
 
 _TASK_ONLY_FAILURE_REASON = "a function fails in a task, which has only the imports that its code names"
-_SEEDED_DRAW_REASON = (
-    "a function draws random numbers after the notebook seeded a global generator "
-    "(open a Client() if it may ignore the seed)"
-)
+_LOGGING_REASON = "a function logs records that its saved result lacks, because their level was disabled"
+
+
+def describe_shared_process() -> SharedProcess:
+    """Return what Dask's threads would now share with this process."""
+    return SharedProcess(
+        ProcessPart.SETTINGS.value | ProcessPart.GENERATORS * sample_counts.has_seeded_generator(),
+        get_log_levels(),
+    )
+
+
+def explain_process_use(stderr: str, shared: SharedProcess) -> str:
+    """Return why the call whose task wrote `stderr` must run in this process, or ""."""
+    return shared.explain_conflict(read_changed_parts(stderr)) or _LOGGING_REASON * has_lost_log_records(
+        stderr
+    )
 
 
 def report_local_fallback(reason: object) -> None:
@@ -34,22 +49,28 @@ def wait_for_failure(refs: Iterable[Ref]) -> bool:
     return any(RefList([ref]).wait() and has_failed(ref) for ref in refs)
 
 
-def withdraw_tasks(graph: Graph, refs: dict[Node, Ref], has_failure: bool, seeded_draws: set[Node]) -> bool:
+def withdraw_tasks(
+    graph: Graph, refs: dict[Node, Ref], has_failure: bool, shared: SharedProcess | None
+) -> bool:
     """Make LOCAL the nodes that mutated a copy or could not transfer a value. Return whether there are any.
 
-    `refs` has the task of each non-LOCAL node, in dependency order. `seeded_draws` become LOCAL too.
+    `refs` has the task of each non-LOCAL node, in dependency order. Calls that use `shared` become LOCAL.
     Any other failure is raised, unless its call succeeds in this process, where Dask's threads would make it.
     """
-    reports = {
-        node: report
+    stderrs = {
+        node: effects.stderr
         for node, ref in refs.items()
-        if isinstance(ref.column, Batch)
-        and (effects := ref.column.effects.get(ref.index))
-        and (report := read_report(effects.stderr))
+        if shared and isinstance(ref.column, Batch) and (effects := ref.column.effects.get(ref.index))
     }
-    reason = MUTATION_REASON if _make_local(graph, find_visible_mutations(graph, reports)) else ""
-    if _make_local(graph, seeded_draws):
-        reason = _SEEDED_DRAW_REASON
+    reports = {node: report for node, stderr in stderrs.items() if (report := read_report(stderr))}
+    reasons = dict.fromkeys(find_visible_mutations(graph, reports), MUTATION_REASON)
+    reasons |= {
+        node: text
+        for node, stderr in stderrs.items()
+        if shared and (text := explain_process_use(stderr, shared))
+    }
+    _make_local(graph, set(reasons))
+    reason = next(iter(reasons.values()), "")
     if not (reason or has_failure):
         return False
     fallback_errors: set[BaseException] = set()

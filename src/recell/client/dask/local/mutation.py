@@ -5,8 +5,6 @@ and the client makes the call itself. Whether mutating another call's result mat
 a task only reports that. See journal/dask-local-semantics.md.
 """
 
-import os
-import random
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -17,7 +15,6 @@ from recell.client.dask.local.object_digests import ObjectInspector
 from recell.client.task_records import list_records, write_record
 from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.formats.digest import Digest
-from recell.tracing.scope import suspend_tracing
 
 MUTATION_REASON = (
     "a function mutates an argument, a variable or the state of the process "
@@ -33,14 +30,14 @@ class Watch(msgspec.Struct, array_like=True):
     """What an opaque call is checked for.
 
     `captured_indices` locate the client's objects in its Program's table. `operand_indices` are those of its
-    operands that other calls returned. `includes_generators` adds the global generators to the former, and
-    `includes_process` the environment, the working directory and the open figures.
+    operands that other calls returned.
     """
 
     captured_indices: list[int] = []
     operand_indices: list[int] = []
-    includes_generators: bool = False
-    includes_process: bool = False
+    # Unused. They are part of the fingerprints of saved calls.
+    reserved_first: bool = False
+    reserved_second: bool = False
 
 
 class OperandReport(msgspec.Struct):
@@ -52,16 +49,19 @@ class OperandReport(msgspec.Struct):
 
 
 def call_watched(call: Callable[[], Any], watch: Watch, table: list[Any], operands: list[Any]) -> Any:
-    """Return `call()`. Raise MutationError if it changes a captured object, even if it raises."""
+    """Return `call()`. Raise MutationError if it changes a captured object, even if it raises.
+
+    Mutations of array blocks are reported too.
+    """
     captured = [table[index] for index in watch.captured_indices]
     indices = [index for index in watch.operand_indices if type(operands[index]) not in ATOM_ENCODERS]
+    indices += [index for index, operand in enumerate(operands) if type(operand).__name__ == "ndarray"]
     inspect_value = ObjectInspector().inspect_value
 
     def inspect_captured() -> tuple[Digest, dict[int, Any]]:
-        objects = [*captured, *_read_process_state(watch)]
-        return inspect_value(objects) if objects else (b"", {})
+        return inspect_value(captured) if captured else (b"", {})
 
-    operand_digests = {index: inspect_value(operands[index])[0] for index in indices}
+    operand_digests = {index: inspect_value(operands[index])[0] for index in set(indices)}
     initial_digest, _ = inspect_captured()
     try:
         result = call()
@@ -73,7 +73,7 @@ def call_watched(call: Callable[[], Any], watch: Watch, table: list[Any], operan
     for index, initial_digest in operand_digests.items():
         digest, objects = inspect_value(operands[index])
         report.mutated += [index] * (digest != initial_digest)
-        report.returned += [index] * _is_part_of(result, objects)
+        report.returned += [index] * (index in watch.operand_indices and _is_part_of(result, objects))
     if report != OperandReport():
         write_record("operands", msgspec.structs.astuple(report))
     return result
@@ -97,15 +97,3 @@ def _is_part_of(value: Any, objects: dict[int, Any]) -> bool:
         return False
     arrays = (item for item in objects.values() if isinstance(item, numpy.ndarray))
     return any(numpy.may_share_memory(value, array) for array in arrays)
-
-
-def _read_process_state(watch: Watch) -> list[Any]:
-    state: list[Any] = []
-    if watch.includes_generators:
-        numpy = sys.modules.get("numpy")
-        state += [random.getstate(), numpy and numpy.random.get_state()]
-    if watch.includes_process:
-        pyplot = sys.modules.get("matplotlib.pyplot")
-        with suspend_tracing():
-            state += [dict(os.environ), os.getcwd(), pyplot.get_fignums() if pyplot else []]
-    return state

@@ -8,11 +8,15 @@ from collections import Counter, deque
 from typing import Any
 
 from recell.client.dask.futures import gather_futures
+from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.expressions import compile_code
 from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.summaries.records import LOCAL_READS_TABLE_NAME
 from recell.client.refs import Ref, RefList
+from recell.client.session import get_session
 from recell.formats.batches import split_by_size
 from recell.formats.content import get_size
+from recell.formats.task_tree import TaskTable
 
 MAX_PREFETCH_SIZE = 64 * 2**20
 
@@ -30,6 +34,8 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
         if node in use_counts and node not in results and node not in graph.local_values:
             steps.appendleft(node)
             use_counts.update(node.operands)
+    if any(node.operation.profile.kind is Kind.READ for node in steps):
+        get_session().add_task_table(TaskTable(LOCAL_READS_TABLE_NAME, [], [], []))
     uses = [*(operand for node in steps for operand in node.operands), *outputs]
     values = _PrefetchingValues(
         {node: results[node] for node in uses if node in results and node not in graph.local_values}

@@ -1,14 +1,12 @@
 """Serializes each object that a graph embeds once, however many tasks use it."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph.costs import Kind, is_opaque_function
 from recell.client.dask.graph.nodes import Constant, Graph, Operation
-from recell.client.dask.local.library_state import check_library_state, check_log_handlers, get_packages
-from recell.client.dask.local.mutation import MUTATION_REASON
-from recell.client.dask.planning.code_hints import CodeHints, find_hints, mutates_variable_and_file
+from recell.client.dask.local.library_state import check_library_state, get_packages
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
@@ -33,13 +31,11 @@ class CapturedConstant:
     packages: frozenset[str] = frozenset()
     is_mutable: bool = False
     is_function: bool = False
-    hints: CodeHints = field(default_factory=CodeHints)
     digest: Digest = b""
 
 
 class ConstantTable:
-    def __init__(self, forbids_mutation: bool) -> None:
-        self._forbids_mutation = forbids_mutation
+    def __init__(self) -> None:
         # The session also sets how the paths in file-backed values are encoded.
         self._store = get_session().store
         self.captured: dict[Constant, CapturedConstant] = {}
@@ -88,14 +84,7 @@ class ConstantTable:
         if is_opaque_function(value):
             check_library_state(packages - self._unchanged_packages)
             self._unchanged_packages |= packages
-            data_names = {name.rpartition(".")[2] for name in findings.global_values}
-            if self._forbids_mutation and mutates_variable_and_file(findings.code_objects, data_names):
-                # A task's change to the file would remain when this process repeats the call.
-                raise SerializationError(MUTATION_REASON)
-            if self._forbids_mutation and "logging" in findings.modules:
-                check_log_handlers(bytes(payload.frames[0]))
             function = CapturedConstant(value, packages, is_mutable, is_function=True)
-            function.hints = find_hints(bytes(payload.frames[0]), packages, findings.code_objects)
             function.digest = encoder.compute_digest()
             return self._interned.setdefault(function.digest, function)
         tree = build_tree(payload)
@@ -103,5 +92,5 @@ class ConstantTable:
             if tree.nodes:
                 self._trees.append(tree)
             ref = RefList.from_contents([tree.content])[0]
-            self._interned[tree.content] = CapturedConstant(ref, packages, is_mutable)
+            self._interned[tree.content] = CapturedConstant(ref, packages, is_mutable, digest=tree.content)
         return self._interned[tree.content]

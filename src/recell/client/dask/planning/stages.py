@@ -22,7 +22,8 @@ from recell.formats.digest import Digest, hash_parts
 class Stage:
     """An encoded Program that computes `root`, or `part_count` nodes of which `root` is one.
 
-    `depth` exceeds that of each stage among `inputs`.
+    `depth` exceeds that of each stage among `inputs`. `call_digest` identifies a delayed call
+    that uses no other call's result.
     """
 
     root: Node
@@ -31,6 +32,7 @@ class Stage:
     part_count: int
     functions: tuple[CapturedConstant, ...]
     inputs: tuple["Source", ...]
+    call_digest: Digest = b""
     packages: frozenset[str] = field(init=False)
     depth: int = field(init=False)
 
@@ -113,15 +115,20 @@ class StageBuilder:
             if operand.kind is not Kind.LITERAL and not _is_text_file(operand)
         }
         program, functions, inputs = self._build_program([node], ResultMode.VALUE, operand_sources)
-        # Dask runs every key, so equal calls must not share one random sample. Inputs from different stages
-        # can turn out equal too, but numbering all calls would tie each identity to its block's position.
-        may_be_random = any(function.hints.may_be_random for function in functions)
-        identity = (msgspec.msgpack.encode(program), functions, () if may_be_random else inputs)
+        # Dask runs every key, so equal calls must not share one random sample. Calls whose inputs only
+        # turn out to be equal are separated later (client/samples.py).
+        identity = (msgspec.msgpack.encode(program), functions, inputs)
         program.occurrence = self._occurrences[identity]
         self._occurrences[identity] += 1
-        program.repetition = sample_counts.get_count(identify_functions(functions))
-        self.stages.append(Stage(node, msgspec.msgpack.encode(program), program.mode, 1, functions, inputs))
-        return self.stages[-1]
+        program.repetition = sample_counts.get_count(function_digest := identify_functions(functions))
+        digests = [item.digest if isinstance(item, CapturedConstant) else b"" for item in inputs]
+        call_digest = (
+            hash_parts(function_digest, identity[0], *digests) if all(digests) and not node.is_block else b""
+        )
+        program.repetition += sample_counts.get_count(call_digest) if call_digest else 0
+        stage = Stage(node, msgspec.msgpack.encode(program), program.mode, 1, functions, inputs, call_digest)
+        self.stages.append(stage)
+        return stage
 
     def _get_operand_source(self, operand: Node) -> Source:
         if not operand.is_saved and operand.is_exact and operand.size >= costs.MIN_DIGEST_ONLY_SIZE:
@@ -175,9 +182,6 @@ def _create_watch(
             watch.captured_indices += [index] * (node.container is not None)
     for index, operand in enumerate(nodes[-1].operands):
         watch.operand_indices += [index] * (operand.kind is Kind.OPAQUE and not operand.is_block)
-    watch.includes_process = any(function.hints.may_change_process for function in functions)
-    if any(function.hints.may_be_random for function in functions):
-        watch.includes_generators = sample_counts.has_seeded_generator()
     return None if watch == Watch() else watch
 
 

@@ -11,6 +11,7 @@ from recell.client.dask.planning.stages import Part, Source, Stage
 from recell.client.dask.summaries.index import Summary, look_up_tasks, publish_summaries
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
 from recell.client.dask.summaries.reuse import split_key
+from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref
 from recell.client.session import get_session
 from recell.formats.batches import split_by_length
@@ -37,6 +38,8 @@ def extend_summaries(
                 layers[name].append((node, source))
     new_blocks = {}
     for summary in summaries if layers else ():
+        if isinstance(summary.segment.binding, CheckpointInputs):
+            continue  # It uses the summary that its checkpoint used, whatever the present settings.
         records = summary.segment.index.list_loaded_records()
         if blocks := {record.digest: layers[record.name] for record in records if record.name in layers}:
             new_blocks[summary] = blocks

@@ -3,13 +3,14 @@
 import functools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import TypeAlias
 
 import msgspec
 
 from recell.client.capture import record_locators
 from recell.client.dask.layers.segments import Segment
 from recell.client.dask.local.library_state import check_library_state, get_packages
-from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME, Table
+from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME, SummaryRecord, Table
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.results import forbid_waiting
 from recell.client.session import Session, get_session
@@ -25,7 +26,7 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import ContentTree, build_tree
-from recell.formats.records import encode_record, load_record
+from recell.formats.records import encode_record, load_available_records, load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import Observation, ObservationKind, compute_variant
 from recell.tracing.path_literals import source_paths
@@ -36,12 +37,16 @@ from recell.tracing.view import hash_settings
 MAX_EXPOSED_OBJECT_COUNT = 512
 MAX_EXPOSED_SIZE = 64 * 2**20
 
+# The fingerprint, variant and result of a summary's entry.
+_Version: TypeAlias = tuple[Digest, bytes, Content]
+
 
 @dataclass(eq=False)
 class Summary:
     """The newest summary of `segment`. `tables` is by content, oldest first, and empty if there is none."""
 
     segment: Segment
+    identity: Digest
     fingerprint: Digest
     variant: bytes = b""
     content: Content = NO_CONTENT
@@ -55,13 +60,15 @@ def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[
     summaries = _create_summaries(session, segments, emulates_threads)
     entry_lists = session.store.run(_look_up_summaries(session, summaries)) if summaries else []
     for summary, entries in zip(summaries, entry_lists, strict=True):
-        versions = [(entry.variant, entry.result) for entry in entries if not entry.flags]
+        versions = [
+            (summary.fingerprint, entry.variant, entry.result) for entry in entries if not entry.flags
+        ]
         if isinstance(binding := summary.segment.binding, CheckpointInputs):
-            versions = binding.list_task_variants(SUMMARY_TABLE_NAME, summary.fingerprint)
+            versions = _list_checkpoint_summaries(session, binding).get(summary.identity, [])
         if versions:
-            summary.variant, content = versions[-1]
+            summary.fingerprint, summary.variant, content = versions[-1]
             try:
-                tables = load_record(session.store, content, list[Content])
+                tables = load_record(session.store, content, SummaryRecord).tables
                 summary.content, summary.tables = (
                     content,
                     {item: _load_table(session, item) for item in tables},
@@ -75,7 +82,10 @@ def publish_summaries(summaries: Sequence[Summary], trees: list[ContentTree]) ->
     """Make `summaries`, whose tables have changed, the newest. `trees` are the blobs of their new tables."""
     entries = []
     for summary in summaries:
-        root = build_tree(encode_record(list(summary.tables), summary.tables))
+        record = SummaryRecord(
+            summary.identity, list(summary.tables), get_digest(summary.segment.index.packs[-1])
+        )
+        root = build_tree(encode_record(record, summary.tables))
         # The index moves the older entries of a key aside if they have observations, so lookups stay short.
         # The previous variant counts, so that a summary that an earlier version had becomes the newest again.
         version = [
@@ -102,16 +112,29 @@ def retain_summaries(summaries: Sequence[Summary]) -> None:
 
 
 async def look_up_tasks(
-    client: StoreClient, tasks: Sequence[tuple[Digest, bytes]], namespace: str
+    client: StoreClient, tasks: Sequence[tuple[Digest, bytes]], *namespaces: str
 ) -> list[Entry | None]:
     """Return the saved entry of each (fingerprint, variant), which protects it from GC. An import's wins."""
     found: list[Entry | None] = [None] * len(tasks)
-    for name in dict.fromkeys([namespace, SHARED_NAMESPACE]):
+    for name in dict.fromkeys([*namespaces, SHARED_NAMESPACE]):
+        await wait_for_task_entries(client, name)
         indices = [index for index, entry in enumerate(found) if entry is None]
         names = [(make_key(EntryKind.TASK, tasks[index][0], name), tasks[index][1]) for index in indices]
         for index, entry in zip(indices, await lookup_variants(client, names), strict=True):
             found[index] = entry if entry and not entry.flags & DIGEST_ONLY else None
     return found
+
+
+def _list_checkpoint_summaries(
+    session: Session, checkpoint: CheckpointInputs
+) -> dict[Digest, list[_Version]]:
+    """Return, by identity, each summary that `checkpoint` used, in order."""
+    tables = (table for table in checkpoint.task_tables if table.name == SUMMARY_TABLE_NAME)
+    rows = {row[2]: row for table in tables for row in table.iterate_rows()}
+    versions: dict[Digest, list[_Version]] = {}
+    for content, record in load_available_records(session.store, rows, SummaryRecord).items():
+        versions.setdefault(record.identity, []).append(rows[content])
+    return versions
 
 
 @functools.lru_cache(maxsize=4096)
@@ -133,8 +156,8 @@ def _create_summaries(session: Session, segments: Sequence[Segment], emulates_th
         object_digests[segment.index.digest] = _hash_exposed_objects(segment, context)
         digests = [object_digests[member.index.digest] for member in (*segment.ancestors, segment)]
         if None not in digests:
-            fingerprint = hash_parts(settings, segment.index.output_digest, *sorted(filter(None, digests)))
-            summaries.append(Summary(segment, fingerprint))
+            identity = hash_parts(segment.index.output_digest, *sorted(filter(None, digests)))
+            summaries.append(Summary(segment, identity, hash_parts(settings, identity)))
     return summaries
 
 

@@ -9,12 +9,14 @@ import msgspec
 from recell.client.batch import Batch, TaskDefinition
 from recell.client.dask.graph.costs import Kind, Profile
 from recell.client.dask.graph.nodes import Graph, Node, Operation
+from recell.client.dask.local.fallback import explain_process_use
+from recell.client.dask.local.mutation import OperandReport, read_report
+from recell.client.dask.local.process_use import SharedProcess
 from recell.client.dask.summaries.index import Summary, look_up_tasks
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import RefList
 from recell.client.session import get_session
-from recell.client.task_records import has_only_warnings
 from recell.execution.messages import TaskGroup
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.entry import Entry
@@ -69,10 +71,10 @@ class SavedBlocks:
     `layers` has the tables of each layer by name, newest first. `batches` stand for the confirmed tasks.
     """
 
-    def __init__(self, summaries: Sequence[Summary], emulates_threads: bool) -> None:
+    def __init__(self, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
         self.layers: dict[str, list[tuple[_TableReader, dict[tuple[int, ...], Block]]]] = {}
         self.batches: list[Batch] = []
-        self._emulates_threads = emulates_threads
+        self._shared = shared
         self._readers: list[_TableReader] = []
         self._rejected_keys: set[Any] = set()
         for summary in summaries:
@@ -132,14 +134,28 @@ class SavedBlocks:
             loaded = reader.load_tasks()
             tasks += loaded.values()
             node_tasks.update((node, loaded[number]) for node, number in reader.used_rows.items())
-        if self._emulates_threads and (watched := _list_watched_operands(graph, node_tasks)):
+        if self._shared and (watched := _list_watched_operands(graph, node_tasks)):
             return watched
         invalid = _find_invalid_tasks(tasks)
         contents = list({task.entry.effects for task in tasks} - {NO_CONTENT})
         effects = dict(zip(contents, load_records(get_session().store, contents, Effects), strict=True))
-        if self._emulates_threads:
-            reports = {content for content, item in effects.items() if not has_only_warnings(item.stderr)}
-            invalid.update(task for task in tasks if task.entry.effects in reports)
+        if shared := self._shared:
+            needs_process = {
+                content for content, item in effects.items() if explain_process_use(item.stderr, shared)
+            }
+            # Whether a mutated operand matters depends on the graph, which would then have to include it.
+            mutations = {
+                content
+                for content, item in effects.items()
+                if (read_report(item.stderr) or OperandReport()).mutated
+            }
+            reads_inputs = any(node.kind in (Kind.READ, Kind.OPAQUE) for node in graph.nodes)
+            needs_process |= (
+                mutations
+                if reads_inputs or len({split_key(node.key)[0] for node in node_tasks}) > 1
+                else set()
+            )
+            invalid.update(task for task in tasks if task.entry.effects in needs_process)
         if invalid:
             for task in tasks:
                 if not invalid.isdisjoint(task.inputs):
@@ -175,6 +191,11 @@ class SavedBlocks:
             session.install_effects(files)
         for batch in batches:
             session.add_batch(batch)
+            if batch.written_files:
+                batch.written_files.add_task_reads(batch.observations, view)
+                batch.written_files.add_task_writes(
+                    [file for item in batch.effects.values() for file in item.files], view
+                )
             for index in batch.effects:
                 session.add_task_output(batch, index)
         self.batches = batches
@@ -207,13 +228,9 @@ def _find_invalid_tasks(tasks: list[_Task]) -> set[_Task]:
     The variable of a checkpoint uses exactly the tasks of that checkpoint, whatever has changed since.
     """
     session = get_session()
-    entries = session.store.run(
-        look_up_tasks(
-            session.store.client,
-            [(task.row.fingerprint, task.row.variant) for task in tasks],
-            session.namespace,
-        )
-    )
+    names = [(task.row.fingerprint, task.row.variant) for task in tasks]
+    namespaces = {task.checkpoint.namespace for task in tasks if task.checkpoint}
+    entries = session.store.run(look_up_tasks(session.store.client, names, *namespaces, session.namespace))
     invalid = set()
     for task, entry in zip(tasks, entries, strict=True):
         row, checkpoint = task.row, task.checkpoint

@@ -1,0 +1,119 @@
+"""A saved lazy value gives its recorded values or an error, at any site and whatever became of its files."""
+
+import shutil
+
+import pytest
+
+from tests.support.dask_workloads import (
+    IMPORTS,
+    OPEN_NETCDF,
+    OPEN_ZARR,
+    SMOOTH,
+    build_analysis,
+    write_netcdf_files,
+    write_zarr_store,
+)
+from tests.support.notebooks import Project
+
+
+def evaluate_in_checkpoint(project, expression, revision="", exit_code=0):
+    source = (
+        f"import recell\nstate = recell.load_checkpoint({project.name + revision!r})\nprint({expression})"
+    )
+    process = project.run_python("-c", source, exit_code=exit_code)
+    return (process.stderr if exit_code else process.stdout).strip()
+
+
+def import_for_partner(project, create_cluster, *options):
+    project.run_command("export", project.name, project.root / "bundle", *options)
+    partner = Project(project.root, "partner")
+    partner.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=1).cluster_file)
+    partner.run_command("import", project.root / "bundle", "--name", partner.name, "-o", partner.directory)
+    return partner
+
+
+def test_thin_bundle_recomputes_the_blocks_that_it_lacks(project, create_cluster):
+    write_netcdf_files(project.directory)
+    project.run(build_analysis(OPEN_NETCDF))
+    partner = import_for_partner(project, create_cluster, "--thin", "--with-inputs")
+    assert partner.check(build_analysis(OPEN_NETCDF, 0.7)).counts == {"smooth": 4}
+
+
+@pytest.mark.parametrize(
+    ("write_inputs", "open_cell"), [(write_netcdf_files, OPEN_NETCDF), (write_zarr_store, OPEN_ZARR)]
+)
+def test_editable_bundle_has_saved_blocks_and_only_the_inputs_of_later_cells(
+    project, create_cluster, write_inputs, open_cell
+):
+    write_inputs(project.directory)
+    project.write_file("threshold.txt", "0.5")
+    cells = [IMPORTS, open_cell, SMOOTH, "print(int((smoothed > float(open('threshold.txt').read())).sum()))"]
+    expected = project.run(cells).texts[3].strip()
+    partner = import_for_partner(project, create_cluster, "--thin", "--editable-from", "4")
+    assert {path.name for path in partner.directory.iterdir()} == {"analysis.ipynb", "threshold.txt"}
+    assert evaluate_in_checkpoint(partner, "int((state['smoothed'] > 0.5).sum())") == expected
+    assert (
+        "data" in evaluate_in_checkpoint(partner, "state['dataset'].load()", exit_code=1).split("Error: ")[-1]
+    )
+    cells[3] = cells[3].replace(">", "<")
+    edited = partner.run(cells)
+    assert (edited.texts, edited.counts) == (project.check(cells).texts, {})
+
+
+@pytest.mark.parametrize(
+    ("write", "read"),
+    [
+        ("to_zarr('saved', mode='w')", "xr.open_zarr('saved')"),
+        ("to_zarr('saved', mode='w')", "xr.open_zarr('saved', chunks=None)"),
+        ("to_netcdf('saved')", "xr.open_dataset('saved', chunks={})"),
+    ],
+)
+def test_checkpoint_reads_the_version_that_its_run_wrote(project, write, read):
+    for value in (1, 2):
+        dataset = f"xr.Dataset({{'tas': ('x', [0, 0, {value}, {value}])}}).chunk(x=2)"
+        project.run([IMPORTS, f"{dataset}.{write};", f"tas = {read}.tas"])
+    assert evaluate_in_checkpoint(project, "state['tas'].values", "~1") == "[0 0 1 1]"
+    shutil.move(project.directory / "saved", project.root / "purged")
+    assert evaluate_in_checkpoint(project, "state['tas'].compute(scheduler='sync').values") == "[0 0 2 2]"
+
+
+def test_checkpoint_refuses_a_chunk_that_it_never_read_once_that_is_purged(project):
+    path = write_zarr_store(project.directory)
+    project.run([IMPORTS, OPEN_ZARR, "import recell\nref = recell.put(dataset)"])
+    assert evaluate_in_checkpoint(project, "int(state['dataset'].tas.count())") == str(48 * 64 * 96)
+    (path / "tas/c/1/0/0").unlink()
+    for expression in ("state['dataset'].load()", "state['ref'].result().load()"):
+        assert "data.zarr/tas/c/1/0/0" in evaluate_in_checkpoint(project, expression, exit_code=1)
+
+
+def test_partner_without_a_zarr_store_gets_an_error_instead_of_fill_values(project, create_cluster):
+    write_zarr_store(project.directory)
+    project.run([IMPORTS, OPEN_ZARR, "print(int(dataset.tas.count()))"])
+    partner = import_for_partner(project, create_cluster)
+    result = partner.run([IMPORTS, OPEN_ZARR, "print(int((dataset.tas > 0).sum()))"], exit_code=1)
+    assert "data.zarr" in result.report["cells"][2]["error"]
+
+
+def test_included_zarr_store_has_the_chunks_that_the_author_did_not_read(project, create_cluster):
+    write_zarr_store(project.directory)
+    project.run([IMPORTS, OPEN_ZARR, "print(int(dataset.tas[0].count()))"])
+    partner = import_for_partner(project, create_cluster, "--with-inputs")
+    assert (
+        partner.run([IMPORTS, OPEN_ZARR, "print(int(dataset.tas.count()))"]).texts[2] == f"{48 * 64 * 96}\n"
+    )
+
+
+@pytest.mark.parametrize("path", ["mean.nc", "mean.zarr"])
+def test_bundle_keeps_an_intermediate_that_is_written_only_if_absent(project, create_cluster, path):
+    method = "to_netcdf" if path.endswith("nc") else "to_zarr"
+    guard = f"""
+import os, warnings
+warnings.simplefilter("ignore")
+if not os.path.exists({path!r}):
+    xr.Dataset({{"tas": ("x", np.arange(4.0))}}).chunk(x=2).{method}({path!r})
+tas = xr.open_dataset({path!r}).tas
+"""
+    for _ in range(2):
+        project.run([IMPORTS, guard, "print(float(tas[0]))"])
+    partner = import_for_partner(project, create_cluster)
+    assert partner.run([IMPORTS, guard, "print(float(tas[3]))"]).texts[2] == "3.0\n"

@@ -5,9 +5,9 @@ import shutil
 import dask.array as da
 import numpy as np
 import pytest
-import zarr
 
 from tests.support.dask_workloads import IMPORTS, OPEN_NETCDF, write_netcdf_files
+from tests.support.zarr_arrays import create_array
 
 VALUES = np.arange(1.0, 71).reshape(10, 7)
 
@@ -24,7 +24,7 @@ VALUES = np.arange(1.0, 71).reshape(10, 7)
     ],
 )
 def test_each_chunk_has_one_writer(session, layout, block_shape, task_file_count):
-    target = zarr.create_array("output.zarr", shape=VALUES.shape, dtype="f8", **layout)
+    target = create_array("output.zarr", shape=VALUES.shape, dtype="f8", **layout)
     with session.record_tasks() as log:
         da.store(da.from_array(VALUES, chunks=block_shape) * 2, target, lock=False)
     np.testing.assert_equal(target[:], VALUES * 2)
@@ -35,14 +35,14 @@ def test_each_chunk_has_one_writer(session, layout, block_shape, task_file_count
 
 
 def test_region_is_written_at_its_offset(session):
-    target = zarr.create_array("output.zarr", shape=(20, 7), chunks=(5, 7), dtype="f8")
+    target = create_array("output.zarr", shape=(20, 7), chunks=(5, 7), dtype="f8")
     for factor in (2, 3):
         da.store(da.from_array(VALUES, chunks=(5, 7)) * factor, target, regions=np.s_[5:15, :])
         np.testing.assert_equal(target[:], np.pad(VALUES * factor, [(5, 5), (0, 0)]))
 
 
 def test_memory_store_is_written_in_this_process(session):
-    target = zarr.create_array({}, shape=VALUES.shape, chunks=(5, 7), dtype="f8")
+    target = create_array({}, shape=VALUES.shape, chunks=(5, 7), dtype="f8")
     da.store(da.from_array(VALUES, chunks=(5, 7)) * 2, target)
     np.testing.assert_equal(target[:], VALUES * 2)
 
@@ -90,7 +90,7 @@ def test_executed_and_restored_cells_leave_the_files_of_plain_dask(project, name
 
 
 def test_restored_write_of_fill_values_deletes_the_chunk(project):
-    target = zarr.create_array(project.directory / "output.zarr", shape=(4,), chunks=(2,), dtype="f8")
+    target = create_array(project.directory / "output.zarr", shape=(4,), chunks=(2,), dtype="f8")
     project.run(
         [IMPORTS, 'import zarr\nda.store(da.arange(4.0, chunks=2) // 2, zarr.open_array("output.zarr"))']
     )

@@ -208,7 +208,7 @@ np.ones(3, [("a", "O"), ("b", "f8")])
 np.rec.array([(1, 2.0)], names="a,b")
 np.array([[1], "a", None, (1, 2)], object)
 np.array(["a", "bc"])
-np.array(["a", "bc"], "T")
+np.array(["a", "bc"], getattr(np.dtypes, "StringDType", "U3"))
 np.arange(3).astype("M8[s]")
 (lambda base: [base, base[2:], base[::-1]])(np.arange(1000))
 [np.arange(1000), np.arange(1000)[2:], np.arange(1000)[::-1]]

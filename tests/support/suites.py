@@ -10,6 +10,7 @@ PATHS_BY_MARKER = {
         "execution/test_task_isolation.py",
         "execution/test_worker_faults.py",
         "notebook/test_jupyter_protocol.py",
+        "outputs",
         "tracing",
     ],
     "libraries": [

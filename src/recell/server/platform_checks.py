@@ -10,6 +10,7 @@ import msgspec
 from packaging.requirements import Requirement
 from packaging.version import InvalidVersion, Version
 
+from recell.client.account_checks import list_account_problems
 from recell.fingerprint.environment import (
     get_conda_prefixes,
     get_version,
@@ -72,6 +73,7 @@ def check_accounts(nodes: Sequence[NodeStatus]) -> Iterator[Finding]:
             "output files, and runs the tasks whose inputs they cannot read"
         )
         yield Finding("accounts", "ok", message)
+        yield from (Finding("accounts", "warning", problem) for problem in list_account_problems())
     elif user_ids:
         yield Finding("accounts", "ok", f"workers run under your account, {describe_user(os.geteuid())}")
 

@@ -95,6 +95,8 @@ class Tracer:
     def __exit__(self, *exception_info: object) -> None:
         state.view = self.log = None
         log = self._backend.end_observation()
+        if log is None or not log.writes:  # Searching for a staged file costs requests on a shared mount.
+            state.staging_directory = ""
         if source_paths.cell_asks_for_paths:  # An earlier cell may have opened the dataset.
             log = log or AccessLog()
             log.notes.add(Note(NoteKind.LOCATION))

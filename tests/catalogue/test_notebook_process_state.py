@@ -100,6 +100,17 @@ PROCESS_STATE = {
         "pd.Series().climate.level",
     ),
 }
+# The other kinds are restored by value.
+REPLAYED_KINDS = {
+    "accessor",
+    "class_attribute",
+    "function",
+    "library_container",
+    "logging",
+    "magic",
+    "module_attribute",
+    "timed_cell",
+}
 SETTINGS_MODULE = """
 CONFIG = {'level': 0}
 scale = 1
@@ -119,16 +130,18 @@ def test_r25_process_state_is_restored_and_tracked(project, kind):
         project.write_file(f"d{value}/value.txt", str(value))
         project.write_file(f"d{value}/plugin.py", f"VALUE = {value}")
     project.run([imports, statement.format(2)])
-    before = project.check([imports, statement.format(2), f"print({expression})"], executed=[3])
+    replayed = [2] if kind in REPLAYED_KINDS else []
+    before = project.check([imports, statement.format(2), f"print({expression})"], [3], replayed)
     after = project.check([imports, statement.format(3), f"print({expression})"], executed=[2, 3])
     assert before.texts[2] != after.texts[2]
 
 
-def test_r25_setup_inside_other_work_runs_every_time(project):
+def test_r25_setup_inside_other_work_is_replayed(project):
     cells = [
         "import math",
         "for level in range(3):\n    total = level * 2\n    math.level = total",
         "print(math.level)",
     ]
     project.check(cells)
-    assert "runs every time" in project.check(executed=[2]).get_reason(2)
+    project.check(executed=[])
+    project.check([*cells, "print(-math.level)"], executed=[4], replayed=[2])

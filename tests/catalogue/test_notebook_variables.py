@@ -156,7 +156,7 @@ def test_r2_unserializable_value_costs_only_itself(project):
     variables = json.loads(project.run_command("show", project.name, "--json").stdout)["variables"]
     assert "lock" in variables["lock"]["error"]
     result = project.check([*start, "print(lock.locked())"])
-    assert result.statuses == ["executed", "restored", "executed"]
+    assert result.statuses == ["replayed", "restored", "executed"]
     assert "rebuilds lock" in result.get_reason(1)
 
 
@@ -188,11 +188,12 @@ def test_r14_aliases_and_cycles_are_restored(project):
     project.check([*start, "print(c is a, b['a'] is a, a[0] is b)"], executed=[4])
 
 
-def test_r15_rebuilding_reports_that_it_may_be_inexact(project):
-    start = "import random\ndraws = (x for x in [random.random()])"
-    project.run([start])
-    notices = project.run([start, "print(list(draws))"]).report["notices"]
-    assert any("draws" in notice and "cannot be restored exactly" in notice for notice in notices)
+def test_r15_unsaved_random_value_is_never_mixed_with_saved_results(project):
+    start = ["import random\ndraws = (x for x in [random.random()] * 2)", "print(next(draws))"]
+    project.run(start)
+    result = project.run([*start, "print(next(draws) + 0)"])
+    assert result.statuses == ["executed"] * 3
+    assert result.texts[1] == result.texts[2]
 
 
 def test_r18_restored_refs_use_the_new_session(project):

@@ -105,7 +105,7 @@ cell_source.sys = collections.namedtuple("System", "version_info")(other)
     assert "bytecode in Python" in process.stderr
     result = project.run()
     assert (result.executed, result.texts[1]) == ([1, 2], "6\n")
-    assert result.get_reason(1) == "Python version changed"
+    assert result.get_reason(1) == "recell or Python version changed"
 
 
 def test_r22_variable_above_the_message_limit_is_chunked(tmp_path):

@@ -314,12 +314,13 @@ def test_write_to_restored_frame_copies_shared_block(project):
             assert run_cells(kernel, project, cells)[-1].text == f"({value}, {shared_value})"
 
 
-def test_equal_class_is_distinct_unless_its_own_cell_runs_again(project):
-    definition, check = "class Box: pass", "isinstance(box, Box)"
+@pytest.mark.parametrize("cell_id", ["first", "second"])
+def test_instances_keep_their_class_when_it_is_defined_again(project, cell_id):
+    definition = project.instrument_cell(
+        "class Box:\n    seen = []\n    def __init__(self): self.seen.append(1)"
+    )
     with open_kernel(project) as kernel:
         kernel.execute_cell(definition, cell_id="first")
         kernel.execute_cell("box = Box()")
-        kernel.execute_cell(definition, cell_id="first")
-        assert kernel.execute_cell(check).text == "True"
-        kernel.execute_cell(definition, cell_id="second")
-        assert kernel.execute_cell(check).text == "False"
+        kernel.execute_cell(definition, cell_id=cell_id)
+        assert kernel.execute_cell("box.seen, Box.seen, isinstance(box, Box)").text == "([1], [], False)"

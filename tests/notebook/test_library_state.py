@@ -19,12 +19,12 @@ def project(cluster, tmp_path):
     return project
 
 
-def test_checkpoint_has_the_value_that_a_library_mutated(project):
+def test_checkpoint_refuses_a_value_that_a_library_mutated(project):
     cells = ["import sensors\nlog = []", "sensors.hold(log)", "sensors.record(1)"]
     project.run(cells[:2])
     project.run(cells)
     script = f"import recell; print(recell.load_checkpoint({project.name!r})['log'])"
-    assert project.run_python("-c", script).stdout == "[1]\n"
+    assert "'log' of cell 2 cannot be loaded" in project.run_python("-c", script, exit_code=1).stderr
 
 
 def test_secret_that_a_library_holds_is_replayed_instead_of_saved(project):
@@ -37,14 +37,18 @@ def test_secret_that_a_library_holds_is_replayed_instead_of_saved(project):
     )
 
 
-def test_undo_reverts_library_state(project):
+def test_cell_that_sees_undone_library_state_is_not_saved(project):
     with open_kernel(project) as kernel:
         for source in (
             "import sensors",
             "sensors.hold(1)",
             "sensors.hold(1)",
             "sensors.hold(2)",
-            "%recell undo",
         ):
-            kernel.execute_cell(source)
-        assert kernel.execute_cell(project.instrument_cell("sensors._held")).text == "[1, 1]"
+            kernel.execute_cell(project.instrument_cell(source))
+        kernel.execute_cell("%recell undo")
+        assert (
+            "Restart the kernel" in kernel.execute_cell(project.instrument_cell("sensors._held")).status_text
+        )
+    cells = ["import sensors", "sensors.hold(1)", "sensors.hold(1)", "sensors._held"]
+    project.check(cells, executed=[4], replayed=[2, 3])

@@ -140,7 +140,9 @@ def test_open_figure_carries_over_with_a_file_backend(project):
     start = "import matplotlib\nmatplotlib.use('Agg')\nimport matplotlib.pyplot as plt"
     project.check([start, "plt.plot([1, 2]);", "print(len(plt.gca().lines))"])
     project.check(
-        [start, "plt.plot([1, 2]);", "print(len(plt.gca().lines), plt.get_fignums())"], executed=[3]
+        [start, "plt.plot([1, 2]);", "print(len(plt.gca().lines), plt.get_fignums())"],
+        executed=[3],
+        replayed=[1],
     )
     project.check([start, "plt.plot([1]); plt.plot([2]);", "print(len(plt.gca().lines))"], executed=[2, 3])
 

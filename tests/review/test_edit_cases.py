@@ -11,6 +11,7 @@ directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a c
     colleague    whether the second run is another user's, in a copy of the directory
     subdirectory where in that directory the notebook is
     executed     the cells that the second run executes, if that matters
+    replayed     the cells that it then replays
     task_count   the number of COUNT calls in the second run, if that matters
     requires     modules and programs without which the case is skipped
     known_defect why the case is expected to fail
@@ -66,7 +67,7 @@ def check_version(project, case, is_edited):
     cells = list(map(expand_text, case["cells"]))
     # The fresh run's copy must have the same sibling directories.
     root, project.root = project.root, project.directory.parent
-    result = project.check(cells, case.get("executed") if is_edited else None)
+    result = project.check(cells, case.get("executed") if is_edited else None, case.get("replayed", ()))
     project.root = root
     if "verify" in case:
         project.run_python("-c", expand_text(case["verify"]))

@@ -9,6 +9,7 @@ cell unique to its Project, so tests that share a cluster never restore each oth
 and isolate a task in the same way, write `COUNT("label")` in its body.
 """
 
+import hashlib
 import json
 import os
 import re
@@ -16,31 +17,54 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
+
+from tests.support.reference_runner import hash_images
 
 _REFERENCE_RUNNER = Path(__file__).with_name("reference_runner.py")
 _COUNT_CALL = re.compile(r"\bCOUNT\(")
 _PYTHON_MAGIC_HEADERS = re.compile(r"(%%(time|capture)\b.*\n)*")
 _CELL_LABEL = "cell:"
+# In seconds. That of zip archives is the coarsest.
+_TIMESTAMP_RESOLUTION = 2
+
+
+class Reference(NamedTuple):
+    """A fresh run: the text and the image digests of each cell, and the digest of each file that it wrote."""
+
+    texts: list[str]
+    images: list[list[str]]
+    files: dict[str, str | None]
 
 
 @dataclass
 class RunResult:
-    """`executed` has cell indexes, from 1, in order of execution. `counts` has the COUNT labels."""
+    """`executed` and `replayed` have cell indexes, from 1, in order. `counts` has the COUNT labels."""
 
     process: subprocess.CompletedProcess
     report: dict
     outputs: list[list[dict]]
     executed: list[int]
+    replayed: list[int]
     counts: Counter
 
     @property
     def texts(self) -> list[str]:
         """The standard output and plain-text displays of each cell."""
         return ["".join(_get_output_text(output) for output in outputs) for outputs in self.outputs]
+
+    @property
+    def images(self) -> list[list[str]]:
+        """The digests of the images that each cell displayed."""
+        return [
+            [item for output in outputs for item in hash_images(output.get("data", {}))]
+            for outputs in self.outputs
+        ]
 
     @property
     def statuses(self) -> list[str]:
@@ -122,7 +146,11 @@ class Project:
         process = self.run_command("run", self.notebook_path, *options, *arguments, exit_code=exit_code)
         output_cells = json.loads(output_path.read_text())["cells"]
         outputs = [cell["outputs"] for cell in output_cells if cell["cell_type"] == "code"]
-        return RunResult(process, json.loads(report_path.read_text()), outputs, *self.take_counts())
+        report, (indexes, counts) = json.loads(report_path.read_text()), self.take_counts()
+        replayed_indexes = {cell["index"] for cell in report["cells"] if cell["status"] == "replayed"}
+        executed = [index for index in indexes if index not in replayed_indexes]
+        replayed = [index for index in indexes if index in replayed_indexes]
+        return RunResult(process, report, outputs, executed, replayed, counts)
 
     def take_counts(self) -> tuple[list[int], Counter]:
         """Return the executed cell indexes and the COUNT labels logged since the last call."""
@@ -133,25 +161,54 @@ class Project:
 
     def run_reference(self) -> list[str]:
         """Return the text of each cell from plain IPython, run in a copy of the directory."""
+        return self._record_reference(self.directory).texts
+
+    def _record_reference(self, initial_directory: Path) -> Reference:
         with tempfile.TemporaryDirectory(dir=self.root) as directory:
             shutil.copytree(
-                self.directory, directory, symlinks=True, dirs_exist_ok=True, ignore=_ignore_caches
+                initial_directory, directory, symlinks=True, dirs_exist_ok=True, ignore=_ignore_caches
             )
             exchange_path = self.log_directory / "reference.json"
             exchange_path.write_text(json.dumps(self._sources))
+            earlier_versions = _list_file_versions(Path(directory))
             self.run_python(_REFERENCE_RUNNER, directory, exchange_path)
-            return json.loads(exchange_path.read_text())
+            paths = {path for path, _ in earlier_versions ^ _list_file_versions(Path(directory))}
+            return Reference(*json.loads(exchange_path.read_text()), _hash_files(Path(directory), paths))
 
-    def check(self, cells: Sequence[str] | None = None, executed: Sequence[int] | None = None) -> RunResult:
-        """Run the notebook; assert that its outputs equal a fresh run's and that only `executed` ran."""
+    def check(
+        self,
+        cells: Sequence[str] | None = None,
+        executed: Sequence[int] | None = None,
+        replayed: Sequence[int] = (),
+    ) -> RunResult:
+        """Assert that the notebook's outputs and files equal a fresh run's.
+
+        If `executed` is given, no cell may run except those and the `replayed` ones.
+        """
         if cells is not None:
             self.write_notebook(cells)
-        expected = self.run_reference()
-        result = self.run()
+        with tempfile.TemporaryDirectory(dir=self.log_directory) as directory:
+            initial_directory = shutil.copytree(self.directory, Path(directory, "copy"), symlinks=True)
+            expected, expected_images, expected_files = self._record_reference(initial_directory)
+            result = self.run()
+            wrong_files = expected_files.items() - _hash_files(self.directory, expected_files).items()
+            if wrong_files:
+                # A file that two fresh runs write differently, as one with a timestamp, has no right content.
+                time.sleep(_TIMESTAMP_RESOLUTION)
+                other_files = self._record_reference(initial_directory).files
+                wrong_files = {
+                    (name, digest)
+                    for name, digest in wrong_files
+                    if name in other_files
+                    and (other_files[name] == digest or not (self.directory / name).exists())
+                }
         reasons = {cell["index"]: cell["reason"] for cell in result.report["cells"] if cell["reason"]}
         assert result.texts == expected, f"outputs {result.texts}, expected {expected}; reasons: {reasons}"
+        assert result.images == expected_images, f"figures differ from a fresh run's; reasons: {reasons}"
+        assert not wrong_files, f"files differ from a fresh run's {wrong_files}; reasons: {reasons}"
         if executed is not None:
             assert result.executed == list(executed), f"executed {result.executed}, not {executed}: {reasons}"
+            assert result.replayed == list(replayed), f"replayed {result.replayed}, not {replayed}: {reasons}"
         return result
 
     def _expand_counts(self, source: str) -> str:
@@ -165,6 +222,20 @@ def build_notebook(sources: Sequence[str]) -> dict:
         for source in sources
     ]
     return {"cells": cells, "metadata": {}, "nbformat": 4, "nbformat_minor": 4}
+
+
+def _list_file_versions(directory: Path) -> set[tuple[str, int]]:
+    paths = (path for path in directory.rglob("*") if path.is_file() and "__pycache__" not in path.parts)
+    return {(str(path.relative_to(directory)), path.stat().st_ctime_ns) for path in paths}
+
+
+def _hash_files(directory: Path, relative_paths) -> dict[str, str | None]:
+    """Return the digest of each file, or None if it is absent. A file may name its `directory`."""
+    digests = dict.fromkeys(relative_paths)
+    for name in digests:
+        if (path := directory / name).is_file():
+            digests[name] = hashlib.sha256(path.read_bytes().replace(bytes(directory), b"")).hexdigest()
+    return digests
 
 
 def _ignore_caches(directory: str, names: list[str]) -> list[str]:

@@ -1,12 +1,14 @@
 """The reference for notebook tests: plain IPython, with the task API replaced by immediate local calls.
 
 Usage: reference_runner.py DIRECTORY FILE. FILE holds a JSON list of cell sources, and is overwritten
-with the list of their output texts. No module of the engine is imported.
+with the text and the image digests of each. No module of the engine is imported.
 """
 
+import base64
 import contextlib
 import copy
 import functools
+import hashlib
 import io
 import json
 import os
@@ -15,8 +17,11 @@ import sys
 import types
 
 from IPython.core.displayhook import DisplayHook
+from IPython.core.displaypub import DisplayPublisher
 from IPython.core.interactiveshell import InteractiveShell
 from traitlets.config import Config
+
+image_digests = []
 
 
 class Ref:
@@ -78,7 +83,23 @@ class PlainDisplayHook(DisplayHook):
         pass
 
     def write_format_data(self, format_dict, md_dict=None):
+        image_digests.extend(hash_images(format_dict))
         print(format_dict["text/plain"])
+
+
+class ImageRecorder(DisplayPublisher):
+    def publish(self, data, *arguments, **keywords):
+        image_digests.extend(hash_images(data))
+        super().publish(data, *arguments, **keywords)
+
+
+def hash_images(data):
+    """Return the digest of each raster image in a MIME bundle. Vector formats have random identifiers."""
+    images = [data[mime_type] for mime_type in ("image/png", "image/jpeg") if mime_type in data]
+    contents = [image if isinstance(image, bytes) else base64.b64decode("".join(image)) for image in images]
+    return [hashlib.sha256(content).hexdigest() for content in contents] + sorted(
+        {"image/svg+xml"} & data.keys()
+    )
 
 
 class ReferenceShell(InteractiveShell):
@@ -93,15 +114,19 @@ def main():
     sys.path.insert(0, directory)
     sys.modules["recell"] = create_recell_substitute()
     config = Config({"HistoryManager": {"enabled": False}})
-    shell = ReferenceShell.instance(config=config, displayhook_class=PlainDisplayHook)
-    texts = []
+    shell = ReferenceShell.instance(
+        config=config, displayhook_class=PlainDisplayHook, display_pub_class=ImageRecorder
+    )
+    texts, images = [], []
     for source in json.loads(exchange_path.read_text()):
         with contextlib.redirect_stdout(io.StringIO()) as stdout:
             result = shell.run_cell(source, store_history=True)
         if not result.success:
             sys.exit(f"The reference run failed:\n{stdout.getvalue()}")
         texts.append(stdout.getvalue())
-    exchange_path.write_text(json.dumps(texts))
+        images.append(image_digests[:])
+        image_digests.clear()
+    exchange_path.write_text(json.dumps([texts, images]))
 
 
 if __name__ == "__main__":

@@ -123,9 +123,11 @@ class Exclusions:
         ]
         cell = replace(cell, dependencies=dependencies)
         used_names = [*cell.list_written_names(), *(item.read.name for item in dependencies)]
-        if names.isdisjoint(used_names) or not (cell.settings or any(item.arguments for item in cell.setup)):
+        if names.isdisjoint(used_names) or not cell.settings:
             return cell
-        return replace(cell, settings={}, setup=[], volatile_reasons=["uses an excluded variable"])
+        return replace(
+            cell, settings={}, imports=[], library_changes={}, volatile_reasons=["uses an excluded variable"]
+        )
 
     async def _rewrite_index_entries(
         self, records: CheckpointRecords, cells: list[CellRecord], entries: list[Entry]

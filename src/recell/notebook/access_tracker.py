@@ -12,6 +12,7 @@ from types import CodeType
 from recell.notebook.bytecode import find_code_names
 from recell.notebook.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.namespace import Namespace
+from recell.tracing.library_state.owners import find_defining_package
 
 STATEMENT_ACCESS_BUDGET = 2000
 RESUMED_ACCESS_BUDGET = 200
@@ -46,6 +47,8 @@ class AccessTracker:
     """The namespace's listener during one cell. It loads each variable at its first read.
 
     `reads` and `probes` have the names whose earlier value or presence was used, unbound ones included.
+    `used_names` are those that code loaded, even after binding them, and not only a task's serializer.
+    `used_packages` define their values at that time.
     `attributes` and `imports` have what the executed code names; `outer_imports` omits function bodies.
     """
 
@@ -53,8 +56,8 @@ class AccessTracker:
         self.reads: set[str] = set()
         self.probes: set[str] = set()
         self.writes: set[str] = set()
-        # Read variables whose earlier values recell no longer references, and so cannot compare.
-        self.released_names: set[str] = set()
+        self.used_names: set[str] = set()
+        self.used_packages: set[str] = set()
         self.lists_names = False
         self.attributes: set[str] = set()
         self.imports: set[str] = set()
@@ -62,13 +65,18 @@ class AccessTracker:
         self._variables = variables
         self._namespace = variables.namespace
         self._accessed: set[str] = set()
-        self._deferred_names = {name for action in variables.state.setup for name in action.global_names}
+        self._deferred_names = set(filter(str.isidentifier, variables.state.callback_names))
+        self._has_set_traps = False
         self._needs_observation = False
         self._budget = STATEMENT_ACCESS_BUDGET
 
     def handle_read(self, name: str) -> None:
-        if name not in self._accessed:
-            self.read_variables([name])
+        if name not in self.used_names:
+            if name not in self._accessed:
+                self.read_variables([name])
+            if not _is_read_by_serializer():
+                self.used_names.add(name)
+                self.used_packages.add(find_defining_package(self._namespace.get(name)))
             return
         self._budget -= 1
         if self._budget < 0:
@@ -76,12 +84,15 @@ class AccessTracker:
 
     def handle_write(self, name: str) -> None:
         if name not in self.writes:
+            self._variables.reclaim_arrays([name])
             if name not in self.reads:
                 self._variables.release_value(name)
             self.writes.add(name)
             self._accessed.add(name)
-        else:
-            self.handle_read(name)
+            return
+        self._budget -= 1
+        if self._budget < 0:
+            self._stop_observing()
 
     def handle_probe(self, name: str) -> bool:
         if name in self._accessed:
@@ -101,6 +112,7 @@ class AccessTracker:
         closure = self._variables.state.find_global_closure(names, self._accessed)
         self._variables.state.wait_until_saved(closure)
         self._variables.load_variables(closure, self.writes)
+        self._variables.lend_arrays(closure)
         self.reads |= closure
         self._accessed |= closure
         self._needs_observation |= not _INTROSPECTION_NAMES.isdisjoint(closure)
@@ -118,7 +130,7 @@ class AccessTracker:
         if "__subclasses__" in names.attributes:
             self.read_variables(self.handle_listing())
         self.resume_observing(STATEMENT_ACCESS_BUDGET)
-        self.read_variables(
+        self._use_unobserved(
             names.unobservable | names.outer_loads if has_separate_locals else names.unobservable
         )
 
@@ -131,7 +143,13 @@ class AccessTracker:
         """Count as read every global that the cell's code names, before it runs unobserved."""
         names, self._deferred_names = self._deferred_names, set()
         if names:
-            self.read_variables(names)
+            self._use_unobserved(names | self.used_names)
+
+    def observe_native_reads(self) -> None:
+        """Is called before code runs that may look variables up without the namespace's methods."""
+        if not self._has_set_traps:
+            self._has_set_traps = True
+            self._namespace.set_traps(set(self._variables.state.list_names()) - self._accessed)
 
     def load_functions(self) -> None:
         """Load the notebook's functions for a process pool, unless the cell names the one that it runs."""
@@ -140,6 +158,10 @@ class AccessTracker:
         if names.isdisjoint(self.reads):
             self._variables.load_variables(state.find_global_closure(names, self._accessed), self.writes)
 
+    def _use_unobserved(self, names: set[str]) -> None:
+        self.read_variables(names)
+        self.used_names |= self._variables.state.find_global_closure(names) & self._accessed
+
     def _stop_observing(self) -> None:
         self.read_named_globals()
         if self._needs_observation:
@@ -147,3 +169,10 @@ class AccessTracker:
         else:
             self._budget = -1
             self._namespace.set_observed(False)
+
+
+def _is_read_by_serializer() -> bool:
+    frame = sys._getframe(2)
+    while frame.f_back and dict.get(frame.f_globals, "__name__") == Namespace.__module__:
+        frame = frame.f_back
+    return str(dict.get(frame.f_globals, "__name__")).startswith("recell.fingerprint.")

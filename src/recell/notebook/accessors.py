@@ -12,10 +12,18 @@ from recell.tracing.import_hooks import call_after_import
 from recell.tracing.library_state.nodes import Placeholder
 from recell.tracing.library_state.sections import Change
 
+# The name of each accessor of a restored cell, and the module that registers it.
+_pending_accessors: set[tuple[str, str]] = set()
+
 
 def find_accessor_modules(attributes: set[str]) -> set[str]:
     """Return the modules that define the accessors in `attributes`."""
     return {accessor.defining_module for accessor in find_accessors(attributes)} - {"__main__"}
+
+
+def find_pending_accessor_modules(attributes: set[str]) -> set[str]:
+    """Return the modules that using the accessors in `attributes` would import."""
+    return {module_name for name, module_name in _pending_accessors if name in attributes}
 
 
 def list_registered_accessors(change: Change) -> list[str]:
@@ -42,6 +50,7 @@ def import_on_access(module_name: str, accessors: tuple[str, ...]) -> None:
             setattr(owner, name, _PendingAccessor(module_name, name))
 
     for package_name, class_name, name in (accessor.split(".") for accessor in accessors):
+        _pending_accessors.add((name, module_name))
         call_after_import(package_name, functools.partial(add_placeholder, class_name, name))
 
 

@@ -110,7 +110,7 @@ def _changes_only_variables(cell: SavedCell) -> bool:
     record = cell.record
     return not (
         record.settings
-        or record.setup
+        or record.imports
         or record.volatile_reasons
         or cell.entry.effects
         or any(map(Group.has_errors, record.groups))

@@ -2,7 +2,6 @@
 
 import dis
 import functools
-from collections.abc import Iterator
 from dataclasses import dataclass
 from types import CodeType
 
@@ -55,16 +54,3 @@ def find_code_names(code: CodeType) -> CodeNames:
         if nested is code:
             names.outer_imports = list(names.imports)
     return names
-
-
-def iterate_attribute_paths(code: CodeType) -> Iterator[tuple[list[str], bool]]:
-    """Yield each dotted path in `code` that starts at a global, and whether it is assigned to."""
-    path: list[str] = []
-    for instruction in dis.get_instructions(code):
-        operation = instruction.opname
-        if path and operation in _ATTRIBUTE_LOADS:
-            path.append(instruction.argval)
-        elif operation != "EXTENDED_ARG":
-            if path:
-                yield ([*path, instruction.argval], True) if operation == "STORE_ATTR" else (path, False)
-            path = [instruction.argval] if operation == "LOAD_GLOBAL" else []

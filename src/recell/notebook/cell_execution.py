@@ -2,23 +2,26 @@
 
 import ast
 import os
+import time
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
 from recell.formats.module_names import get_package
-from recell.formats.trace import FileEffect, Observation, ObservationKind, View
+from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.cell_libraries import CellLibraries
 from recell.notebook.cell_source import CellSource
 from recell.notebook.cell_variables import CellVariables
 from recell.notebook.dependencies import resolve_reads
-from recell.notebook.frame_history import find_frame_history, list_exposed_arrays, predict_frame_writes
+from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.imports import CellImports
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.process_settings import is_secret
-from recell.notebook.records import CellRecord, Message, Read, ReadKind, get_owner_module
-from recell.notebook.resizable_arrays import find_resized_variables
+from recell.notebook.random_state import take_unseeded_draws
+from recell.notebook.records import CellRecord, Message, Read, get_owner_module
+from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
+from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.runtime import Runtime
-from recell.notebook.setup_recorder import SetupRecorder
 from recell.notebook.state import State
 from recell.notebook.variable_capture import VariableChanges
 from recell.tracing.access_log import AccessLog
@@ -26,6 +29,8 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.library_graph import take_imports
 from recell.tracing.resolution import Trace, observe_location, resolve_trace
+
+_CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.URL)
 
 
 @dataclass
@@ -45,42 +50,46 @@ class CellExecution:
 
     def __init__(self, runtime: Runtime, state: State, source: CellSource) -> None:
         self._runtime, self._state, self._source = runtime, state, source
-        loaded_names, bound_names = source.predict_names()
-        predicted_names = state.find_global_closure(loaded_names - bound_names, bound_names)
+        read_names = source.predict_reads()
+        predicted_names = state.find_global_closure(read_names, source.predict_names()[1] - read_names)
         state.wait_until_saved(predicted_names)
-        self._written_frames = predict_frame_writes(state, source.text, loaded_names | bound_names)
-        frame_history = find_frame_history(state, self._written_frames)
-        self._has_exact_frames = runtime.frames.rebuild_frames(frame_history)
+        if runtime.replayer.has_pending_changes(state):
+            runtime.replayer.replay_cells(
+                state, libraries=runtime.libraries.find_libraries(source.list_imports())
+            )
         runtime.variables.load_variables(predicted_names | state.list_library_classes())
-        resized_names = find_resized_variables(state, source.text, predicted_names)
-        released_names = runtime.variables.reload_for_resizing(resized_names) if resized_names else set()
         runtime.process_settings.take_snapshot()
         runtime.assigned_environment.clear()
         runtime.modules.record_initial_data()
         runtime.modules.loaded_names.clear()
         runtime.modules.reloaded_names.clear()
         self.tracker = AccessTracker(runtime.variables)
-        self._setup = SetupRecorder(runtime.variables, runtime.libraries, self.tracker, source.digest)
-        runtime.on_assignment = self._setup.record_assignment
-        runtime.libraries.start_listening(self._setup)
+        self.is_cheap = True
+        self._changes = LibraryChanges(runtime.libraries.objects, runtime.shell.namespace.globals)
+        self._imports = CellImports(state, runtime.libraries, self._changes)
+        runtime.on_assignment = self._imports.record_assignment
+        runtime.libraries.start_listening(self._changes)
         runtime.lazy_arrays.begin_cell()
-        self.tracker.read_variables(released_names.union(runtime.background_work.exposed_names))
-        if frame_history:
-            self.tracker.read_variables(list_exposed_arrays(state, frame_history))
-        self.tracker.released_names = released_names
+        self.tracker.read_variables(runtime.background_work.exposed_names)
         take_imports()
+        take_unseeded_draws()
         runtime.shell.namespace.set_listener(self.tracker)
+        self._start_time = time.monotonic() - preparation_time.duration
 
     def prepare_statement(self, statement: ast.stmt) -> AbstractContextManager[None]:
-        self._setup.prepare_statement(statement)
         return self._runtime.freezer.prepare_statement(statement)
 
-    def handle_statement(self, statement: ast.stmt) -> None:
+    def finish_statement(self) -> None:
         self._runtime.modules.record_initial_data()
-        self._setup.record_imports(self.tracker.outer_imports)
-        self._setup.record_statement(statement)
+        self._imports.record_imports(self.tracker.outer_imports)
+
+    def measure_cost(self, has_pending_tasks: bool) -> None:
+        """Is called when the wait for the cell's tasks ends."""
+        duration = time.monotonic() - preparation_time.duration - self._start_time
+        self.is_cheap = duration < MAX_CHEAP_DURATION and not has_pending_tasks
 
     def stop_observing(self) -> None:
+        self._runtime.shell.namespace.remove_traps()
         self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
         if "get_ipython" in self.tracker.reads:
             self._runtime.libraries.watch_modules(["IPython"])
@@ -99,7 +108,9 @@ class CellExecution:
         }
         return (
             any(map(is_tracked_name, self.tracker.reads | self.tracker.writes))
-            or bool(self._runtime.modules.reloaded_names or self._setup.settings)
+            or bool(
+                self._runtime.modules.reloaded_names or self._changes.patches or self._changes.list_packages()
+            )
             or loaded != {(name, id(value)) for name, value in variables.collect_namespace_values().items()}
         )
 
@@ -109,10 +120,12 @@ class CellExecution:
         """Describe the cell, which produced `messages` and made the accesses in `log` under `view`."""
         runtime, tracker = self._runtime, self.tracker
         record = CellRecord(self._source.digest, volatile_reasons=self._find_volatile_reasons())
+        record.is_cheap, record.has_unseeded_draws = self.is_cheap, take_unseeded_draws()
+        record.has_result = any(message.type == "execute_result" for message in messages)
         runtime.modules.record_initial_data()
-        self._setup.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
+        self._imports.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
         if self._source.is_empty:
-            self._setup.commit_changes()
+            self._changes.commit_changes()
         # A job that is not listed has ended, so the variables that are captured next have its changes.
         background_work = runtime.background_work
         for job in (jobs := background_work.list_jobs()):
@@ -123,35 +136,32 @@ class CellExecution:
             digests.get_versions([item.subject for item in log.inputs if item.kind == ObservationKind.FILE])
 
         reads: set[Read] = set()
-        libraries = CellLibraries(runtime, tracker, self._setup, reads)
-        variables = CellVariables(runtime, tracker, self._setup, reads).capture_changes(
+        libraries = CellLibraries(runtime, tracker, self._changes, self._imports, reads)
+        variables = CellVariables(runtime, tracker, reads, libraries.unsaved_changes.append).capture_changes(
             record, libraries.local_modules | background_work.local_modules, libraries.detect_plots(messages)
         )
         record.volatile_reasons += background_work.capture_jobs(jobs, variables, self._state)
         settings = libraries.capture_settings(self._source.text, messages, variables)
         printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]
         outputs = [*map(bytes, variables.pickles), *settings.values(), *printed]
-        outputs += [action.arguments for action in self._setup.actions]
         trace = resolve_trace(log, view, digests, outputs)
         reasons = self._add_untraced_inputs(trace, libraries, variables, outputs, view)
 
-        reads.update(Read(ReadKind.SETTING, name) for name in self._setup.settings)
-        if mutated_frames := sorted(self._written_frames & variables.mutated_names):
-            reads.update(Read(ReadKind.FRAME_HISTORY, name) for name in mutated_frames)
-            if not self._has_exact_frames:
-                reasons.add(
-                    f"wrote to {', '.join(mutated_frames)}, whose sharing with arrays could not be rebuilt"
-                )
+        if libraries.unsaved_changes:
+            self._changes.add_patch(["sys"], *self._identify_inputs(trace))
+        record.settings = dict(sorted((settings | libraries.capture_lineages(record)).items()))
         record.dependencies = resolve_reads(self._state, sorted(reads))
-        record.setup, record.settings = (
-            self._setup.actions,
-            dict(sorted((settings | self._setup.settings).items())),
-        )
         record.volatile_reasons += [
             f"set the secret {name}" for name, value in settings.items() if is_secret(name, value)
         ]
-        record.volatile_reasons += self._setup.volatile_reasons + sorted(reasons)
+        record.volatile_reasons += libraries.unsaved_changes + sorted(reasons)
         return CellCapture(record, variables, trace, messages, self._state)
+
+    def _identify_inputs(self, trace: Trace) -> list[bytes]:
+        """Return the identity of a change that cannot be hashed: the cell's source and all that it read."""
+        variables = filter(None, map(self._state.get_variable, sorted(self.tracker.reads)))
+        inputs = compute_variant(item for item in trace.observations if item.kind in _CONTENT_KINDS)
+        return [self._source.digest, inputs, *(variable.get_content_digest() for variable in variables)]
 
     def _add_untraced_inputs(
         self,

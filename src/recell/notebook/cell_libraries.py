@@ -4,23 +4,32 @@ import sys
 
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
+from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.notebook.access_tracker import AccessTracker
 from recell.notebook.accessors import find_accessor_modules
 from recell.notebook.background_work import BACKGROUND_WORK
-from recell.notebook.called_modules import find_called_modules
+from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.imports import CellImports
+from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.library_options import NUMPY_ERROR_OPTIONS
 from recell.notebook.live_variables import is_tracked_name
-from recell.notebook.local_modules import find_import_closure
+from recell.notebook.local_modules import expand_local_imports, find_import_closure
 from recell.notebook.module_state import get_import_setting
 from recell.notebook.outputs import has_mime_type
-from recell.notebook.process_settings import MODULE_PATH, WORKING_DIRECTORY
-from recell.notebook.records import Message, Read, ReadKind
+from recell.notebook.process.warning_filters import WARNING_FILTERS
+from recell.notebook.process_settings import MODULE_PATH, UMASK, WORKING_DIRECTORY
+from recell.notebook.records import CellRecord, Message, Read, ReadKind
 from recell.notebook.replaced_variables import find_reading_packages
+from recell.notebook.replay.lineage import (
+    INTERPRETER,
+    LibraryUsage,
+    classify_usage,
+    extend_lineages,
+    get_state_setting,
+)
 from recell.notebook.runtime import Runtime
-from recell.notebook.setup_recorder import SetupRecorder, get_library_setting
-from recell.notebook.setup_statements import PLOT_PACKAGES, SetupScope
 from recell.notebook.variable_capture import VariableChanges
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
@@ -35,13 +44,20 @@ class CellLibraries:
     """Adds those dependencies to `reads`.
 
     `modules` are the modules that the cell could use, and `local_modules` those whose data it could change.
+    `unsaved_changes` describes what only executing the cell in every run can restore.
     """
 
     def __init__(
-        self, runtime: Runtime, tracker: AccessTracker, setup: SetupRecorder, reads: set[Read]
+        self,
+        runtime: Runtime,
+        tracker: AccessTracker,
+        changes: LibraryChanges,
+        imports: CellImports,
+        reads: set[Read],
     ) -> None:
         self._runtime, self._state = runtime, runtime.variables.state
-        self._tracker, self._setup, self._reads = tracker, setup, reads
+        self._tracker, self._changes, self._imports, self._reads = tracker, changes, imports, reads
+        self.unsaved_changes: list[str] = []
         self._observed_imports: set[str] = set()
         self._read_names = set(filter(is_tracked_name, tracker.reads))
         self.modules, self._imported_modules = self._find_used_modules()
@@ -57,20 +73,36 @@ class CellLibraries:
     def capture_settings(
         self, source: str, messages: list[Message], changes: VariableChanges
     ) -> dict[str, bytes]:
-        """Return the settings that the cell `source` changed, apart from those of its setup."""
+        """Return the settings that the cell `source` changed, apart from those of libraries' state."""
         for group in changes.groups:
             self.modules.update(*(variable.modules for variable in group.variables.values()))
-        self._capture_library_state(changes)
         libraries = {*get_environment(self.modules), *self.modules}
         self._read_warning_settings(source, messages, "numpy" in libraries)
         return self._capture_process_settings(source, libraries)
+
+    def capture_lineages(self, record: CellRecord) -> dict[str, bytes]:
+        """Fill in how the cell of `record` may have changed libraries, and return their new settings."""
+        seen_changes, patches = self._changes.hash_changes(), self._changes.patches
+        for name in (item.module for item in self._imports.imports if item.is_replayed):
+            for library in {get_library(get_package(name)), *patches}:
+                seen_changes.setdefault(library, hash_parts(name.encode()))
+        read_settings, record.library_changes = classify_usage(
+            self._find_usage(record, seen_changes), record.is_cheap
+        )
+        record.imports, record.callback_names = self._imports.imports, sorted(self._changes.global_names)
+        record.is_setup = INTERPRETER in seen_changes or (
+            record.is_cheap and bool(seen_changes) and any(map(is_audited, self._changes.list_packages()))
+        )
+        patch_digests = {get_state_setting(library): digest for library, digest in patches.items()}
+        settings = extend_lineages(self._state.settings, patch_digests)
+        self._reads.update(Read(ReadKind.SETTING, name) for name in (*read_settings, *settings))
+        return settings | extend_lineages(self._state.settings | settings, record.library_changes)
 
     def add_observations(self, observations: set[Observation], view: View) -> list[Observation]:
         """Return the cell's traced `observations`, with the inputs that it used through its libraries."""
         usage = self._find_library_usage(self.modules)
         packages = usage.packages.union(map(get_package, self.modules))
         observations = self._runtime.library_caches.inherit_observations(packages, observations, view)
-        self._setup.add_inputs(observations)
         return [
             *observations,
             *self._capture_replaced_variables(view),
@@ -82,7 +114,7 @@ class CellLibraries:
         tracker = self._tracker
         accessor_modules = find_accessor_modules(tracker.attributes)
         accessor_packages = {get_package(name) for name in accessor_modules} - {"pandas", "xarray"}
-        for action in self._state.setup:
+        for action in self._state.imports:
             package, _, submodule = action.module.partition(".")
             if package in accessor_packages or submodule.rpartition(".")[2] in tracker.attributes:
                 self._reads.add(Read(ReadKind.IMPORT, action.module))
@@ -105,35 +137,52 @@ class CellLibraries:
         subpackages = find_subpackages(modules, self._tracker.attributes)
         return find_usage(frozenset(modules | subpackages | self._observed_imports))
 
-    def _capture_library_state(self, changes: VariableChanges) -> None:
-        """Depend on the state of the libraries that `modules` use, and complete the setup."""
-        packages = self._runtime.libraries.find_reachable_packages(
-            self._find_library_usage(self.modules).packages
+    def _find_usage(self, record: CellRecord, seen_changes: dict[str, bytes]) -> LibraryUsage:
+        libraries, used_modules = self._runtime.libraries, self._find_called_modules(record)
+        imported_modules = self._observed_imports - self._tracker.imports
+        opaque_packages = {
+            package
+            for package in libraries.find_packages_outside(used_modules | imported_modules, is_audited)
+            if libraries.watch.is_opaque(package) or self._runtime.modules.is_opaque(package)
+        }
+        untrusted_packages = libraries.find_packages_outside(expand_local_imports(used_modules), is_trusted)
+        packages = (
+            self._find_library_usage(self.modules).packages | self.local_modules | (self.modules & {"ctypes"})
         )
-        self._reads.update(
-            Read(ReadKind.SETTING, get_library_setting(package)) for package in packages - PLOT_PACKAGES
+        return LibraryUsage(
+            set(map(get_library, libraries.find_reachable_packages(packages))) | {INTERPRETER},
+            seen_changes,
+            set(map(get_library, opaque_packages | (used_modules & {"ctypes"}))),
+            # The data of a local module is saved like the notebook's variables.
+            {
+                get_library(name)
+                for name in untrusted_packages
+                if name in sys.modules and not is_local_module(name)
+            },
         )
-        variables = {name: item for name in self._read_names if (item := self._state.get_variable(name))}
-        variables.update(item for group in changes.groups for item in group.variables.items())
-        called_modules = self._observed_imports - self._tracker.imports
-        if "ctypes" in self.modules or not all(
-            map(is_audited, packages.union(map(get_package, self.modules)))
-        ):
-            called_modules |= find_called_modules(self._setup.statements, self._read_names, variables)
-        self._setup.complete_actions(
-            called_modules,
-            self._runtime.modules.is_opaque,
-            any(group.has_errors() for group in changes.groups),
+
+    def _find_called_modules(self, record: CellRecord) -> set[str]:
+        """Return the modules whose code the cell may have run here, and not only imported or submitted."""
+        tracker = self._tracker
+        variables = list(filter(None, map(self._state.get_variable, tracker.used_names & tracker.reads)))
+        variables += [
+            item
+            for group in record.groups
+            for name, item in group.variables.items()
+            if name in tracker.used_names
+        ]
+        return tracker.used_packages.union(
+            find_accessor_modules(tracker.attributes),
+            *(variable.modules for variable in variables if variable.type_name != "recell.Task"),
         )
 
     def _read_warning_settings(self, source: str, messages: list[Message], uses_numpy: bool) -> None:
         """Ignoring warnings cannot affect a cell that showed none while none were ignored or raised."""
-        settings = (SetupScope.WARNINGS.value, *[NUMPY_ERROR_OPTIONS] * uses_numpy)
+        settings = (WARNING_FILTERS, *[NUMPY_ERROR_OPTIONS] * uses_numpy)
         if (
             "warnings" in self.modules
             or any(message.content.get("name") == "stderr" for message in messages)
             or any(name.startswith(settings) for name in self._state.settings)
-            or any("warnings" in action.packages for action in self._state.setup)
             or source.lstrip().startswith("%%capture")
         ):
             self._reads.update(Read(ReadKind.SETTING, setting) for setting in settings)
@@ -141,20 +190,18 @@ class CellLibraries:
     def _capture_process_settings(self, source: str, libraries: set[str]) -> dict[str, bytes]:
         runtime = self._runtime
         settings = runtime.process_settings.capture_changes(source, runtime.assigned_environment)
-        read_settings = {BACKGROUND_WORK, WORKING_DIRECTORY, SetupScope.PROCESS.value}
+        read_settings = {BACKGROUND_WORK, UMASK, WORKING_DIRECTORY}
         if (
             is_running := bool(runtime.background_work.descriptions)
         ) or BACKGROUND_WORK in self._state.settings:
             settings[BACKGROUND_WORK] = b"running" if is_running else b""
-        option_settings = runtime.library_options.capture_changes(self._setup.record_unrestorable_change)
+        option_settings = runtime.library_options.capture_changes(self.unsaved_changes.append)
         packages = self._find_library_usage(self.modules).packages | libraries
         read_settings |= runtime.library_options.list_used_groups(packages)
-        if "matplotlib" in libraries:
-            read_settings.add(SetupScope.PLOTS.value)
         if MODULE_PATH in settings or ("sys" in libraries and "path" in self._tracker.attributes):
             read_settings.add(MODULE_PATH)
-        for random_state in runtime.random_states:
-            changes, read_names = random_state.capture_changes()
+        for item in runtime.accumulated_states:
+            changes, read_names = item.capture_changes()
             settings |= changes
             read_settings.update(read_names)
         for name in self._imported_modules & runtime.modules.import_digests.keys():
@@ -166,10 +213,10 @@ class CellLibraries:
     def _capture_replaced_variables(self, view: View) -> list[Observation]:
         """Make the values that the cell replaced part of the state of the libraries that read them."""
         observations, inputs = set(), LibraryInputs(view)
-        for variable in self._setup.replaced_variables:
+        for variable in self._imports.replaced_variables:
             self._reads.add(Read(ReadKind.IMPORT))
             if packages := set(find_reading_packages(variable, inputs)):
-                self._setup.extend_library_digests(packages, variable.name.encode(), variable.state)
+                self._changes.add_patch(packages, variable.name.encode(), variable.state)
                 state = get_variable_state(variable.name, view.environ)
                 observations.add(Observation(ObservationKind.ENVIRONMENT_VARIABLE, variable.name, state))
         return list(observations)

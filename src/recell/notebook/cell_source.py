@@ -10,7 +10,7 @@ import warnings
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.module_names import get_package
 
-_KEY_VERSION = b"cell-1"
+_KEY_VERSION = b"cell-2"
 # Cell magics whose body is Python.
 _PYTHON_CELL_MAGIC = re.compile(r"\s*(%%(?:time|timeit|capture|prun)\b.*)\n?")
 _FORCE_MAGIC = re.compile(r"\A(\s*)%%recell +force *$", re.MULTILINE)
@@ -44,20 +44,43 @@ class CellSource:
 
     def predict_names(self) -> tuple[set[str], set[str]]:
         """Return the names that the cell loads and those that it binds, outside function bodies."""
-        loaded: set[str] = set()
+        return _find_names([self._tree] if self._tree else [])
+
+    def predict_reads(self) -> set[str]:
+        """Return the names that the cell loads before it binds them.
+
+        This only lets values be fetched in one batch, and before the cell starts. Every read is observed.
+        """
+        read: set[str] = set()
         bound: set[str] = set()
-        pending: list[ast.AST] = [self._tree] if self._tree else []
-        while pending:
-            node = pending.pop()
-            if isinstance(node, ast.Name):
-                (loaded if isinstance(node.ctx, ast.Load) else bound).add(node.id)
-            elif isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
-                bound.add(node.name)
-            elif isinstance(node, ast.alias):
-                bound.add(node.asname or get_package(node.name))
-            elif not isinstance(node, ast.Lambda):
-                pending.extend(ast.iter_child_nodes(node))
-        return loaded, bound
+        for statement in self._tree.body if self._tree else ():
+            for node in (statement.value, statement) if isinstance(statement, ast.Assign) else (statement,):
+                loaded_names, bound_names = _find_names([node])
+                bound |= bound_names
+                read |= loaded_names - bound
+        return read
+
+    def list_imports(self) -> set[str]:
+        """Return the modules in the cell's import statements."""
+        nodes = list(ast.walk(self._tree)) if self._tree and "import" in self.text else []
+        names = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
+        return names | {node.module for node in nodes if isinstance(node, ast.ImportFrom) and node.module}
+
+
+def _find_names(pending: list[ast.AST]) -> tuple[set[str], set[str]]:
+    loaded: set[str] = set()
+    bound: set[str] = set()
+    while pending:
+        node = pending.pop()
+        if isinstance(node, ast.Name):
+            (loaded if isinstance(node.ctx, ast.Load) else bound).add(node.id)
+        elif isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
+            bound.add(node.name)
+        elif isinstance(node, ast.alias):
+            bound.add(node.asname or get_package(node.name))
+        elif not isinstance(node, ast.Lambda):
+            pending.extend(ast.iter_child_nodes(node))
+    return loaded, bound
 
 
 def _parse_with_magics(text: str) -> ast.Module | None:

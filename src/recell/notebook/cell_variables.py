@@ -1,42 +1,44 @@
 """Capturing the variables that a cell changed, including the other holders of a shared object."""
 
 import sys
+from collections.abc import Callable
 from typing import Any
 
 from recell.notebook.access_tracker import AccessTracker
-from recell.notebook.dependencies import has_equal_class
 from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
 from recell.notebook.lazy_arrays import get_cached_digest, identify_backend, is_array_cache
-from recell.notebook.live_classes import distinguish_class
 from recell.notebook.live_variables import is_tracked_name
 from recell.notebook.records import CellRecord, IndexLink, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
-from recell.notebook.setup_recorder import SetupRecorder
 from recell.notebook.temporary_directories import take_new_directories
 from recell.notebook.variable_capture import VariableChanges, capture_variables
+from recell.notebook.variables.frame_references import is_block_references
 
 
 class CellVariables:
-    """Adds the cell's dependencies on variables to `reads`."""
+    """Adds the cell's dependencies on variables to `reads`. `report_unsaved` gets unsaved changes."""
 
     def __init__(
-        self, runtime: Runtime, tracker: AccessTracker, setup: SetupRecorder, reads: set[Read]
+        self,
+        runtime: Runtime,
+        tracker: AccessTracker,
+        reads: set[Read],
+        report_unsaved: Callable[[str], None],
     ) -> None:
         self._runtime, self._state = runtime, runtime.variables.state
-        self._tracker, self._setup, self._reads = tracker, setup, reads
+        self._tracker, self._reads, self._report_unsaved = tracker, reads, report_unsaved
 
     def capture_changes(
         self, record: CellRecord, local_modules: set[str], uses_plots: bool
     ) -> VariableChanges:
         """Fill in the variables of `record`, for a cell that could use `local_modules`."""
         tracker = self._tracker
-        tracker.writes |= tracker.released_names
-        self._reads.update(Read(ReadKind.ALIASES, name) for name in tracker.released_names)
         self._distinguish_new_classes()
-        self._rewrite_holders(self._find_library_object_holders())
         changes = self._capture_variables(local_modules, uses_plots)
         if self._rewrite_holders(self._find_definition_holders(changes) | self._find_index_holders(changes)):
             changes = self._capture_variables(local_modules, uses_plots)
+        self._add_holding_packages(changes)
+        self._read_block_references(changes)
         source_names = [*sorted(tracker.reads), *sorted(changes.values.keys() - tracker.writes)]
         indexes = self._runtime.variables.indexes.link_groups(
             changes.groups, changes.indexes, self._state, source_names
@@ -44,19 +46,34 @@ class CellVariables:
         record.cached_arrays = self._capture_array_caches(indexes, changes)
         record.groups, record.deleted_names = changes.groups, changes.deleted_names
         record.temporary_directories = take_new_directories()
-        if not (record.temporary_directories or tracker.released_names):
+        if not record.temporary_directories:
             record.inherited_names, record.earlier_groups = changes.inherited_names, changes.earlier_groups
         return changes
 
     def _distinguish_new_classes(self) -> None:
-        def is_held(key: str) -> bool:
-            self._reads.add(Read(ReadKind.EQUAL_CLASS, key))
-            return has_equal_class(self._state, key)
+        variables = self._runtime.variables
+        values = {
+            name: variables.namespace.get(name) for name in filter(is_tracked_name, self._tracker.writes)
+        }
+        keys = variables.classes.distinguish_classes(values, self._state)
+        self._reads.update(Read(ReadKind.EQUAL_CLASS, key) for key in keys)
 
-        namespace = self._runtime.variables.namespace
-        for name in sorted(self._tracker.writes):
-            if issubclass(type(value := namespace.get(name)), type):
-                distinguish_class(value, namespace.globals, is_held)
+    def _read_block_references(self, changes: VariableChanges) -> None:
+        """Depend on the variables that decided whether the cell's writes to frames copied their blocks."""
+        self._reads.update(
+            Read(ReadKind.INDEX_HOLDERS, f"{link.name} {link.position}")
+            for link, item in self._runtime.variables.indexes.iterate_indexes(
+                self._state, changes.mutated_names
+            )
+            if is_block_references(item.value) and self._state.hash_aliases(link.name)
+        )
+
+    def _add_holding_packages(self, changes: VariableChanges) -> None:
+        """Make each use of an unsaved value a use of the libraries that hold a part of it."""
+        for name, variable in (item for group in changes.groups for item in group.variables.items()):
+            if variable.error:
+                packages = self._runtime.libraries.objects.find_holding_packages(changes.objects[name])
+                variable.modules = sorted(packages.union(variable.modules))
 
     def _rewrite_holders(self, holders: set[str]) -> bool:
         """Count `holders`, saved with a copy of a changed object, as written. Return whether any is new."""
@@ -117,10 +134,6 @@ class CellVariables:
             if (digest := get_cached_digest(cache)) and (monitor.is_requested(cache) or not link.is_earlier)
         ]
 
-    def _find_library_object_holders(self) -> set[str]:
-        """Return the variables that hold an object that the cell changed through its library."""
-        return {name for key in self._setup.holder_keys for name in self._list_holders(key)}
-
     def _find_index_holders(self, changes: VariableChanges) -> set[str]:
         """Return the variables that hold an index that the cell changed."""
         holders: set[str] = set()
@@ -139,7 +152,7 @@ class CellVariables:
         holders = {name for key in class_keys for name in self._list_holders(key)}
         for name in sorted(changes.mutated_names & variables.keys()):
             if variables[name].is_definition and not isinstance(live.get_loaded_values()[name], type):
-                self._setup.record_unrestorable_change(f"set an attribute of {name}")
+                self._report_unsaved(f"set an attribute of {name}")
                 holders.update(other for other, item in variables.items() if item.has_notebook_code)
         return holders
 

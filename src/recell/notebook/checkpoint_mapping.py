@@ -8,11 +8,19 @@ from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.session import Session, get_session
 from recell.fingerprint.input_binding import bind_inputs
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.external_variables import install_external_values
 from recell.notebook.group_values import deserialize_group
+from recell.notebook.libraries.names import get_library
+from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.state import Binding
 from recell.tracing.scope import mark_volatile
+
+
+def _get_holding_module(global_name: str) -> str:
+    """Return the module in a key of `library_objects.get_holder_key`, or "" for any other name."""
+    return global_name.partition("an object of ")[2].partition(" ")[0]
 
 
 class CheckpointMapping(Mapping[str, Any]):
@@ -30,18 +38,39 @@ class CheckpointMapping(Mapping[str, Any]):
         self._namespace: dict[str, Any] = {"__name__": "__main__", "__builtins__": builtins}
 
     def __getitem__(self, name: str) -> Any:
-        if error := self._variables[name].error:
-            index = self._state.bindings[name].origin.index
-            raise SerializationError(f"The variable {name!r} of cell {index} was not saved: {error}")
+        if name not in self._variables:
+            raise KeyError(name)
         names = sorted(self._state.find_global_closure([name]) & self._variables.keys())
         modules = {module for required_name in names for module in self._variables[required_name].modules}
         for required_name in [
             *(item for module in modules for item in self._state.list_names(module)),
             *names,
         ]:
-            with bind_inputs(self._inputs):
-                self._load_group(self._state.bindings[required_name])
+            binding = self._state.bindings[required_name]
+            try:
+                self._check_variable(binding, required_name)
+                with bind_inputs(self._inputs):
+                    self._load_group(binding)
+            except SerializationError as error:
+                user = "" if required_name == name else f", which {name!r} uses,"
+                raise SerializationError(
+                    f"The variable {required_name!r} of cell {binding.origin.index}{user} "
+                    f"cannot be loaded: {error}"
+                ) from error
         return self._namespace[name]
+
+    def _check_variable(self, binding: Binding, name: str) -> None:
+        """Raise SerializationError unless the saved content of `name` is its value at the checkpoint."""
+        variable, origin = binding.group.variables[name], binding.origin
+        if variable.error:
+            raise SerializationError(f"it was not saved: {variable.error}")
+        saved_settings = origin.state.settings | origin.record.settings
+        for module_name in filter(None, map(_get_holding_module, variable.global_names)):
+            setting = get_state_setting(get_library(get_package(module_name)))
+            if saved_settings.get(setting) != self._state.settings.get(setting):
+                raise SerializationError(
+                    f"it holds an object of {module_name}, which a later cell may have changed"
+                )
 
     def _load_group(self, binding: Binding) -> None:
         if binding not in self._loaded_bindings and binding.group.content:

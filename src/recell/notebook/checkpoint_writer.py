@@ -31,7 +31,7 @@ class CheckpointWriter:
         self._latest: Future[Content] | None = None
         self._is_urgent = threading.Event()
         # This runs before the session's own exit handler disconnects.
-        threading._register_atexit(self._finish_commits)  # type: ignore[attr-defined]
+        threading._register_atexit(self.finish_commits)  # type: ignore[attr-defined]
 
     def commit_steps(
         self,
@@ -59,7 +59,7 @@ class CheckpointWriter:
         """Start the pending commit, and each later one, without COMMIT_DELAY."""
         self._is_urgent.set()
 
-    def _finish_commits(self) -> None:
+    def finish_commits(self) -> None:
         self.stop_delaying()
         self._executor.shutdown()
 

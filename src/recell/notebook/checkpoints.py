@@ -77,9 +77,6 @@ class StoredCheckpoint:
             raise InvalidInputError(f"{self.run.name} has no cell {last_index}; {detail}")
         return cells[:last_index]
 
-    def check_cell_index(self, index: int) -> None:
-        self.list_cells(index)
-
     def build_state(self, last_index: int | None = None) -> State:
         """Return the state after the cell at `last_index`, by default the last one."""
         state = State()

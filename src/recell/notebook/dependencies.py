@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
-from recell.notebook.frame_history import find_frame_history
 from recell.notebook.process_settings import use_search_path
 from recell.notebook.records import Dependency, Read, ReadKind
 from recell.notebook.state import State
@@ -12,19 +11,6 @@ from recell.notebook.state import State
 MAX_LISTED_CHANGES = 3
 
 _PRESENT = b"\x01"
-
-
-_merges_equal_classes = False
-
-
-def set_class_merging(is_enabled: bool) -> None:
-    """Set whether an unchanged class that is defined again counts as the earlier class."""
-    global _merges_equal_classes
-    _merges_equal_classes = is_enabled
-
-
-def has_equal_class(state: State, key: str) -> bool:
-    return not _merges_equal_classes and bool(state.list_holders(key))
 
 
 def resolve_reads(state: State, reads: Iterable[Read]) -> list[Dependency]:
@@ -76,10 +62,9 @@ def _resolve_read(state: State, read: Read) -> Dependency:
             name, position = read.name.rsplit(" ", 1)
             return Dependency(read, _PRESENT if state.is_array_cached(name, int(position)) else b"")
         case ReadKind.EQUAL_CLASS:
-            return Dependency(read, _PRESENT if has_equal_class(state, read.name) else b"")
+            return Dependency(read, _PRESENT if state.list_holders(read.name) else b"")
         case ReadKind.FRAME_HISTORY:
-            sources = [origin.source.encode() for origin in find_frame_history(state, [read.name])]
-            return Dependency(read, hash_parts(*sources) if sources else b"")
+            return Dependency(read, b"")
         case ReadKind.SETTING if read.name.endswith(" options"):
             values = sorted(value for name, value in state.settings.items() if name.startswith(read.name))
             return Dependency(read, hash_parts(*values) if values else b"")
@@ -88,11 +73,11 @@ def _resolve_read(state: State, read: Read) -> Dependency:
             return Dependency(read, hash_parts(value) if value else b"")
         case ReadKind.IMPORT if not read.name:
             return Dependency(
-                read, hash_parts(*sorted({item.module.encode() for item in state.setup} - {b""}))
+                read, hash_parts(*sorted({item.module.encode() for item in state.imports} - {b""}))
             )
         case ReadKind.IMPORT:
             return Dependency(
-                read, _PRESENT if any(item.module == read.name for item in state.setup) else b""
+                read, _PRESENT if any(item.module == read.name for item in state.imports) else b""
             )
         case ReadKind.LOCAL_MODULE:
             from recell.notebook.local_modules import hash_local_module

@@ -22,7 +22,9 @@ from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.invalidation import invalidate_cell
 from recell.notebook.process_settings import ProcessSettings
-from recell.notebook.records import CellRecord, Message
+from recell.notebook.records import CellRecord, Group, Message
+from recell.notebook.replay.decision import is_reproduction
+from recell.notebook.replay.errors import ReplayError
 from recell.notebook.state import Origin, State
 from recell.tracing.path_literals import source_paths
 
@@ -45,6 +47,7 @@ class Engine:
     """Advances `state` one cell at a time for the notebook `name`.
 
     Construction makes the session's directory the working directory and a source of imports.
+    `required_executions` has, by the digest of its source, why a cell that cannot be replayed must execute.
     """
 
     def __init__(self, session: Session, name: str, namespace: str, on_notice: Callable[[str], None]) -> None:
@@ -53,7 +56,7 @@ class Engine:
         self.on_notice = on_notice
         self.index = CellIndex(session)
         self.steps: list[Step] = []
-        self.unrebuildable_origins: set[Origin] = set()
+        self.required_executions: dict[bytes, str] = {}
         head = find_previous_run(session, name, namespace)
         self._previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := namespace or (head.namespace if head else ""):
@@ -76,6 +79,8 @@ class Engine:
         if cell is not None and source.is_forced:
             invalidate_cell(self.session, cell)
             return Miss(reason="forced")
+        if cell is not None and (reason := self.required_executions.get(source.digest)):
+            return Miss(reason=reason)
         if cell is not None and is_interactive and cell.record.has_widgets:
             return Miss(reason="shows a live widget")
         if isinstance(outcome, Miss):
@@ -109,7 +114,25 @@ class Engine:
 
     def store_cell(self, cell: SavedCell) -> SavedCell:
         """Save `cell`, which executed here. Return another kernel's record if that kernel was first."""
+        winner = self.prepare_save(cell).save_cell()
+        saved = winner.record
+        if saved is cell.record or saved.code not in self.required_executions:
+            return winner
+        is_loadable = not any(map(Group.has_errors, saved.groups)) and not any(saved.library_changes.values())
+        if is_loadable or is_reproduction(saved, cell.record):
+            return winner
+        self.index.discard_cell(winner)  # Nobody can get the objects of that execution back.
         return self.prepare_save(cell).save_cell()
+
+    def require_execution(self, error: ReplayError) -> None:
+        """Stop restoring the cells that `error` names."""
+        for origin in reversed(error.origins):
+            is_first = origin is error.origins[0]
+            self.required_executions[origin.record.code] = (
+                f"cannot be replayed, because {error.reason}"
+                if is_first
+                else "follows a cell that cannot be replayed"
+            )
 
     def prepare_save(self, cell: SavedCell, lookup: Lookup | None = None) -> CellPublication:
         """Return what saves `cell`, also on another thread and after later cells have run."""
@@ -137,9 +160,7 @@ class Engine:
         positions = [
             position
             for position, step in enumerate(self.steps)
-            if step.cell.entry.result in missing
-            or step.origin in self.unrebuildable_origins
-            or self.session.is_superseded(step.cell.entry.tasks)
+            if step.cell.entry.result in missing or self.session.is_superseded(step.cell.entry.tasks)
         ]
         for position in positions:
             self.index.discard_cell(self.steps[position].cell)
@@ -176,9 +197,9 @@ class Engine:
             return join_phrases(phrases) or "saved results were discarded"
         if not (self._previous_checkpoint and self.list_previous_cells()):
             return "first run of this source"
-        # The digest of unchanged text differs only by the Python version.
+        # The digest of unchanged text differs only by the version of Python or of the records.
         return (
-            "Python version changed"
+            "recell or Python version changed"
             if source.text in self._previous_checkpoint.sources
             else "new or edited source"
         )

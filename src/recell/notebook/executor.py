@@ -1,10 +1,9 @@
 """Executing cells under observation and saving them."""
 
 import contextlib
-import itertools
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -19,7 +18,6 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import (
     Effects,
-    ObservationKind,
     View,
     compute_variant,
     encode_effects,
@@ -33,14 +31,17 @@ from recell.notebook.local_modules import adopt_edited_sources
 from recell.notebook.output_history import provide_output_history
 from recell.notebook.outputs import has_live_widgets
 from recell.notebook.rebasing import is_worth_rebasing, rebase_record
-from recell.notebook.records import SetupAction
+from recell.notebook.records import RAISED_EXCEPTION
+from recell.notebook.replay.decision import is_reproduction
+from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.files import isolate_files
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.runtime import Runtime
 from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Origin
 from recell.notebook.task_explanations import explain_task_groups
 from recell.notebook.value_description import is_widget
-from recell.notebook.variable_capture import VariableChanges, retry_serialization
+from recell.notebook.variable_capture import retry_serialization
 from recell.tracing.effects import BatchedFiles, save_effects
 from recell.tracing.nested_work import merge_effects, merge_observations
 from recell.tracing.scope import mark_volatile
@@ -68,20 +69,16 @@ class RunningCell:
 
 
 class Executor:
-    """The stages of a cell's execution, around the shell's own: begin, stop, capture, build, append.
-
-    `rebuilds` collects the earlier cells that were executed again, with the reason.
-    """
+    """The stages of a cell's execution, around the shell's own: begin, stop, capture, build, append."""
 
     def __init__(self, engine: Engine, shell: TrackedShell, supervisor: Supervisor | None) -> None:
-        self.rebuilds: dict[int, str] = {}
         self._engine = engine
         self._session = session = engine.session
         self._shell = shell
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
         self.runtime = Runtime(
-            shell, session.store, session.directory, engine.process_settings, self._guard_rebuild
+            shell, session.store, session.directory, engine.process_settings, self._isolate_files
         )
         start_unfiltered_thread()
         self._tracer = start_tracer(supervisor)
@@ -118,6 +115,7 @@ class Executor:
         except KeyboardInterrupt:
             cell.tasks.cancel()
             self._shell.cell_error, is_finished = KeyboardInterrupt(), cell.tasks.wait()
+        cell.execution.measure_cost(has_pending_tasks=not is_finished)
         self._session.print_task_output()
         self._shell.flush_outputs()
         return is_finished
@@ -131,7 +129,10 @@ class Executor:
             map(is_widget, capture.variables.values.values())
         )
         if error is not None or any(message.type == "error" for message in messages):
-            capture.record.volatile_reasons.insert(0, "raised an exception")
+            capture.record.volatile_reasons.insert(0, RAISED_EXCEPTION)
+        self.runtime.replayer.add_execution(capture.initial_state, capture.record)
+        if failure := self.runtime.replayer.failure:
+            capture.record.volatile_reasons.append(failure.reason)
         files = BatchedFiles(self._session.store, self._session.store.put_trees)
         capture.effects = save_effects(capture.trace.writes, files)
         capture.record.volatile_reasons += cell.tasks.written_files.describe_cell_conflicts(
@@ -194,7 +195,10 @@ class Executor:
 
     def begin_idle_period(self) -> CellExecution:
         """Start observing the code that runs between cells. Its file accesses are not traced."""
-        self.runtime.synchronize_process(self._engine.state)
+        try:
+            self.runtime.synchronize_process(self._engine.state)
+        except ReplayError:  # The next cell reports it, and the failed replay is not repeated.
+            self.runtime.synchronize_process(self._engine.state)
         execution = CellExecution(self.runtime, self._engine.state, CellSource(""))
         execution.tracker.resume_observing(sys.maxsize)
         return execution
@@ -211,6 +215,7 @@ class Executor:
             [], None, capture_view(self._session.directory), self._session.digests
         )
         capture.record.volatile_reasons.append("ran between cells")
+        self.runtime.replayer.add_execution(capture.initial_state, capture.record)
         return capture if capture.record.list_written_names() or capture.record.settings else None
 
     def append_cell(self, index: int, source: str, capture: CellCapture, saved: SavedCell) -> Step:
@@ -219,16 +224,30 @@ class Executor:
             step = self._engine.append_step(index, source, saved, capture.messages)
         else:
             step = self._engine.adopt_cell(index, source, saved)
-        self._keep_live_values(step, capture.variables, capture.record.setup)
+            self.runtime.replayer.substitute_execution(capture.record, saved.record)
+        self._keep_live_values(step, capture)
         return step
+
+    def discard_cell(self, cell: RunningCell) -> None:
+        """Drop the live values that `cell` accessed, because it will not become a step."""
+        bindings, tracker = self._engine.state.bindings, cell.execution.tracker
+        names = bindings.keys() & (tracker.reads | tracker.writes)
+        self.runtime.variables.discard_values(bindings[name] for name in names)
+
+    def take_replay_failure(self) -> ReplayError | None:
+        """Return why a replay that the last cell needed was not possible. Its cells will then execute."""
+        failure, self.runtime.replayer.failure = self.runtime.replayer.failure, None
+        if failure is not None:
+            self._engine.require_execution(failure)
+        return failure
 
     def rebase_cell(self, index: int, source: CellSource, miss: Miss) -> Step | Miss:
         """Restore the `rebase_candidate` of `miss`. Return `miss` if that is not possible."""
         candidate = miss.rebase_candidate
         if candidate is None or not is_worth_rebasing(candidate.record, candidate.entry.duration):
             return miss
-        self.runtime.synchronize_process(self._engine.state)
         try:
+            self.runtime.synchronize_process(self._engine.state)
             rebased = rebase_record(candidate.record, self.runtime.variables, self._session.store)
             if rebased is None:
                 return miss
@@ -248,41 +267,24 @@ class Executor:
                     return
                 self.runtime.imports.complete_imports(variable.modules)
 
-    def _keep_live_values(self, step: Step, changes: VariableChanges, setup: list[SetupAction]) -> None:
+    def _keep_live_values(self, step: Step, capture: CellCapture) -> None:
+        changes, record = capture.variables, step.cell.record
+        is_same_execution = record is capture.record or is_reproduction(record, capture.record)
         own_groups = {(group.content, *group.variables) for group in changes.groups}
         values = {
             binding: changes.values
-            for binding in step.state.bindings.values()
-            if binding.origin is step.origin
-            and (binding.group.content, *binding.group.variables) in own_groups
+            for binding in step.origin.bindings
+            if (binding.group.content, *binding.group.variables) in own_groups
+            and (is_same_execution or not binding.group.has_errors())
         }
         for binding in values:
             for name in binding.group.variables:
                 self.runtime.variables.indexes.add_variable(binding, name, changes.indexes[name])
         self.runtime.variables.discard_values(changes.mutated_bindings)
-        self.runtime.adopt_values(step.state, values, setup)
+        self.runtime.adopt_values(step.origin, step.state, values)
 
-    @contextlib.contextmanager
-    def _guard_rebuild(self, origin: Origin, cause: str) -> Iterator[None]:
-        """Check that the cell `origin` would read the same files, and undo its writes over later ones."""
-        engine = self._engine
-        cells = [
-            step.cell for step in itertools.dropwhile(lambda step: step.origin is not origin, engine.steps)
-        ]
-        changes = engine.index.find_changed_inputs(cells[0].entry) if cells else []
-        if any(item.kind is ObservationKind.FILE for item in changes):
-            engine.unrebuildable_origins.add(origin)
-            raise ContentMissingError(
-                f"Cell {origin.index} cannot rebuild {cause}, because a file that it read has changed"
-            )
-        yield
-        self.rebuilds[origin.index] = f"rebuilds {cause}"
-        engine.on_notice(
-            f"Cell {origin.index} was executed again to rebuild {cause}. "
-            "A value that is not saved cannot be restored exactly if its cell is nondeterministic."
-        )
-        if cells and cells[0].entry.effects:
-            engine.install_effects(cells)
+    def _isolate_files(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
+        return isolate_files(self._engine, self._tracer, origin)
 
 
 def _add_tree(trees: list[ContentTree], payload: Payload) -> Content:

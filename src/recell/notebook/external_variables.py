@@ -49,22 +49,39 @@ def set_open_figures(figures: tuple[Any, ...]) -> None:
         pyplot.figure(figure)
 
 
-def install_external_values(values: dict[str, Any]) -> dict[str, Any]:
+@contextlib.contextmanager
+def hide_figures() -> Iterator[None]:
+    """Let pyplot have no figures, and afterwards only those that it has now."""
+    managers = sys.modules["matplotlib._pylab_helpers"].Gcf.figs if PYPLOT in sys.modules else {}
+    present_managers = managers.copy()
+    managers.clear()
+    try:
+        yield
+    finally:
+        if PYPLOT in sys.modules:
+            set_open_figures(())
+        managers.update(present_managers)
+        if inline := sys.modules.get("matplotlib_inline.backend_inline"):
+            inline.show._to_draw = list(get_open_figures())
+            inline.show._draw_called = bool(present_managers)
+
+
+def install_external_values(values: dict[str, Any], may_mutate: bool = True) -> dict[str, Any]:
     """Assign the external variables among the loaded `values` of one group. Return the group's objects.
 
-    If the group is one object, the module's own object is updated in place and takes its role, because
-    default arguments and other modules may reference it.
+    If the group is one object and `may_mutate`, the module's own object is updated in place and takes its
+    role, because default arguments and other modules may reference it.
     """
-    is_single_object = len(set(map(id, values.values()))) == 1
+    is_single_object = may_mutate and len(set(map(id, values.values()))) == 1
     for name in list(values):
         module_name, _, attribute = name.partition(":")
         if name == OPEN_FIGURES:
             set_open_figures(values[name])
         elif attribute:
             *path, key = attribute.split(".")
-            owner = functools.reduce(_get_child, path, importlib.import_module(module_name))
+            owner: Any = functools.reduce(_get_child, path, importlib.import_module(module_name))
             present = _get_child(owner, key)
-            is_in_place = is_single_object or key.isdecimal()
+            is_in_place = is_single_object or (may_mutate and key.isdecimal())
             if is_in_place and present is not values[name] and _copy_in_place(values[name], present):
                 values = {
                     other: present if value is values[name] else value for other, value in values.items()
@@ -73,6 +90,9 @@ def install_external_values(values: dict[str, Any]) -> dict[str, Any]:
                 set_cache_entries(owner, values[name])
             elif not key.isdecimal():
                 setattr(owner, key, values[name])
+            elif not may_mutate:
+                function = functools.reduce(_get_child, path[:-1], sys.modules[module_name])
+                setattr(function, path[-1], (*owner[: int(key)], values[name], *owner[int(key) + 1 :]))
     return values
 
 

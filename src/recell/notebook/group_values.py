@@ -6,10 +6,14 @@ from typing import Any
 from recell.fingerprint.variables import SerializedVariables, deserialize_variables, serialize_variables
 from recell.formats.digest import Buffer
 from recell.notebook.records import Group
+from recell.notebook.variables.frame_references import list_block_references
 
 
 def serialize_group(values: Iterable[object], namespace: dict[str, Any]) -> SerializedVariables:
-    return serialize_variables({str(index): value for index, value in enumerate(values)}, namespace)
+    serialized = serialize_variables({str(index): value for index, value in enumerate(values)}, namespace)
+    if serialized.indexes:
+        serialized.indexes += list_block_references(serialized.objects.values())
+    return serialized
 
 
 def deserialize_group(group: Group, frames: Sequence[Buffer], namespace: dict[str, Any]) -> dict[str, Any]:

@@ -50,7 +50,7 @@ class LibraryOptions:
             call_after_import(package, functools.partial(self._handle_import, package))
 
     def apply_settings(self, settings: dict[str, bytes], resets_options: bool = False) -> None:
-        """`resets_options` also reverts the changes since the last call, as by repeated setup statements."""
+        """`resets_options` also reverts the changes since the last call, as by repeated imports."""
         expected: dict[str, dict[str, bytes]] = {package: {} for package in list(self._snapshots)}
         for name, value in settings.items():
             if " options/" in name:
@@ -72,6 +72,7 @@ class LibraryOptions:
         """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""
         applied, snapshots = dict(self._applied), dict(self._snapshots)
         present = {package: OPTION_STORES[package].read_options() for package in snapshots}
+        accesses = set(monitor.read_options), set(monitor.assigned_options)
         with monitor.ignore_accesses():
             try:
                 self.apply_settings(settings)
@@ -80,6 +81,8 @@ class LibraryOptions:
                 for package in list(self._snapshots):
                     self._set_options(package, present.get(package, {}))
                 self._applied, self._snapshots = applied, self._snapshots | snapshots
+                monitor.read_options.update(accesses[0])
+                monitor.assigned_options.update(accesses[1])
 
     def list_used_groups(self, packages: Set[str]) -> set[str]:
         """Return the groups on which the running cell, which could reach `packages`, depends."""

@@ -12,8 +12,10 @@ from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
 from recell.notebook.accessors import list_registered_accessors
-from recell.notebook.library_history import LibraryHistory
-from recell.notebook.local_modules import list_imported_modules
+from recell.notebook.libraries.names import get_library
+from recell.notebook.libraries.objects import LibraryObjects
+from recell.notebook.local_modules import expand_local_imports, list_imported_modules
+from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.nodes import Node
@@ -27,7 +29,6 @@ from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import (
     install_setter_hooks,
     read_standard_library_settings,
-    read_warning_filters,
     record_generator_use,
 )
 from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch
@@ -55,17 +56,17 @@ class ChangeListener(Protocol):
         """Is called after importing `module_name` registered `accessors`."""
 
 
-class EpochListener:
-    """Commits the changes of repeated setup under the `epoch` of its cell."""
+class RepeatedImports:
+    """The listener while the imports of restored cells are repeated, whose changes are already recorded."""
 
-    def __init__(self, tracker: "LibraryTracker", epoch: bytes) -> None:
-        self._tracker, self._epoch = tracker, epoch
+    def __init__(self, objects: LibraryObjects) -> None:
+        self._objects = objects
 
     def commit_changes(self, packages: Iterable[str] | None = None) -> None:
-        self._tracker.history.commit_changes(self._tracker.watch.find_changes(packages), self._epoch)
+        self._objects.commit_changes(self._objects.watch.find_changes(packages), IMPORT_EPOCH)
 
     def commit_import(self, module_name: str, changes: list[Change]) -> None:
-        self._tracker.history.commit_changes(changes, IMPORT_EPOCH)
+        self._objects.commit_changes(changes, IMPORT_EPOCH)
 
     def record_accessors(self, module_name: str, accessors: list[str]) -> None:
         pass
@@ -80,8 +81,7 @@ class LibraryTracker:
     def __init__(self, on_local_import: Callable[[], None]) -> None:
         self._on_local_import = on_local_import
         self.watch = LibraryWatch()
-        self.history = LibraryHistory(self.watch)
-        self.exit_handler_names: set[str] = set()  # The globals of the notebook's `atexit` handlers.
+        self.objects = LibraryObjects(self.watch)
         self._listener: ChangeListener | None = None
         self._module_count = 0
         self._used_packages: set[str] = set()
@@ -90,18 +90,17 @@ class LibraryTracker:
         self._library_imports: list[str] = []
         self._local_imports: list[str] = []
         self._watches_nested_imports = False
-        set_object_directory(self.history)
-        observe_imports(self._observe_import)
+        set_object_directory(self.objects)
+        observe_imports(self._time_import)
         install_setter_hooks()
         self.watch.add_probe("IPython", read_standard_library_settings)
-        self.watch.add_probe("_warnings", read_warning_filters)
 
     def watch_modules(self, module_names: Iterable[str]) -> None:
         """Watch the packages of `module_names`, which notebook code is about to use, and those they use."""
         self._used_packages.update(map(get_package, module_names))
         if packages := self._used_packages - self._named_packages:
             self._named_packages |= packages
-            with suspend_tracing():
+            with suspend_tracing(), preparation_time:
                 self._watch_packages({package for package in packages if not is_user_module(package)})
         else:
             self.watch.add_packages()  # Another thread may have imported modules.
@@ -121,13 +120,17 @@ class LibraryTracker:
             pending -= reached | ENGINE_PACKAGES
         return reached - ENGINE_PACKAGES
 
-    def find_unaudited_packages(self, module_names: Iterable[str]) -> set[str]:
-        """Return the unaudited packages that `module_names` reach, other than through audited ones."""
-        found = set(itertools.filterfalse(is_audited, map(get_package, module_names)))
+    def find_libraries(self, module_names: Iterable[str]) -> set[str]:
+        """Return the libraries whose state code of `module_names` can reach, also through local modules."""
+        return set(map(get_library, self.find_reachable_packages(expand_local_imports(module_names))))
+
+    def find_packages_outside(self, module_names: Iterable[str], is_known: Callable[[str], bool]) -> set[str]:
+        """Return the packages that `module_names` reach without passing through one that `is_known`."""
+        found = set(itertools.filterfalse(is_known, map(get_package, module_names))) - ENGINE_PACKAGES
         reachable = self.find_reachable_packages(found)
-        audited = frozenset(filter(is_audited, reachable))
-        pending = found | (reachable - find_usage(audited).packages)
-        while pending := pending - audited:
+        known = frozenset(filter(is_known, reachable))
+        pending = found | (reachable - find_usage(known).packages)
+        while pending := pending - known:
             found |= pending
             pending = set().union(*map(self.watch.find_referenced_packages, pending)) & (reachable - found)
         return found
@@ -135,7 +138,7 @@ class LibraryTracker:
     def start_listening(self, listener: ChangeListener) -> None:
         """Report changes to `listener`, except those of the imports that loading values has performed."""
         if len(sys.modules) != self._module_count:
-            self.history.commit_changes(self.watch.find_changes(), IMPORT_EPOCH)
+            self.objects.commit_changes(self.watch.find_changes(), IMPORT_EPOCH)
         self._listener = listener
 
     def stop_listening(self, commits_changes: bool) -> None:
@@ -150,16 +153,17 @@ class LibraryTracker:
                 )
 
     @contextlib.contextmanager
-    def use_listener(self, listener: ChangeListener | None) -> Iterator[None]:
-        """Let `listener` commit the changes made in this context. None leaves all changes uncommitted."""
-        if listener is not None:
-            self._commit_changes()
-        previous, self._listener = self._listener, listener
+    def use_listener(self, listener: ChangeListener) -> Iterator[None]:
+        """Let `listener` commit the changes made in this context."""
+        previous = self._listener
+        self._commit_changes()
+        self.start_listening(listener)
         try:
             yield
         finally:
+            record_generator_use(self._used_packages)
             self._commit_changes()
-            self._listener = previous
+            self._listener, self._module_count = previous, len(sys.modules)
 
     def _commit_changes(self) -> None:
         if self._listener is not None:
@@ -194,7 +198,7 @@ class LibraryTracker:
             # A cell that uses an accessor depends on its import directly.
             accessors += (registered := list_registered_accessors(change))
             if registered or not can_patch or change.node.package == name:
-                self.history.commit_changes([change], IMPORT_EPOCH)
+                self.objects.commit_changes([change], IMPORT_EPOCH)
             else:
                 patches.append(change)
                 self._patch_links.setdefault(change.node.package, set()).add(package)
@@ -210,7 +214,7 @@ class LibraryTracker:
         self.watch.add_packages(packages)
         while unwatched := [
             package
-            for package in self.find_unaudited_packages(packages)
+            for package in self.find_packages_outside(packages, is_audited)
             if not (self.watch.has_package(package) or is_user_module(package))
         ]:
             self.watch.add_packages(unwatched)
@@ -218,6 +222,11 @@ class LibraryTracker:
     def _watch_audited_packages(self) -> None:
         """Is called before code runs that may configure or patch any of them."""
         self.watch.add_packages(AUDITED_PACKAGES)
+
+    @contextlib.contextmanager
+    def _time_import(self, spec: ModuleSpec) -> Iterator[None]:
+        with preparation_time, self._observe_import(spec):
+            yield
 
     def _observe_import(self, spec: ModuleSpec) -> contextlib.AbstractContextManager[None]:
         name = spec.name

@@ -5,14 +5,16 @@ an instance does not read the variable that names the class. A cell that mutates
 holders again. See journal/shared-objects.md.
 """
 
-from collections.abc import Callable, Iterable
+import contextlib
+import os
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any
 
 from recell.fingerprint.definitions import has_token, list_saved_classes, mark_outdated, set_token
 from recell.fingerprint.modules import MAIN_MODULE
 from recell.fingerprint.variables import hash_class
 from recell.formats.class_keys import get_class_name, make_class_key
-from recell.formats.digest import hash_parts
+from recell.formats.digest import DIGEST_SIZE, hash_parts
 from recell.notebook.records import Variable
 from recell.notebook.state import State
 
@@ -45,13 +47,45 @@ class LiveClasses:
         digests = list(self._digests.items())
         return {key for (key, cls), digest in digests if hash_class(cls, self._namespace) != digest}
 
+    def distinguish_classes(self, values: Mapping[str, object], state: State) -> list[str]:
+        """Give the new classes among `values` keys that no variable of `state` holds. Return the keys tried.
 
-def distinguish_class(cls: type, namespace: dict[str, Any], is_held: Callable[[str], bool]) -> None:
-    """Give the new `cls` a key for which `is_held` is false, so that an equal, older class stays distinct."""
-    if not has_token(cls) and cls.__module__ == MAIN_MODULE and (token := hash_class(cls, namespace)):
-        while is_held(make_class_key(cls, token)):
-            token = hash_parts(token)
-        set_token(cls, token)
+        An equal class of an earlier cell, or of an earlier execution of this one, so stays distinct.
+        """
+        keys = []
+        for _, cls in sorted(values.items()):
+            is_new = issubclass(type(cls), type) and cls.__module__ == MAIN_MODULE and not has_token(cls)
+            if is_new and isinstance(cls, type) and (token := hash_class(cls, self._namespace)):
+                keys.append(make_class_key(cls, token))
+                while state.list_holders(keys[-1]):
+                    keys.append(make_class_key(cls, token := hash_parts(token)))
+                set_token(cls, token)
+        return keys
+
+
+def release_class_keys(keys: Container[str]) -> None:
+    """Give the live classes with `keys` new ones. All of their holders must then be saved again."""
+    for key, cls in list_saved_classes():
+        if key in keys:
+            set_token(cls, os.urandom(DIGEST_SIZE))
+
+
+@contextlib.contextmanager
+def preserve_classes() -> Iterator[None]:
+    """Restore the attributes of the notebook's classes, which loading an earlier version overwrites."""
+    attributes = {cls: dict(vars(cls)) for _, cls in list_saved_classes()}
+    try:
+        yield
+    finally:
+        for cls, expected in attributes.items():
+            for name in vars(cls).keys() - expected.keys():
+                type.__delattr__(cls, name)
+            for name, value in expected.items():
+                if name not in vars(cls) or vars(cls)[name] is not value:
+                    type.__setattr__(cls, name, value)
+        for _, cls in list_saved_classes():
+            if cls not in attributes:
+                mark_outdated(cls)
 
 
 def find_class_variables(state: State, variables: Iterable[Variable]) -> list[str]:

@@ -1,12 +1,13 @@
 """The values of a state that exist in this process, loaded on first use."""
 
+import contextlib
 import re
 import threading
 from collections.abc import Iterable
 from typing import Any, Protocol
 
 from recell.fingerprint.context import copy_loaded_arrays
-from recell.formats.content import ContentStore
+from recell.formats.content import ContentStore, get_size
 from recell.formats.errors import SerializationError
 from recell.notebook.deferred_imports import DeferredImports
 from recell.notebook.external_variables import install_external_values
@@ -15,6 +16,7 @@ from recell.notebook.lazy_arrays import is_filled
 from recell.notebook.live_classes import LiveClasses, find_class_variables
 from recell.notebook.namespace import Namespace
 from recell.notebook.records import Variable, get_owner_module
+from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.shared_indexes import SharedIndexes
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.value_description import hash_live_values
@@ -23,11 +25,15 @@ from recell.tracing.scope import suspend_tracing
 # A smaller value is hashed again when loaded, so that an unstable encoding is not taken for a mutation.
 MAX_REHASHED_SIZE = 2**20
 
+# The arrays of a smaller group are copied out of the fetched buffer, so that they own their memory.
+MAX_COPIED_SIZE = 64 * 2**20
 _INTERPRETER_NAMES = re.compile(
     r"__(annotations|builtins?|doc|file|loader|name|package|session|spec|vsc_ipynb_file|warningregistry)__"
     r"|__pd_eval_local_.*|_i+|_i?\d+|_[iod]h"
 )
 _MISSING = object()
+
+GroupValues = dict[Binding, dict[str, Any]]
 
 
 def is_tracked_name(name: object) -> bool:
@@ -38,11 +44,14 @@ def is_tracked_name(name: object) -> bool:
 class ValueRestorer(Protocol):
     """Does what the store alone cannot."""
 
-    def prepare_modules(self, module_names: set[str]) -> None:
-        """Bring the libraries of `module_names` to their present state, before code uses them."""
+    def prepare_use(self, state: State, bindings: list[Binding], module_names: set[str]) -> None:
+        """Replay the cells that code needs before it uses `bindings` and `module_names` in `state`."""
 
-    def rebuild_group(self, binding: Binding, cause: str) -> dict[str, Any]:
-        """Return the values of a group that cannot be loaded."""
+    def take_replayed_values(self, binding: Binding) -> dict[str, Any] | None:
+        """Return the objects of `binding`, if a replay made them."""
+
+    def rebuild_group(self, state: State, binding: Binding) -> dict[str, Any]:
+        """Return the objects of a group that cannot be loaded."""
 
     def fill_cache(self, cache: Any, origin: Origin, expected_digest: bytes) -> None:
         """Read the data that the cell `origin` left in an array cache of xarray."""
@@ -67,16 +76,20 @@ class LiveVariables:
         self.indexes = SharedIndexes()
         self.classes = LiveClasses(namespace.globals)
         self.state = State()
+        self.is_replay = False
         self._shell_values = shell_values
         self._store = store
         self._restorer = restorer
         self._values: dict[Binding, dict[str, Any]] = {}
         self._digests: dict[Binding, dict[str, bytes]] = {}
+        # The id of each array that only the namespace references.
+        self._lent_ids: dict[str, int] = {}
         self._lock = threading.RLock()
 
     def activate_state(self, state: State, values: dict[Binding, dict[str, Any]] | None = None) -> None:
         """Switch to `state`. Loaded groups that it shares are kept, and `values` adds further ones."""
         with self._lock:
+            self.reclaim_arrays()
             candidates = self._values | (values or {})
             self._values = {}
             for binding, members in candidates.items():
@@ -96,6 +109,7 @@ class LiveVariables:
 
     def discard_values(self, bindings: Iterable[Binding]) -> None:
         """Drop the objects of `bindings`, which a cell may have mutated."""
+        self.reclaim_arrays()
         for binding in bindings:
             self._values.pop(binding, None)
 
@@ -107,11 +121,35 @@ class LiveVariables:
             del members[name]
             self.indexes.add_variable(binding, name, [])
 
+    def lend_arrays(self, names: Iterable[str]) -> None:
+        """Drop this object's references to the arrays among `names`, which a cell is about to use.
+
+        numpy behaves differently for an array that has another reference: it refuses to resize it.
+        """
+        for name in names:
+            members = self._values.get(self.state.bindings[name], {}) if name in self.state.bindings else {}
+            if type(members.get(name)).__name__ == "ndarray" and self.namespace.get(name) is members[name]:
+                self._lent_ids[name] = id(members.pop(name))
+
+    def reclaim_arrays(self, names: Iterable[str] | None = None) -> None:
+        """Undo `lend_arrays` for `names`, by default for all, unless they were rebound unobserved."""
+        for name in list(self._lent_ids) if names is None else names:
+            if self._lent_ids.pop(name, None) == id(value := self.namespace.get(name)):
+                self._values[self.state.bindings[name]][name] = value
+
+    def get_groups(self) -> GroupValues:
+        """Return the loaded groups. The caller must not modify the result."""
+        self.reclaim_arrays(
+            name for name in list(self._lent_ids) if self.state.is_unsaved(self.state.bindings[name])
+        )
+        return self._values
+
     def is_loaded(self, binding: Binding) -> bool:
         return binding in self._values
 
     def get_loaded_values(self) -> dict[str, Any]:
         """Return the loaded variables of `state`, whatever a running cell has rebound since."""
+        self.reclaim_arrays()
         return {name: value for members in list(self._values.values()) for name, value in members.items()}
 
     def get_live_digest(self, name: str) -> bytes:
@@ -141,36 +179,17 @@ class LiveVariables:
             for variable in item.group.variables.values()
             for name in variable.modules
         }
-        if all(map(self.is_loaded, bindings)):
-            self._restorer.prepare_modules(modules)
+        if missing := [binding for binding in bindings if not self.is_loaded(binding)]:
+            self._load_groups(missing, modules, overwritten_names)
         else:
-            self._load_groups(list(bindings), modules, overwritten_names)
+            self._restorer.prepare_use(self.state, [], modules)
         self.classes.watch_classes(self._list_variables(bindings))
+        members = [name for binding in bindings for name in self.state.list_members(binding)]
+        self.indexes.complete_block_references(self.state, members)
         if cached_arrays := self.state.cached_arrays:
-            members = [name for binding in bindings for name in self.state.list_members(binding)]
             for _, (cache, token, _) in self.indexes.iterate_indexes(self.state, members):
                 if token in cached_arrays and not is_filled(cache):
                     self._restorer.fill_cache(cache, *cached_arrays[token])
-
-    def reload_for_resizing(self, names: Iterable[str]) -> set[str]:
-        """Load the groups of `names` again, with arrays that own their memory.
-
-        Return the variables that are arrays. Only the namespace references them, so the cell must save them.
-        """
-        bindings = {self.state.bindings[name] for name in names}
-        members = [name for binding in bindings for name in self.state.list_members(binding)]
-        self.state.wait_until_saved(members)
-        self.discard_values(bindings)
-        for name in members:
-            self.namespace.discard(name)
-        with copy_loaded_arrays():
-            self.load_variables(members)
-        released_names: set[str] = set()
-        for binding in bindings:
-            if all(item.type_name == "numpy.ndarray" for item in self._list_variables([binding])):
-                released_names.update(self._values[binding])
-                self._values[binding].clear()
-        return released_names
 
     def _list_variables(self, bindings: Iterable[Binding]) -> list[Variable]:
         return [item.group.variables[name] for item in bindings for name in self.state.list_members(item)]
@@ -178,24 +197,24 @@ class LiveVariables:
     def _load_groups(
         self, bindings: list[Binding], modules: set[str], overwritten_names: Iterable[str]
     ) -> None:
-        with self._lock, suspend_tracing():
-            self.imports.complete_imports(modules)
-            self._restorer.prepare_modules(modules)
-            # Rebuilding comes first: it also provides the classes of the rebuilt objects.
+        with self._lock, suspend_tracing(), preparation_time:
+            self._restorer.prepare_use(self.state, bindings, modules)
+            # Replayed groups come first, so that the loaded ones get the same classes.
             for binding in bindings:
-                if not self.is_loaded(binding) and (cause := self._find_serialization_error(binding)):
-                    self.install_values(
-                        binding, self._restorer.rebuild_group(binding, cause), overwritten_names
-                    )
+                values = self._restorer.take_replayed_values(binding)
+                if values is None and self.state.is_unsaved(binding) and not self.is_loaded(binding):
+                    values = self._restorer.rebuild_group(self.state, binding)
+                if values is not None:
+                    self.install_values(binding, values, overwritten_names)
             stored = [binding for binding in bindings if not self.is_loaded(binding)]
             payloads = self._store.get([binding.group.content for binding in stored])
             for binding, frames in zip(stored, payloads, strict=True):
+                is_small = get_size(binding.group.content) <= MAX_COPIED_SIZE
                 try:
-                    values = deserialize_group(binding.group, frames, self.namespace.globals)
-                except SerializationError as error:
-                    values = self._restorer.rebuild_group(
-                        binding, f"{', '.join(binding.group.variables)} ({error})"
-                    )
+                    with copy_loaded_arrays() if is_small else contextlib.nullcontext():
+                        values = deserialize_group(binding.group, frames, self.namespace.globals)
+                except SerializationError:
+                    values = self._restorer.rebuild_group(self.state, binding)
                 self.install_values(binding, values, overwritten_names)
 
     def install_values(
@@ -204,7 +223,8 @@ class LiveVariables:
         """Make `values` the objects of `binding`, unless it has some."""
         if self.is_loaded(binding):
             return
-        values = install_external_values({name: values[name] for name in self.state.list_members(binding)})
+        members = {name: values[name] for name in self.state.list_members(binding)}
+        values = install_external_values(members, may_mutate=not self.is_replay)
         self._values[binding] = values
         self.indexes.attach_loaded_values(binding, values, self.namespace.globals)
         if all(
@@ -219,9 +239,3 @@ class LiveVariables:
                 if name not in skipped and not get_owner_module(name)
             }
         )
-
-    def _find_serialization_error(self, binding: Binding) -> str:
-        for name in self.state.list_members(binding):
-            if error := binding.group.variables[name].error:
-                return f"{name} ({error})"
-        return ""

@@ -113,6 +113,14 @@ def find_import_closure(names: Iterable[str]) -> set[str]:
     return closure
 
 
+def expand_local_imports(names: Iterable[str]) -> set[str]:
+    """Return `names`, and all modules that the local ones among them may import."""
+    names = set(names)
+    with suspend_tracing():
+        closure = find_import_closure(filter(is_local_module, names))
+        return names.union(closure, *map(list_imported_modules, closure))
+
+
 def _is_called_by_import() -> bool:
     """Return False if user code executes the module itself, as after `spec_from_file_location`."""
     for frame, _ in traceback.walk_stack(sys._getframe()):

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
 from types import FunctionType
 from typing import Any
@@ -13,8 +13,9 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation
-from recell.notebook.external_variables import MAX_DEPTH, collect_external_values
+from recell.notebook.external_variables import MAX_DEPTH, collect_external_values, install_external_values
 from recell.notebook.local_modules import install_source_loader
+from recell.notebook.packed_values import pack_values, unpack_values
 from recell.notebook.value_description import describe_value
 from recell.tracing.hooks.patching import wrap_function
 from recell.tracing.library_state.watch import LibraryWatch
@@ -43,6 +44,7 @@ class ModuleState:
         self._directory = os.fsencode(directory)
         self._unrecorded_names: list[str] = []
         self._watch = LibraryWatch()
+        self._initial_data: dict[str, bytes] = {}
         self._cache_usage: dict[Any, tuple[int, int]] = {}
         self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
         install_source_loader(self._handle_load)
@@ -62,13 +64,27 @@ class ModuleState:
             for name, value in collect_external_values([module_name]).items():
                 description = describe_value(value, self._namespace)
                 self.initial_digests[name] = description.variable.digest
+                if not description.variable.error:
+                    self._initial_data[name] = pack_values({name: value}, self._namespace)
                 if not description.variable.error and self._directory not in bytes(description.pickle):
                     portable_digests.append(description.variable.digest)
             self.import_digests[module_name] = hash_parts(*portable_digests)
 
-    def use_initial_data(self) -> contextlib.AbstractContextManager[None]:
-        """Temporarily give the local modules the data that they had after their import."""
-        return self._watch.undo_changes()
+    @contextlib.contextmanager
+    def use_initial_data(self, module_names: Iterable[str]) -> Iterator[None]:
+        """Temporarily bind the data of local modules to copies of what it was after their import."""
+        present = collect_external_values(module_names)
+        try:
+            self._install_initial_data(present)
+            yield
+        finally:
+            self.record_initial_data()
+            self._install_initial_data(collect_external_values(module_names).keys() - present.keys())
+            install_external_values(present, may_mutate=False)
+
+    def _install_initial_data(self, names: Iterable[str]) -> None:
+        for packed in filter(None, map(self._initial_data.get, names)):
+            install_external_values(unpack_values(packed, self._namespace), may_mutate=False)
 
     def is_opaque(self, package: str) -> bool:
         """Return whether the local `package` has state that cannot be read, as in native code."""

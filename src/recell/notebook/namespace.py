@@ -4,12 +4,19 @@ CPython runs global lookups up to 12 times slower on a dict subclass, and every 
 holds this one dictionary as `__globals__`. So the dictionary changes its type in place: it is a
 subclass that reports each access until a loop exhausts an access budget, and an exact dict from
 then on. The two types have the same memory layout. See journal/namespace-tracking.md.
+
+Native code can look a name up without calling a method of the subclass, as an SQL engine does for a table
+name. It still calls `__eq__` on any key with the same hash. So while such code may run, each variable that
+has not been read yet is replaced by a trap: a key with the name's hash, whose comparison reports the read and
+puts the variable back. CPython repeats a lookup if a comparison has changed the dictionary.
 """
 
 import collections
 import ctypes
+import functools
+import operator
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Protocol
 
 _TYPE_POINTER_OFFSET = object.__basicsize__ - ctypes.sizeof(ctypes.c_void_p)
@@ -41,6 +48,8 @@ class Namespace:
     def __init__(self, listener: NamespaceListener) -> None:
         self.listener = listener
         self.globals: dict[str, Any] = {}
+        self._traps: dict[str, _Trap] = {}
+        self._has_had_traps = False
         self._observed_type = _create_observed_type(self)
         self._type_pointer = ctypes.c_void_p.from_address(id(self.globals) + _TYPE_POINTER_OFFSET)
         # An instance of a heap type owns a reference to that type.
@@ -57,19 +66,73 @@ class Namespace:
         self._type_pointer.value = id(self._observed_type if is_observed else dict)
 
     def __contains__(self, name: str) -> bool:
-        return dict.__contains__(self.globals, name)
+        return self.get(name, _MISSING) is not _MISSING
 
     def get(self, name: str, default: Any = None) -> Any:
-        return dict.get(self.globals, name, default)
+        trap = self._traps.get(name)
+        return dict.get(self.globals if trap is None else trap.item, name, default)
 
     def update(self, values: dict[str, Any]) -> None:
-        dict.update(self.globals, values)
+        for name, value in values.items():
+            trap = self._traps.get(name)
+            dict.__setitem__(self.globals if trap is None else trap.item, name, value)
 
     def discard(self, name: str) -> None:
-        dict.pop(self.globals, name, None)
+        trap = self._traps.get(name)
+        dict.pop(self.globals if trap is None else trap.item, name, None)
 
     def copy_values(self) -> dict[str, Any]:
-        return dict(dict.items(self.globals))
+        values = dict(dict.items(self.globals)) if not self._traps else {}
+        for key, value in list(dict.items(self.globals)) if self._traps else ():
+            values.update(key.item if type(key) is _Trap else {key: value})
+        return values
+
+    def set_traps(self, names: Iterable[str]) -> None:
+        """Report the next lookup of each of `names` as a read, also if native code makes it."""
+        for name in names:
+            if name not in self._traps:
+                trap = _Trap(f"<unread variable {name}>")
+                trap.name, trap.on_lookup = name, self._handle_lookup
+                trap.item = {name: dict.pop(self.globals, name)} if name in self else {}
+                self._traps[name], self._has_had_traps = trap, True
+                dict.__setitem__(self.globals, trap, None)
+
+    def remove_traps(self) -> list[str]:
+        """Put all variables back, and return the names that still had a trap."""
+        names = list(filter(self._remove_trap, list(self._traps)))
+        if self._has_had_traps:
+            # CPython specializes global lookups only if the table has never had a key other than a `str`.
+            # No bytecode runs between the two calls, so no other thread sees the empty dictionary.
+            refill = functools.partial(dict.update, self.globals, self.copy_values())
+            list(map(operator.call, [functools.partial(dict.clear, self.globals), refill]))
+            self._has_had_traps = False
+        return names
+
+    def _remove_trap(self, name: str) -> bool:
+        if (trap := self._traps.pop(name, None)) is not None:
+            dict.__delitem__(self.globals, trap)
+            dict.update(self.globals, trap.item)
+        return trap is not None
+
+    def _handle_lookup(self, name: str) -> None:
+        if self._remove_trap(name):
+            self.listener.handle_read(name)
+
+
+class _Trap(str):
+    """A key that collides with `name`. `item` has the variable, if it is loaded."""
+
+    name: str
+    item: dict[str, Any]
+    on_lookup: Callable[[str], None]
+
+    def __hash__(self) -> int:
+        return hash(self.name)
+
+    def __eq__(self, other: object) -> bool:
+        if type(other) is str and other == self.name:
+            self.on_lookup(self.name)
+        return other is self
 
 
 def _create_observed_type(namespace: Namespace) -> type:
@@ -137,6 +200,7 @@ def _create_observed_type(namespace: Namespace) -> type:
             dict.update(self, values)
 
         def clear(self) -> None:
+            namespace.remove_traps()
             for name in namespace.listener.handle_listing():
                 namespace.listener.handle_write(name)
             dict.clear(self)

@@ -1,7 +1,7 @@
 """IPython's history variables (`_`, `_7`, `Out`) after restored cells.
 
 Displayed values are not saved, because almost no cell reads them. A cell that does is volatile, and
-the restored cells whose values it needs are executed again.
+the restored cells whose values it needs are replayed.
 """
 
 import re
@@ -31,6 +31,6 @@ def provide_output_history(runtime: Runtime, steps: Sequence[Step], source: Cell
         aliases = {"_" * age, f"_{index}"}.intersection(names)
         if aliases or "Out" in names or "_oh" in names:
             if index not in results:
-                results[index] = runtime.replay_cell(step.origin, f"Out[{index}]")[1]
+                results[index] = runtime.replayer.replay_cells(step.origin.state, origins=[step.origin])
             shell.push(dict.fromkeys(aliases, results[index]), interactive=False)  # type: ignore[no-untyped-call]
     return names

@@ -1,4 +1,4 @@
-"""The working directory, `sys.path` and environment variables as settings.
+"""The working directory, `sys.path`, the umask and environment variables as settings.
 
 Restoring a cell applies them at once: they need no import, and they decide which inputs later cells see.
 """
@@ -6,15 +6,17 @@ Restoring a cell applies them at once: they need no import, and they decide whic
 import contextlib
 import json
 import os
+import posix
 import re
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from recell.formats.digest import hash_parts
 from recell.tracing.environment_variables import copy_environ, is_session_variable
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
+UMASK = "umask"
 
 _ENVIRONMENT_PREFIX = "environment variable "
 _UNSET = b"-"
@@ -56,6 +58,9 @@ class ProcessSettings:
         self._initial_path = list(sys.path)
         self._initial_environ = copy_environ()
         self._applied: dict[str, bytes] = {}
+        # Unknown until the first change, because reading the umask means setting it.
+        self._initial_umask: int | None = None
+        self._umask = b""
         self.take_snapshot()
 
     def apply_settings(self, settings: dict[str, bytes]) -> None:
@@ -65,6 +70,8 @@ class ProcessSettings:
                 continue
             if name == WORKING_DIRECTORY:
                 os.chdir(os.path.join(self._directory, os.fsdecode(value)))
+            elif name == UMASK:
+                self._apply_umask(value)
             elif name == MODULE_PATH:
                 self._apply_module_path(value)
             elif name.startswith(_ENVIRONMENT_PREFIX) and not is_secret(name, value):
@@ -75,11 +82,13 @@ class ProcessSettings:
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
         """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""
         applied, directory, path, environ = self._applied, os.getcwd(), list(sys.path), dict(os.environ)
+        umask = self._umask
         try:
             self.apply_settings(settings)
             yield
         finally:
             os.chdir(directory)
+            self._apply_umask(umask)
             self._applied, sys.path[:] = applied, path
             for name, _ in environ.items() ^ os.environ.items():
                 self._apply_variable(name, _encode_variable(environ.get(name)))
@@ -99,6 +108,15 @@ class ProcessSettings:
             yield bool(differences)
         finally:
             self.apply_settings(applied)
+
+    def set_umask(self, set_mask: Callable[[int], int], mask: int, /) -> int:
+        """The wrapper of `os.umask`, which is `set_mask`."""
+        previous_mask, self._umask = set_mask(mask), b"%o" % mask
+        if self._initial_umask is None:
+            self._initial_umask = previous_mask
+        elif mask == self._initial_umask and not self._applied.get(UMASK):
+            self._umask = b""  # The caller only read the umask, by setting it twice.
+        return previous_mask
 
     def take_snapshot(self) -> None:
         self._snapshot = (os.getcwd(), list(sys.path), copy_environ())
@@ -133,6 +151,8 @@ class ProcessSettings:
             relative_path = os.path.relpath(directory, self._directory)
             is_relative = not relative_path.startswith("..") or ".." in source
             changes[WORKING_DIRECTORY] = os.fsencode(relative_path if is_relative else directory)
+        if self._umask != self._applied.get(UMASK, b""):
+            changes[UMASK] = self._umask
         if sys.path != previous_path:
             changes[MODULE_PATH] = self._encode_module_path(previous_path)
         for name, is_explicit in assignments.items():
@@ -164,6 +184,11 @@ class ProcessSettings:
             ):
                 part.append(entry)
         return json.dumps([before, after]).encode() if before or after else b""
+
+    def _apply_umask(self, value: bytes) -> None:
+        if (mask := int(value, 8) if value else self._initial_umask) is not None:
+            self.set_umask(posix.umask, mask)
+        self._umask = value
 
     def _apply_module_path(self, value: bytes) -> None:
         removed = [entry for part in _decode_module_path(self._applied.get(MODULE_PATH)) for entry in part]

@@ -10,6 +10,8 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.records import encode_record
 
+RAISED_EXCEPTION = "raised an exception"
+
 
 class IndexLink(NamedTuple):
     """The index at `position` of the variable `name`, as it was before the cell or as the cell left it."""
@@ -22,7 +24,8 @@ class IndexLink(NamedTuple):
 class Variable(msgspec.Struct, omit_defaults=True):
     """The description of one value.
 
-    `error` says why the value is not serializable; `digest` is then random.
+    `error` says why the value cannot be saved. `digest` is then random, and so identifies its lineage, and
+    `partial_digest` covers whatever content it has.
     `global_names` are the globals that its notebook functions use, and `modules` the modules it references.
     `is_definition` marks a notebook class or function that other variables can hold outside its group.
     `index_links` has, by position, the indexes that it shares (see shared_indexes.py).
@@ -38,6 +41,11 @@ class Variable(msgspec.Struct, omit_defaults=True):
     has_notebook_code: bool = False
     is_definition: bool = False
     index_links: dict[int, IndexLink] = {}
+    partial_digest: bytes = b""
+
+    def get_content_digest(self) -> bytes:
+        """Return what another execution must reproduce, or b"" if the value has no content."""
+        return self.partial_digest if self.error else self.digest
 
 
 class Group(msgspec.Struct, omit_defaults=True):
@@ -76,8 +84,7 @@ class ReadKind(enum.IntEnum):
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
     ARRAY_CACHE = 11  # Whether a lazily opened array is in memory. `name` is as for INDEX_HOLDERS.
     EQUAL_CLASS = 12  # Whether a variable holds a class with the key `name`, equal to one that the cell made.
-    # The cells that decide which arrays share memory with a pandas object.
-    FRAME_HISTORY = 13
+    FRAME_HISTORY = 13  # Occurs only in the records of the first release.
 
 
 class Read(NamedTuple):
@@ -93,28 +100,18 @@ class Dependency(msgspec.Struct, array_like=True, frozen=True):
     preview: str = ""
 
 
-class SetupAction(msgspec.Struct, omit_defaults=True, frozen=True):
-    """A change to the process, as one of four ways to restore it.
+class Import(msgspec.Struct, omit_defaults=True, frozen=True):
+    """A `module` that a cell imported.
 
-    - An import has a `module`. If it has `accessors`, a library performed it, and it waits for their use.
-      `environment` has the settings of the environment variables that its cell had assigned by then.
-    - A configuration `statement` has the packed variables that it uses in `arguments`.
-    - A patch has only `arguments`: the new values of library state (see library_patches.py).
-    - A replay, which executes the whole cell again, has a random `replay_id`.
-
-    `global_names` are the globals of the notebook functions that it hands to a library. `epoch` identifies
-    the cell (see library_history.py), and `packages` are those that the action uses or changes.
+    If it has `accessors`, a library imported it, and repeating that waits for their use. `environment` has
+    the settings of the environment variables that the cell had assigned by then. An import `is_replayed` with
+    its cell, and not repeated by itself, if it followed a change to a library that the module can reach.
     """
 
     module: str = ""
-    statement: str = ""
-    arguments: bytes = b""
-    global_names: tuple[str, ...] = ()
-    epoch: bytes = b""
-    packages: tuple[str, ...] = ()
-    replay_id: bytes = b""
     accessors: tuple[str, ...] = ()
     environment: tuple[tuple[str, bytes], ...] = ()
+    is_replayed: bool = False
 
 
 class Message(msgspec.Struct, array_like=True):
@@ -136,6 +133,11 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     found them, each with its members; their content is not retained. `cached_arrays` has the caches that the
     cell left filled, each with the digest of its data (see lazy_arrays.py). `temporary_directories` are the
     paths of the TemporaryDirectory objects that it created.
+
+    `library_changes` has the settings of the libraries that the cell may have changed, each with the digest
+    of the change if one was seen (see replay/lineage.py). `callback_names` are the `global_names` of what it
+    handed to libraries. A cell `is_setup` if any code may see its changes, so that it is replayed before any
+    later cell executes. `has_result` says that it displayed a value.
     """
 
     code: Digest
@@ -145,7 +147,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     earlier_groups: list[tuple[Group, list[str]]] = []
     deleted_names: list[str] = []
     settings: dict[str, bytes] = {}
-    setup: list[SetupAction] = []
+    imports: list[Import] = msgspec.field(default_factory=list, name="setup")
     outputs: Content = NO_CONTENT
     task_count: int = 0
     task_components: dict[str, dict[str, Digest]] = {}
@@ -153,12 +155,29 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     has_widgets: bool = False
     temporary_directories: list[str] = []
     cached_arrays: list[tuple[IndexLink, Digest]] = []
+    library_changes: dict[str, bytes] = {}
+    callback_names: list[str] = []
+    is_cheap: bool = False
+    is_setup: bool = False
+    has_result: bool = False
+    has_unseeded_draws: bool = False
 
     def encode(self) -> Payload:
         return encode_record(self, [self.outputs, *(group.content for group in self.groups)])
 
     def list_written_names(self) -> list[str]:
         return [name for group in self.groups for name in group.variables] + self.deleted_names
+
+    def list_reads(self, kind: ReadKind) -> list[str]:
+        return [item.read.name for item in self.dependencies if item.read.kind is kind]
+
+    def has_failed(self) -> bool:
+        return RAISED_EXCEPTION in self.volatile_reasons
+
+    def has_unverifiable_values(self) -> bool:
+        """Return whether a value without content may hold random numbers, which no replay can reproduce."""
+        variables = (variable for group in self.groups for variable in group.variables.values())
+        return self.has_unseeded_draws and not all(map(Variable.get_content_digest, variables))
 
 
 class NotebookSource(msgspec.Struct, omit_defaults=True):

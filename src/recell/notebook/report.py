@@ -11,6 +11,7 @@ if TYPE_CHECKING:
 
 BAR_WIDTH = 20
 MAX_LISTED_GROUPS = 3
+UNSEEDED_NOTE = ", with the unseeded random numbers of its first run; pass a seed to draw others"
 
 
 class TaskReport(msgspec.Struct):
@@ -27,21 +28,26 @@ class TaskGroupReport(TaskReport):
 
 
 class CellReport(msgspec.Struct):
-    """`index` counts code cells from 1. `saved_s` is how long a restored cell took when it executed."""
+    """`index` counts code cells from 1. `saved_s` is how long a restored cell took when it executed.
+
+    A replayed cell was restored, and later executed silently for `wall_s` seconds.
+    """
 
     index: int
-    status: Literal["executed", "restored", "failed", "skipped"] = "skipped"
+    status: Literal["executed", "restored", "replayed", "failed", "skipped"] = "skipped"
     reason: str = ""
     wall_s: float = 0.0
     saved_s: float = 0.0
     tasks: TaskReport = msgspec.field(default_factory=TaskReport)
     task_groups: list[TaskGroupReport] = []
     error: str = ""
+    has_unseeded_draws: bool = False
 
     def describe(self) -> str:
         """Return one line such as "executed in 2.1 s: threshold: 30.0 -> 32.0"."""
         if self.status == "restored":
-            return f"restored, saving {format_duration(self.saved_s)}" if self.saved_s >= 0.1 else "restored"
+            saving = f", saving {format_duration(self.saved_s)}" if self.saved_s >= 0.1 else ""
+            return f"restored{saving}{UNSEEDED_NOTE if self.has_unseeded_draws else ''}"
         parts = [
             f"{self.status} in {format_duration(self.wall_s)}: {self.error or self.reason}".splitlines()[0]
         ]

@@ -1,14 +1,13 @@
 """Bringing every cell of a notebook up to date, top to bottom, in this process."""
 
 import atexit
-import collections
 import functools
 import os
 import re
 import time
 from typing import TYPE_CHECKING, Any, Protocol
 
-from recell.client.session import Session
+from recell.client.session import Session, close_session
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
@@ -21,18 +20,21 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import Document, has_tag
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.outputs import OutputConverter, OutputRecorder
-from recell.notebook.records import CellRecord, Message
+from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_owner_module
+from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.restart import ProcessRestarter, RunProgress
 from recell.notebook.report import CellReport, RunReport
 from recell.notebook.state import State
 from recell.tracing.paths import format_subject
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
-    from recell.notebook.cell_execution import CellExecution
+    from recell.notebook.cell_execution import CellCapture, CellExecution
     from recell.notebook.executor import Executor, RunningCell
     from recell.notebook.headless_shell import HeadlessShell
+    from recell.notebook.replay.replayer import Replay
 
-# How often one cell may send the run back because a value that it needs is lost.
+# How often the run may go back to one cell because a value is lost or cannot be replayed.
 MAX_RESTARTS = 3
 
 
@@ -57,7 +59,11 @@ class NotebookRunner:
         session.store.start_connections()
         session.store.run(session.catalog.check_writable(name))
         document.clear_outputs()
-        self.report = RunReport(name, cells=[CellReport(index + 1) for index in range(len(document.sources))])
+        self._restarter = ProcessRestarter()
+        self.progress = self._restarter.progress or RunProgress(
+            RunReport(name, cells=[CellReport(index + 1) for index in range(len(document.sources))])
+        )
+        self.report = self.progress.report
         self._cells = document.code_cells
         self._sources = [
             CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
@@ -66,9 +72,9 @@ class NotebookRunner:
         self._observer = observer
         self._messages: dict[int, list[Message]] = {}
         self._lost_indexes: set[int] = set()
-        self._restart_counts: collections.Counter[int] = collections.Counter()
         session.on_notice = self._handle_notice
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
+        self._engine.required_executions = self.progress.required_executions
         self._writer = CheckpointWriter(session, name)
         self._saves = BackgroundSaves(self._engine)
 
@@ -122,6 +128,7 @@ class NotebookRunner:
     def _run_next_cell(self) -> bool:
         index, start_time = len(self._engine.steps) + 1, time.monotonic()
         source = self._sources[index - 1]
+        earlier_report = self.report.cells[index - 1]
         report = self.report.cells[index - 1] = CellReport(index)
         if source.is_empty:
             self._engine.append_step(index, source.text, create_unindexed_cell(CellRecord(source.digest)), [])
@@ -138,8 +145,12 @@ class NotebookRunner:
                 self._engine.suggest_import(source)
             report.status, report.reason = "failed", self._engine.explain_miss(source, step)
             self._execute_cell(source, report)
+        elif index <= self.progress.shown_count:
+            self._messages[index], self.report.cells[index - 1] = step.messages, earlier_report
+            return True
         else:
             report.status, report.saved_s = "restored", step.cell.entry.duration
+            report.has_unseeded_draws = step.cell.record.has_unseeded_draws
             self._messages[index] = step.messages
             for message in step.messages:
                 self._observer.handle_message(message)
@@ -156,28 +167,35 @@ class NotebookRunner:
         )
         if cell is not None:
             cell.report_tasks(report)
-        for index, reason in executor.rebuilds.items():
-            self.report.cells[index - 1].status, self.report.cells[index - 1].reason = "executed", reason
         self.report.import_s = executor.runtime.imports.duration
         if cell is None and is_expected and isinstance(error, SyntaxError):
-            record = CellRecord(source.digest, volatile_reasons=["raised an exception"])
+            record = CellRecord(source.digest, volatile_reasons=[RAISED_EXCEPTION])
             step = self._engine.append_step(
                 report.index, source.text, create_unindexed_cell(record), self._messages[report.index]
             )
-        elif cell is None or (error is not None and not is_expected):
-            self._handle_failure(error, report)
-            return
         else:
-            step = self._save_cell(cell, error)
+            capture = None
+            if cell is not None and (
+                error is None
+                or is_expected
+                or executor.runtime.replayer.failure
+                or isinstance(error, ContentMissingError)
+            ):
+                capture = executor.capture_cell(cell, error)
+            if failure := executor.take_replay_failure():
+                error, is_expected = failure, False
+            if cell is None or capture is None or (error is not None and not is_expected):
+                self._handle_failure(cell, error, report)
+                return
+            step = self._save_cell(cell, capture)
             cell.report_tasks(report)
         self._messages[report.index], report.status = step.messages, "executed"
         step.reason = report.reason = describe_volatility(step.cell.record.volatile_reasons) or report.reason
         if report.index < len(self._sources):
             self._commit_steps()
 
-    def _save_cell(self, cell: "RunningCell", error: BaseException | None) -> Step:
+    def _save_cell(self, cell: "RunningCell", capture: "CellCapture") -> Step:
         executor = self._executor
-        capture = executor.capture_cell(cell, error)
         unsaved = executor.build_cell(capture, cell)
         if not self._saves.can_defer(unsaved):
             return executor.append_cell(
@@ -209,25 +227,58 @@ class NotebookRunner:
                     executor.stop_cell(cell, later_sources=self._sources[index:])
         return cell, result.error_before_exec or result.error_in_exec or shell.cell_error
 
-    def _handle_failure(self, error: BaseException | None, report: CellReport) -> None:
+    def _handle_failure(
+        self, cell: "RunningCell | None", error: BaseException | None, report: CellReport
+    ) -> None:
         """Report `error`. If it is due to lost values, go back to the cell that produces them instead."""
         if isinstance(error, KeyboardInterrupt):
             raise error
-        if isinstance(error, ContentMissingError) and self._restart_counts[report.index] < MAX_RESTARTS:
-            self._saves.finish_saves()
-            position = self._engine.discard_lost_steps()
-            position = len(self._engine.steps) if position is None else position
-            self._restart_counts[report.index] += 1
-            self._lost_indexes.add(position + 1)
-            self._engine.truncate_steps(position)
-            self._engine.install_effects(step.cell for step in self._engine.steps)
-            self._handle_notice(f"{error}. The run continues from cell {position + 1}")
-            report.status = "skipped"
-            return
+        if isinstance(error, ContentMissingError):
+            if cell is not None:
+                self._executor.discard_cell(cell)
+            index, counts = self._find_restart_index(error), self.progress.restart_counts
+            counts[index] = counts.get(index, 0) + 1
+            if counts[index] <= MAX_RESTARTS:
+                report.status = "skipped"
+                self._handle_notice(f"{error}. The run continues from cell {index}")
+                self._return_to_cell(index)
+                return
         report.error = f"{type(error).__name__}: {error}"
         for message in self._messages[report.index]:
             if message.type == "error":
                 self._observer.handle_message(message)
+
+    def _find_restart_index(self, error: ContentMissingError) -> int:
+        self._saves.finish_saves()
+        step_count = len(self._engine.steps)
+        if isinstance(error, ReplayError):
+            return min([step_count, *(origin.position for origin in error.origins)]) + 1
+        position = self._engine.discard_lost_steps()
+        index = (step_count if position is None else position) + 1
+        self._lost_indexes.add(index)
+        return index
+
+    def _return_to_cell(self, index: int) -> None:
+        engine = self._engine
+        has_module_data = any(
+            get_owner_module(name)
+            for step in engine.steps[index - 1 :]
+            for name in step.cell.record.list_written_names()
+        )
+        engine.truncate_steps(index - 1)
+        self.progress.shown_count = index - 1
+        if has_module_data or self._executor.runtime.replayer.has_foreign_changes(engine.state):
+            self._writer.finish_commits()
+            close_session()
+            self._restarter.replace_process(self.progress)
+        engine.install_effects(step.cell for step in engine.steps)
+
+    def _report_replay(self, replay: "Replay") -> None:
+        report = self.report.cells[replay.cell_index - 1]
+        if report.status == "restored":
+            report.status, report.reason, report.saved_s = "replayed", replay.reason, 0.0
+        report.wall_s += replay.duration
+        self._observer.handle_notice(f"Cell {replay.cell_index} {replay.describe()}")
 
     def _forward_message(self, message_type: str, content: dict[str, Any]) -> None:
         if message_type != "error":  # A traceback is shown once the failure is final.
@@ -262,6 +313,7 @@ class NotebookRunner:
         from recell.notebook.executor import Executor
 
         executor = Executor(self._engine, shell, self._supervisor)
+        executor.runtime.replayer.on_replay = self._report_replay
         # Releasing the notebook's values flushes their files. The exit handlers of cells run before this one.
         atexit.register(lambda: executor.runtime.variables.activate_state(State()))
         return executor

@@ -3,7 +3,8 @@
 Nearly every derived table or array shares its source's pandas Index, index coordinates and attribute
 values, so these "indexes" do not join groups. A record links each to the earlier variable that it came
 from, and loading makes linked indexes one again. A cell that changes one saves all of its holders again.
-xarray's array caches are linked in the same way, only to identify them (see lazy_arrays.py).
+xarray's array caches and pandas' block references are linked in the same way, only to identify them (see
+lazy_arrays.py and frame_references.py).
 """
 
 import sys
@@ -16,6 +17,7 @@ from recell.notebook.group_values import serialize_group
 from recell.notebook.lazy_arrays import is_array_cache
 from recell.notebook.records import Group, IndexLink, Variable
 from recell.notebook.state import Binding, IndexToken, State
+from recell.notebook.variables.frame_references import add_stand_in, is_block_references
 
 
 class LiveIndex(NamedTuple):
@@ -29,6 +31,7 @@ class SharedIndexes:
 
     def __init__(self) -> None:
         self._indexes: dict[tuple[Binding, str], list[LiveIndex]] = {}
+        self._stand_ins: dict[int, object] = {}
 
     def add_variable(self, binding: Binding, name: str, indexes: list[Any]) -> None:
         self._indexes[binding, name] = [
@@ -40,9 +43,19 @@ class SharedIndexes:
         return any(is_array_cache(item.value) for items in list(self._indexes.values()) for item in items)
 
     def retain_variables(self, values: dict[Binding, dict[str, Any]]) -> None:
+        self._stand_ins.clear()
         self._indexes = {
             key: items for key, items in self._indexes.items() if key[1] in values.get(key[0], ())
         }
+
+    def complete_block_references(self, state: State, names: Iterable[str]) -> None:
+        """Give the frames in `names` the copy-on-write references of the variables that were loaded apart."""
+        for link, item in self.iterate_indexes(state, names):
+            if is_block_references(item.value) and id(item.value) not in self._stand_ins:
+                holders = {name for name, _ in state.list_index_holders(link.name, link.position)}
+                live_indexes = self.iterate_indexes(state, holders)
+                if holders - {other.name for other, index in live_indexes if index.value is item.value}:
+                    self._stand_ins[id(item.value)] = add_stand_in(item.value)
 
     def attach_loaded_values(
         self, binding: Binding, values: dict[str, Any], namespace: dict[str, Any]
@@ -60,7 +73,7 @@ class SharedIndexes:
                 continue
             for position, index in enumerate(serialized.indexes):
                 original = originals.setdefault(binding.get_index_token(name, position), index)
-                if original is index or type(original) is not type(index) or is_array_cache(index):
+                if original is index or type(original) is not type(index) or _is_only_identified(index):
                     continue
                 if _is_instance(index, "pandas", "Index"):
                     index.__dict__ = original.__dict__
@@ -119,6 +132,10 @@ def can_hold_indexes(variable: Variable) -> bool:
     return not packages.isdisjoint({"pandas", "xarray"}) and "matplotlib" not in packages
 
 
+def _is_only_identified(index: object) -> bool:
+    return is_array_cache(index) or is_block_references(index)
+
+
 def _is_instance(value: object, package: str, class_name: str) -> bool:
     return issubclass(type(value), getattr(sys.modules.get(package), class_name, ()))
 
@@ -137,10 +154,12 @@ def _replace_items(container: Any, replacements: dict[int, Any]) -> None:
 def _list_mutable_parts(index: Any) -> list[object]:
     if _is_instance(index, "xarray", "IndexVariable"):
         return [index._attrs, index._encoding]
-    return [] if _is_instance(index, "pandas", "Index") or is_array_cache(index) else [index]
+    return [] if _is_instance(index, "pandas", "Index") or _is_only_identified(index) else [index]
 
 
 def _list_metadata(index: Any) -> list[Any]:
+    if _is_only_identified(index):
+        return []
     if _is_instance(index, "pandas", "Index"):
         return [*index.names, getattr(vars(index).get("_data"), "_freq", None)]
     if _is_instance(index, "numpy", "ndarray"):

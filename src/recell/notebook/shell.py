@@ -33,8 +33,8 @@ class StatementObserver(Protocol):
     def prepare_statement(self, statement: ast.stmt) -> contextlib.AbstractContextManager[None]:
         """Is called before a top-level `statement` executes, which it does in the returned context."""
 
-    def handle_statement(self, statement: ast.stmt) -> None:
-        """Is called after a top-level `statement` succeeded."""
+    def finish_statement(self) -> None:
+        """Is called after a top-level statement succeeded."""
 
 
 class TrackedShell(InteractiveShell):
@@ -43,6 +43,7 @@ class TrackedShell(InteractiveShell):
     `begin_cell` is called once, just before the first statement of the next cell. It returns the
     cell's observer, or None to skip the statements. Subclasses pass every output message to
     `record_message`. `cell_error` is what that cell raised. `is_bound` knows the unloaded variables.
+    `on_magic` gets the module of each magic before it runs.
     """
 
     def __init__(self, **options: Any) -> None:
@@ -55,7 +56,7 @@ class TrackedShell(InteractiveShell):
         self.is_bound: Callable[[str], bool] = lambda name: False
         self._observer: StatementObserver | None = None
         self._statements: list[ast.stmt] = []
-        self._magic_statements: list[ast.stmt] = []
+        self.on_magic: Callable[[str], None] = lambda module_name: None
         self.namespace.update(
             {"__name__": "__main__", "__doc__": None, "__package__": None, "__spec__": None}
         )
@@ -83,6 +84,15 @@ class TrackedShell(InteractiveShell):
             yield
         finally:
             self.namespace.set_listener(previous)
+
+    @contextlib.contextmanager
+    def use_execution_count(self, index: int) -> Iterator[None]:
+        """Make the running cell appear to be the one at `index`."""
+        execution_count, self.execution_count = self.execution_count, index + 1
+        try:
+            yield
+        finally:
+            self.execution_count = execution_count
 
     @contextlib.contextmanager
     def mute_outputs(self) -> Iterator[None]:
@@ -113,6 +123,14 @@ class TrackedShell(InteractiveShell):
                     return eval(compiler(ast.Expression(statement.value), file_name, "eval"), self.user_ns)
                 exec(compiler(ast.Module([statement], []), file_name, "exec"), self.user_ns)
         return None
+
+    def imitate_display(self, result: object) -> None:
+        """Format `result` and draw the open figures, as after a cell, because that changes some values."""
+        with self._hide_accesses(), self.builtin_trap:
+            if result is not None and self.display_formatter is not None:
+                self.display_formatter.format(result)
+            if inline := sys.modules.get("matplotlib_inline.backend_inline"):
+                inline.flush_figures()
 
     @property
     def is_tracking_cell(self) -> bool:
@@ -161,7 +179,7 @@ class TrackedShell(InteractiveShell):
         )
 
     async def run_code(self, *arguments: Any, **options: Any) -> Any:
-        statements, self._magic_statements = self._statements[-1:], []
+        statements = self._statements[-1:]
         del self._statements[-1:]
         context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         if self._observer is not None and statements:
@@ -169,18 +187,15 @@ class TrackedShell(InteractiveShell):
                 context = self._observer.prepare_statement(statements[0])
         with context:
             has_failed = await super().run_code(*arguments, **options)  # type: ignore[no-untyped-call]
-        statements, self._magic_statements = self._magic_statements + statements, []
         if self._observer is not None and not has_failed:
             with self._hide_accesses():
-                for statement in statements:
-                    self._observer.handle_statement(statement)
+                self._observer.finish_statement()
         return has_failed
 
-    def transform_ast(self, node: Any) -> Any:
-        """Collect the statements that a magic such as `%%time` compiles and executes by itself."""
-        node = super().transform_ast(node)  # type: ignore[no-untyped-call]
-        self._magic_statements += node.body if isinstance(node, ast.Module) else []
-        return node
+    def find_magic(self, magic_name: str, magic_kind: Any = "line") -> Any:
+        magic = super().find_magic(magic_name, magic_kind)  # type: ignore[no-untyped-call]
+        self.on_magic(str(getattr(magic, "__module__", "IPython")))
+        return magic
 
     def var_expand(self, cmd: str, depth: int = 0, formatter: Any = None) -> str:
         """Expand `{name}` and `$name` in a magic's arguments, without copying the whole namespace."""

@@ -3,30 +3,72 @@
 import functools
 from typing import Any
 
+from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.packages import ENGINE_PACKAGES
 
 # These register their callbacks by themselves, when they are first used.
 _AUTOMATIC_PACKAGES = (ENGINE_PACKAGES - {"__main__"}) | {"matplotlib"}
+_DEFAULT_FIGURE_FORMAT = {"fmt": "png", "base64": True, "bbox_inches": "tight"}
 
 
 def read_shell_settings(shell: Any) -> Items:
-    """Return the display settings of `shell` by name, and its formatters, hooks and magics by id."""
+    """Describe `shell`, so that equal descriptions in two processes stand for equal settings."""
     formatters = shell.display_formatter.formatters
-    groups = [shell.ast_transformers, shell.input_transformers_post, *shell.events.callbacks.values()]
-    groups += (magics.values() for magics in shell.magics_manager.magics.values())
-    for formatter in formatters.values():
-        groups += formatter.type_printers.values(), formatter.deferred_printers.values()
+    text_formatter = formatters["text/plain"]
+    reloader = getattr(shell.magics_manager.registry.get("AutoreloadMagics"), "_reloader", None)
+    configurations = {id(item.config): item.config for item in shell.configurables}.values()
     return {
-        "interactivity": shell.ast_node_interactivity,
-        "types": tuple(shell.display_formatter.active_types),
-        "float format": formatters["text/plain"].float_format,
-        **{id(item): True for group in groups for item in group if not _is_automatic(item)},
+        "input": (shell.ast_node_interactivity, shell.autocall, shell.autoawait, shell.compile.flags),
+        "output": (*shell.display_formatter.active_types, shell.InteractiveTB.mode),
+        "text": (text_formatter.float_format, text_formatter.pprint, text_formatter.max_width),
+        "extensions": tuple(sorted(shell.extension_manager.loaded)),
+        "autoreload": reloader and (reloader.enabled, reloader.check_all, *reloader.modules),
+        "aliases": repr(shell.alias_manager.aliases),
+        **{
+            (section, name): repr(value)
+            for configuration in configurations
+            for section, values in configuration.items()
+            if isinstance(values, dict)
+            for name, value in values.items()
+        },
+        **_describe_callbacks(shell),
     }
 
 
+def _describe_callbacks(shell: Any) -> Items:
+    groups = {
+        "ast": shell.ast_transformers,
+        "source": shell.input_transformers_post,
+        **shell.events.callbacks,
+    }
+    groups |= {kind: magics.values() for kind, magics in shell.magics_manager.magics.items()}
+    items: Items = {}
+    for name, callbacks in groups.items():
+        if descriptions := [_describe_callback(item) for item in callbacks if not _is_automatic(item)]:
+            items["callbacks", name] = tuple(descriptions)
+    for mime_type, formatter in shell.display_formatter.formatters.items():
+        printers = {(cls.__module__, cls.__name__): item for cls, item in formatter.type_printers.items()}
+        for class_name, printer in (printers | formatter.deferred_printers).items():
+            if isinstance(printer, functools.partial) and printer.keywords != _DEFAULT_FIGURE_FORMAT:
+                items[mime_type, class_name] = _describe_callback(printer), repr(printer.keywords)
+            elif not _is_automatic(printer):
+                items[mime_type, class_name] = _describe_callback(printer)
+    return items
+
+
+def _describe_callback(callback: Any) -> object:
+    """Return a library's callback by name, and the user's as it is."""
+    module_name = _get_module_name(callback)
+    return callback if is_user_module(module_name) else f"{module_name}.{getattr(callback, '__name__', '')}"
+
+
 def _is_automatic(callback: Any) -> bool:
+    return get_package(_get_module_name(callback)) in _AUTOMATIC_PACKAGES
+
+
+def _get_module_name(callback: Any) -> str:
     # Any other attribute of a lazy magic would import its module.
     function = callback.func if isinstance(callback, functools.partial) else callback
-    return get_package(getattr(function, "__module__", "IPython")) in _AUTOMATIC_PACKAGES
+    return str(getattr(function, "__module__", "IPython"))

@@ -8,13 +8,12 @@ from recell.formats.digest import hash_parts
 from recell.notebook.records import (
     CellRecord,
     Group,
+    Import,
     IndexLink,
     ReadKind,
-    SetupAction,
     Variable,
     get_owner_module,
 )
-from recell.tracing.library_state.packages import is_audited
 
 
 @dataclass(eq=False)
@@ -26,9 +25,18 @@ class Origin:
     state: "State"
     # Is set until the cell is saved. It waits until a group has its final digests and may be mutated.
     wait_until_saved: Callable[[Group], object] | None = None
-    has_unsaved_values: bool = False
-    is_volatile: bool = False
-    read_names: tuple[str, ...] = ()
+    # `State.apply_record` sets these two.
+    record: CellRecord = field(init=False)
+    bindings: list["Binding"] = field(init=False)
+
+    @property
+    def position(self) -> int:
+        """The number of cells before this one."""
+        return self.state.cell_count
+
+    def list_inputs(self) -> list["Binding"]:
+        """Return the groups that the cell read."""
+        return list(filter(None, map(self.state.bindings.get, self.record.list_reads(ReadKind.VALUE))))
 
 
 # Identifies an index by the cell, the variable and the position at which it first appeared.
@@ -62,37 +70,38 @@ def _resolve_link(link: IndexLink, origin: Origin) -> IndexToken:
 class State:
     """Immutable. `settings` has the process settings that differ from their defaults.
 
-    `setup_origins` has the cell of each action in `setup`. `cached_arrays` has, for each filled array cache,
+    `library_origins` are the cells that imported or may have changed a library. `imports` and
+    `callback_names` are those of all records. `cached_arrays` has, for each filled array cache,
     the cell that filled it and the digest of its data.
     """
 
     bindings: dict[str, Binding] = field(default_factory=dict)
     settings: dict[str, bytes] = field(default_factory=dict)
-    setup: tuple[SetupAction, ...] = ()
-    setup_origins: tuple[Origin, ...] = ()
+    imports: tuple[Import, ...] = ()
+    library_origins: tuple[Origin, ...] = ()
+    callback_names: frozenset[str] = frozenset()
+    cell_count: int = 0
     cached_arrays: dict[IndexToken, tuple[Origin, bytes]] = field(default_factory=dict)
 
     def apply_record(self, record: CellRecord, origin: Origin) -> "State":
         """Return the state after the cell `origin`, whose changes `record` describes."""
-        origin.has_unsaved_values = any(map(Group.has_errors, record.groups))
-        origin.is_volatile = bool(record.volatile_reasons)
-        reads = (item.read for item in record.dependencies)
-        origin.read_names = tuple(read.name for read in reads if read.kind is ReadKind.VALUE)
+        origin.record, origin.bindings = record, [Binding(group, origin) for group in record.groups]
         bindings = dict(self.bindings)
         for name in record.deleted_names:
             bindings.pop(name, None)
-        for group in record.groups:
-            bindings.update(dict.fromkeys(group.variables, Binding(group, origin)))
+        for binding in origin.bindings:
+            bindings.update(dict.fromkeys(binding.group.variables, binding))
         settings = {name: value for name, value in (self.settings | record.settings).items() if value}
-        setup_origins = self.setup_origins + (origin,) * len(record.setup)
         cached_arrays = {
             _resolve_link(link, origin): (origin, digest) for link, digest in record.cached_arrays
         }
         return State(
             bindings,
             settings,
-            self.setup + tuple(record.setup),
-            setup_origins,
+            self.imports + tuple(record.imports),
+            self.library_origins + ((origin,) if record.imports or record.library_changes else ()),
+            self.callback_names.union(record.callback_names),
+            self.cell_count + 1,
             cached_arrays | self.cached_arrays,
         )
 
@@ -118,6 +127,10 @@ class State:
         """Return the variables of `binding` that no later cell rebound or deleted."""
         return [name for name in binding.group.variables if self.bindings.get(name) is binding]
 
+    def is_unsaved(self, binding: Binding) -> bool:
+        """Return whether a member of `binding` cannot be loaded."""
+        return any(binding.group.variables[name].error for name in self.list_members(binding))
+
     def find_global_closure(self, names: Iterable[str], excluded_names: Container[str] = ()) -> set[str]:
         """Return `names` and, transitively, the globals that their notebook functions use."""
         closure: set[str] = set()
@@ -136,10 +149,8 @@ class State:
         return sorted(name for name, item in variables if key in item.global_names and not item.error)
 
     def list_library_classes(self) -> set[str]:
-        """Return the variables with a class that an unaudited library holds, and can use without its name."""
-        actions = (action for action in self.setup if not all(map(is_audited, action.packages)))
-        names = {get_class_name(key) for action in actions for key in action.global_names}
-        return names & self.bindings.keys()
+        """Return the variables with a class that a library holds, and can use without its name."""
+        return set(map(get_class_name, self.callback_names)) & self.bindings.keys()
 
     def list_index_holders(self, name: str, position: int) -> list[tuple[str, int]]:
         """Return each variable and position that has the same index as `name` has at `position`."""

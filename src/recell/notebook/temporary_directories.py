@@ -46,7 +46,7 @@ def remove_unused_directories(state: State) -> None:
     variables = list(filter(None, map(state.get_variable, state.bindings))) if _claimed_paths else []
     for path in list(_claimed_paths):
         is_held = any(item.error or path in item.global_names for item in variables)
-        if not (is_held or any(os.fsencode(path) in action.arguments for action in state.setup)):
+        if not is_held and path not in state.callback_names:
             _claimed_paths.remove(path)
             shutil.rmtree(path, ignore_errors=True)
 

@@ -12,15 +12,17 @@ from typing import Any
 import msgspec
 
 from recell.fingerprint.code_analysis import analyze_code
+from recell.fingerprint.context import EncodingContext
+from recell.fingerprint.objects import encode_value
 from recell.formats.content import get_digest, get_size
 from recell.formats.digest import DIGEST_SIZE, Buffer, hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.module_names import get_package
+from recell.libraries.core import is_core
 from recell.notebook.group_values import serialize_group
 from recell.notebook.records import Variable
 from recell.notebook.shared_indexes import can_hold_indexes
-from recell.tracing.library_state.packages import is_audited
 
 MAX_PREVIEW_LENGTH = 60
 # Bounds of the search through the references of an unserializable value.
@@ -87,7 +89,9 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
     try:
         serialized = serialize_group(values, namespace)
     except (RuntimeError, SerializationError) as error:  # A thread may resize a container meanwhile.
-        return describe_unserializable(values[0], str(error))
+        description = describe_unserializable(values[0], str(error))
+        description.variable.partial_digest = _hash_partial_content(values, namespace)
+        return description
     if (
         "ipywidgets" in sys.modules
         and serialized.modules
@@ -120,6 +124,14 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
     indexes = serialized.indexes if can_hold_indexes(variable) else []
     pickle = serialized.payload.frames[0]
     return ValueDescription(variable, objects, serialized.borrowed, tree, serialized.sidecar, pickle, indexes)
+
+
+def _hash_partial_content(values: list[object], namespace: dict[str, Any]) -> bytes:
+    """Return the digest of an encoding that may not load faithfully, or b"" if there is none."""
+    try:
+        return encode_value(values, EncodingContext(namespace)).compute_digest()
+    except (RuntimeError, SerializationError):
+        return b""
 
 
 def _find_figure(value: Any) -> object:
@@ -160,7 +172,7 @@ def describe_unserializable(value: object, error: str) -> ValueDescription:
 
 
 def search_references(value: object) -> tuple[dict[int, object], set[str], set[str]]:
-    """Return the mutable objects, by id, the globals and the unaudited modules that `value` references."""
+    """Return the mutable objects, by id, the globals and the non-core modules that `value` references."""
     modules: set[object] = set()
     visited: dict[int, object] = {}
     global_names: set[str] = set()
@@ -188,7 +200,7 @@ def search_references(value: object) -> tuple[dict[int, object], set[str], set[s
     return (
         objects,
         global_names,
-        {name for name in modules if type(name) is str and not is_audited(get_package(name))},
+        {name for name in modules if type(name) is str and not is_core(get_package(name))},
     )
 
 

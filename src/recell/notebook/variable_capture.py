@@ -85,7 +85,9 @@ def capture_variables(
     rebound = {
         name for name in present if name in written_names or previous.get(name, _MISSING) is not present[name]
     }
-    unbound = (previous.keys() | set(filter(is_tracked_name, written_names))) - present.keys()
+    # A function unbound these while only the namespace held their arrays, which it may have mutated.
+    lost_names = (read_names & state.bindings.keys()) - previous.keys()
+    unbound = (previous.keys() | lost_names | set(filter(is_tracked_name, written_names))) - present.keys()
     changes = VariableChanges(deleted_names=sorted(name for name in unbound if not get_owner_module(name)))
 
     read_bindings = {state.bindings[name] for name in read_names if name in state.bindings}
@@ -127,14 +129,14 @@ def capture_variables(
         name for name in former if former[name].variable.digest != variables.get_live_digest(name)
     }
     # Unless a replaced value was mutated or lives on in a new one, its aliases make no difference.
-    escaped_names = {
+    escaped_names = lost_names | {
         name
         for name in former
         if name in changes.mutated_names
         or any(_are_aliases(former[name], descriptions[other]) for other in rebound)
     }
     changes.mutated_bindings |= {state.bindings[name] for name in escaped_names}
-    if external_values.keys() & changes.values.keys():
+    if lost_names or external_values.keys() & changes.values.keys():
         return changes
     unread_names = (inherited & changes.values.keys()) - read_names
     if not (changes.mutated_names or escaped_names or has_split_group):

@@ -77,7 +77,7 @@ def command(
         raise click.exceptions.Exit(1) from None
     finally:
         runner.close()
-        runner.report.wall_s = time.monotonic() - start_time
+        runner.report.wall_s = time.monotonic() - min(start_time, runner.progress.start_time)
         if output:
             write_file_atomically(output, document.encode())
         if report:
@@ -90,7 +90,7 @@ def command(
 
 
 def _summarize_run(report: RunReport) -> str:
-    statuses = ["executed", "restored", *filter(report.count_cells, ("failed", "skipped"))]
+    statuses = ["executed", "restored", *filter(report.count_cells, ("replayed", "failed", "skipped"))]
     counts = ", ".join(f"{report.count_cells(status)} {status}" for status in statuses)
     checkpoint = f"; checkpoint {report.checkpoint[:12]}" if report.checkpoint else ""
     return f"{report.name}: {counts} in {format_duration(report.wall_s)}{checkpoint}"

@@ -10,7 +10,6 @@ from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
-from recell.notebook.dependencies import set_class_merging
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.checkpoint_names import choose_name
@@ -22,8 +21,9 @@ from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
+from recell.notebook.live_classes import release_class_keys
 from recell.notebook.outputs import has_timings
-from recell.notebook.records import Group, Message
+from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.report import CellReport
 from recell.tracing.scope import mark_volatile, suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
@@ -62,6 +62,11 @@ class InteractiveEngine:
         self.name = choose_name(session, notebook.path)
         self.engine = Engine(session, self.name, document.namespace if document else "", self._add_notice)
         self.executor = Executor(self.engine, shell, supervisor)
+        replayer = self.executor.runtime.replayer
+        replayer.is_interactive = True
+        replayer.on_replay = lambda replay: self._add_notice(
+            f"Cell [{replay.cell_index}] {replay.describe()}"
+        )
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
         self.background_cells: list[RunningCell] = []
         self._races = LostRaces(self.engine)
@@ -77,9 +82,8 @@ class InteractiveEngine:
         engine, report, self._request = self.engine, request.report, request
         engine.session.files.begin_period()
         request.status_line.start_progress(engine.session.store.loop)
+        self._retire_classes(request.source)
         self.leave_idle_state()
-        # A top-to-bottom run defines the classes of a cell once, so a second "Run All" may restore them.
-        set_class_merging(any(step.cell_id and step.cell_id == request.cell_id for step in engine.steps))
         step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
             step = engine.restore_cell(report.index, request.source, is_interactive=True)
@@ -107,7 +111,14 @@ class InteractiveEngine:
                 self._save_execution(request, request.running, error)
             elif request.step is not None:
                 request.report.status, request.report.saved_s = "restored", request.step.cell.entry.duration
-            if (
+                request.report.has_unseeded_draws = request.step.cell.record.has_unseeded_draws
+            self.engine.required_executions.pop(request.source.digest, None)
+            if failure := self.executor.take_replay_failure():
+                remedy = (
+                    "Run that cell again, or use %recell update" if failure.origins else "Restart the kernel"
+                )
+                self._add_notice(f"{failure}. {remedy}.")
+            elif (
                 isinstance(error, ContentMissingError)
                 and (position := self.engine.discard_lost_steps()) is not None
             ):
@@ -143,6 +154,20 @@ class InteractiveEngine:
         if self._idle_execution is None:
             self._idle_execution = self.executor.begin_idle_period()
 
+    def _retire_classes(self, source: CellSource) -> None:
+        """Set apart the classes that `source` defined before, and is about to define again.
+
+        As in ipykernel, existing instances keep their class. They are saved again with another key for it,
+        so that the new class has the key of a top-to-bottom run, and later cells can be restored.
+        """
+        records = (step.cell.record for step in self.engine.steps if step.cell.record.code == source.digest)
+        keys = {key for record in records for key in record.list_reads(ReadKind.EQUAL_CLASS)}
+        holders = {name for key in keys for name in self.engine.state.list_holders(key)}
+        if holders and self._idle_execution is not None:
+            self._idle_execution.tracker.read_variables(holders)
+            self._idle_execution.tracker.writes |= holders
+            release_class_keys(keys)
+
     def _save_execution(self, request: CellRequest, cell: RunningCell, error: BaseException | None) -> None:
         is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
         early_reads = request.early_reads or EarlyReads(self.engine.state)
@@ -164,9 +189,7 @@ class InteractiveEngine:
 
     def _discard_execution(self, cell: RunningCell) -> None:
         """Return the variables that `cell` accessed to their saved values, because its capture failed."""
-        bindings, tracker = self.engine.state.bindings, cell.execution.tracker
-        names = bindings.keys() & (tracker.reads | tracker.writes)
-        self.executor.runtime.variables.discard_values(bindings[name] for name in names)
+        self.executor.discard_cell(cell)
         self._unrecorded_index = cell.index
         self._add_notice("The cell could not be recorded, so its changes to variables were undone.")
 

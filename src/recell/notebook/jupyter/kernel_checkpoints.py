@@ -137,7 +137,7 @@ def _drop_superseded_steps(steps: Sequence[Step], required_origins: set[Origin])
     for step in reversed(steps):
         successor, record = latest[step.cell_id or step.origin.source], step.cell.record
         has_lasting_changes = (
-            record.deleted_names or record.settings or record.setup != successor.cell.record.setup
+            record.deleted_names or record.settings or record.imports != successor.cell.record.imports
         )
         if step is successor or has_lasting_changes:
             origins.add(step.origin)

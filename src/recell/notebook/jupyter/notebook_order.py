@@ -27,11 +27,9 @@ from recell.notebook.document import Document
 from recell.notebook.engine import Step
 from recell.notebook.jupyter.magic_cells import is_magic_cell
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
-from recell.notebook.records import CellRecord, ReadKind
+from recell.notebook.records import RAISED_EXCEPTION, CellRecord, ReadKind
 from recell.notebook.state import Origin, State
 from recell.tracing.paths import format_subject
-
-_FAILURE_REASON = "raised an exception"
 
 
 class OrderedCell(NamedTuple):
@@ -106,8 +104,8 @@ class NotebookOrder:
     def _describe_problem(
         self, step: Step, state: State, cells_above: list[OrderedCell], steps: Sequence[Step]
     ) -> str:
-        if _FAILURE_REASON in step.cell.record.volatile_reasons:
-            return _FAILURE_REASON
+        if step.cell.record.has_failed():
+            return RAISED_EXCEPTION
         dependencies = [
             item for item in step.cell.record.dependencies if item.read.kind is not ReadKind.LOCAL_MODULE
         ]

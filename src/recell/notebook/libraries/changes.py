@@ -1,0 +1,95 @@
+"""The changes to libraries that the watch sees during one execution of a cell.
+
+They are hashed and never saved. An equal digest after an edit stops the invalidation, and a different digest
+after a replay shows that the cell is nondeterministic.
+"""
+
+import os
+from collections.abc import Iterable
+from typing import Any
+
+from recell.fingerprint.environment import get_environment
+from recell.fingerprint.modules import is_local_module
+from recell.formats.digest import hash_parts
+from recell.notebook.libraries.names import get_library
+from recell.notebook.libraries.objects import LibraryObjects, is_literal, list_path
+from recell.notebook.local_modules import hash_local_module
+from recell.notebook.records import Import
+from recell.notebook.replay.lineage import UNKNOWN_CHANGE
+from recell.notebook.value_description import describe_value
+from recell.tracing.library_state.containers import Items
+from recell.tracing.library_state.nodes import Difference, Node, compute_difference
+from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.watch import IMPORT_EPOCH
+
+
+class LibraryChanges:
+    """The LibraryTracker's listener.
+
+    `patches` has, by library, the digest of what imports did to it. Repeating an import restores that.
+    `imports` are the ones that patched a library or registered an accessor. `global_names` are the globals
+    of the notebook's functions, and the keys of its classes, in the hashed changes.
+    """
+
+    def __init__(self, objects: LibraryObjects, namespace: dict[str, Any]) -> None:
+        self.patches: dict[str, bytes] = {}
+        self.imports: list[Import] = []
+        self.global_names: set[str] = set()
+        self._objects, self._namespace = objects, namespace
+        self._epoch = os.urandom(8)
+        self._initial_items: dict[Node, Items] = {}
+
+    def commit_changes(self, packages: Iterable[str] | None = None) -> None:
+        changes = self._objects.watch.find_changes(packages)
+        for change in changes:
+            if change.node.epoch != self._epoch:  # A new object is part of the change that added it.
+                self._initial_items.setdefault(change.node, change.old_items)
+        self._objects.commit_changes(changes, self._epoch)
+
+    def commit_import(self, module_name: str, changes: list[Change]) -> None:
+        if is_local_module(module_name):  # Unlike an installed module, it often reads the project's files.
+            contents = self._hash_differences({change.node: change.difference for change in changes})
+            identity = hash_parts(hash_local_module(module_name), *sorted(contents.values()))
+        else:
+            self.imports.append(Import(module_name))
+            identity = repr((module_name, get_environment([module_name]))).encode()
+        self.add_patch((change.node.package for change in changes), identity)
+        self._objects.commit_changes(changes, IMPORT_EPOCH)
+
+    def add_patch(self, packages: Iterable[str], *identity: bytes) -> None:
+        """Record a change to `packages` that needs no replay."""
+        for library in set(map(get_library, packages)):
+            self.patches[library] = hash_parts(self.patches.get(library, b""), *identity)
+
+    def record_accessors(self, module_name: str, accessors: list[str]) -> None:
+        self.imports.append(Import(module_name, tuple(sorted(accessors))))
+
+    def list_packages(self) -> set[str]:
+        """Return the packages with a committed change so far."""
+        return {node.package for node in self._initial_items}
+
+    def hash_changes(self) -> dict[str, bytes]:
+        """Return the digest of the net change to each library."""
+        return self._hash_differences(
+            {
+                node: difference
+                for node, items in self._initial_items.items()
+                if (difference := compute_difference(node, items, node.items))
+            }
+        )
+
+    def _hash_differences(self, differences: dict[Node, Difference]) -> dict[str, bytes]:
+        items_by_library: dict[str, list[tuple[Any, ...]]] = {}
+        for node, difference in differences.items():
+            path = tuple(item.key for item in list_path(node))
+            items_by_library.setdefault(get_library(node.package), []).append((path, *difference))
+        return {library: self._hash_items(items) for library, items in items_by_library.items()}
+
+    def _hash_items(self, items: list[tuple[Any, ...]]) -> bytes:
+        has_portable_paths = all(is_literal(item[0]) for item in items)
+        if has_portable_paths:
+            items.sort(key=lambda item: repr(item[0]))
+        with self._objects.serialize_by_content():
+            variable = describe_value(items, self._namespace).variable
+        self.global_names.update(variable.global_names)
+        return variable.get_content_digest() if has_portable_paths else UNKNOWN_CHANGE

@@ -1,0 +1,70 @@
+"""Recording the imports of a cell, and repeating those of a restored one."""
+
+import sys
+from collections.abc import Iterable
+
+from recell.formats.module_names import get_package
+from recell.notebook.accessors import import_on_access
+from recell.notebook.deferred_imports import DeferredImports
+from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.names import get_library
+from recell.notebook.library_tracker import LibraryTracker
+from recell.notebook.process_settings import ProcessSettings, encode_variables
+from recell.notebook.records import Import
+from recell.notebook.replaced_variables import ReplacedVariable, describe_replacement
+from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
+from recell.notebook.state import Origin, State
+from recell.tracing.library_state.packages import is_audited
+
+
+class CellImports:
+    """The `imports` of a cell that started from `state`, and the environment variables that it replaced."""
+
+    def __init__(self, state: State, libraries: LibraryTracker, changes: LibraryChanges) -> None:
+        self.imports: list[Import] = []
+        self.replaced_variables: dict[ReplacedVariable, None] = {}
+        self._state, self._libraries, self._changes = state, libraries, changes
+        self._module_names = {"__main__"}
+
+    def record_imports(self, module_names: Iterable[str]) -> None:
+        """Add those of `module_names` that are imported by now, after the imports that changed a library."""
+        observed, self._changes.imports = self._changes.imports, []
+        self.imports += [item for item in observed if item.accessors]
+        for name in [*(item.module for item in observed if not item.accessors), *module_names]:
+            if name in sys.modules and name not in self._module_names:
+                self._module_names.add(name)
+                environment = encode_variables(sorted({item.name for item in self.replaced_variables}))
+                self.imports.append(Import(name, (), environment, self._follows_change(name)))
+
+    def record_assignment(self, name: str) -> None:
+        """Is called before the cell sets or deletes the environment variable `name`."""
+        module_names = (item.module for item in (*self._state.imports, *self.imports))
+        self.replaced_variables[describe_replacement(name, module_names)] = None
+
+    def _follows_change(self, module_name: str) -> bool:
+        """Return whether the body of the module could read library state that is replayed only on demand."""
+        if is_audited(get_package(module_name)) or any(
+            item.module == module_name for item in self._state.imports
+        ):
+            return False
+        changed_libraries = set(map(get_library, self._changes.list_packages())).union(
+            get_setting_library(setting)
+            for origin in self._state.library_origins
+            if not origin.record.is_setup
+            for setting in filter(is_state_setting, origin.record.library_changes)
+        ) - {INTERPRETER}
+        return bool(changed_libraries and changed_libraries & self._libraries.find_libraries([module_name]))
+
+
+def repeat_imports(origin: Origin, imports: DeferredImports, process_settings: ProcessSettings) -> None:
+    """Perform or defer the imports of the restored cell `origin`."""
+    for item in origin.record.imports:
+        if item.accessors:
+            import_on_access(item.module, item.accessors)
+        elif item.module and not item.is_replayed:
+            # A library may keep what it reads at import, so the import needs the variables of its own time.
+            settings = origin.state.settings | dict(item.environment)
+            with process_settings.use_variables(settings) as is_different:
+                imports.add_import(item.module)
+                if is_different:
+                    imports.complete_imports([item.module])

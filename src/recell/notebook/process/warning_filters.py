@@ -1,0 +1,91 @@
+"""The warning filters that cells added, as a process setting.
+
+The filters that importing a library adds are left where they are, since the import is repeated.
+"""
+
+import contextlib
+import warnings
+from collections.abc import Iterator
+from typing import Any
+
+from recell.formats.module_names import get_package
+from recell.libraries.core import is_core
+from recell.notebook.packed_values import pack_values, unpack_values
+from recell.tracing.hooks.callers import find_caller, is_library_import
+from recell.tracing.hooks.patching import Function, wrap_permanently
+
+WARNING_FILTERS = "warning filters"
+# Equals WARNING_FILTERS if one of them makes a warning an exception, which can affect any cell.
+WARNING_ERRORS = "warnings that are errors"
+
+# An item of `warnings.filters`: action, message, category, module and line number.
+Filter = tuple[Any, ...]
+
+
+class WarningFilters:
+    """There is one per process."""
+
+    def __init__(self, namespace: dict[str, Any]) -> None:
+        self._namespace = namespace
+        self._applied = b""
+        self._is_reset = self._has_new_calls = False
+        # By id, each filter that a cell added, and whether it was appended.
+        self._added_filters: dict[int, tuple[Filter, bool]] = {}
+        for name in ("filterwarnings", "simplefilter", "resetwarnings"):
+            wrap_permanently("warnings", name, self._record_call)
+
+    def apply_settings(self, settings: dict[str, bytes]) -> None:
+        packed = settings.get(WARNING_FILTERS, b"")
+        if packed != self._applied or self._has_new_calls:
+            self._set_filters(**unpack_values(packed, self._namespace))
+        self._applied, self._has_new_calls = packed, False
+
+    @contextlib.contextmanager
+    def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
+        """Apply `settings` temporarily, leaving no trace in the filters or in what is captured."""
+        present, tracked = self._get_filters(), (self._applied, self._has_new_calls)
+        try:
+            self.apply_settings(settings)
+            yield
+        finally:
+            self._set_filters(**present)
+            self._applied, self._has_new_calls = tracked
+
+    def capture_changes(self) -> tuple[dict[str, bytes], set[str]]:
+        """Return the changed settings, and the names of those whose earlier value had an effect."""
+        if not self._has_new_calls:
+            return {}, {WARNING_ERRORS}
+        values = self._get_filters()
+        self._applied, self._has_new_calls = pack_values(values, self._namespace), False
+        self._added_filters = {id(pair[0]): pair for pair in values.get("filters", ())}
+        has_errors = any(item[0] == "error" for item, _ in values.get("filters", ()))
+        changes = {WARNING_FILTERS: self._applied, WARNING_ERRORS: self._applied if has_errors else b""}
+        return changes, set(changes)
+
+    def _get_filters(self) -> dict[str, Any]:
+        added = self._added_filters
+        filters = [added[id(item)] for item in warnings.filters if id(item) in added]
+        return {"filters": filters, "is_reset": self._is_reset} if filters or self._is_reset else {}
+
+    def _set_filters(self, filters: Any = (), is_reset: bool = False) -> None:
+        module: Any = warnings
+        self._added_filters.update((id(pair[0]), pair) for pair in filters)
+        self._is_reset = is_reset
+        module.filters[:] = [
+            *(item for item, is_appended in filters if not is_appended),
+            *(item for item in module.filters if not is_reset and id(item) not in self._added_filters),
+            *(item for item, is_appended in filters if is_appended),
+        ]
+        module._filters_mutated()
+
+    def _record_call(self, original: Function, /, *arguments: Any, **keywords: Any) -> None:
+        original(*arguments, **keywords)
+        caller, is_library = find_caller()
+        if not is_library or not (is_core(get_package(caller)) or is_library_import()):
+            self._has_new_calls = True
+            if warnings.filters:
+                is_appended = bool(keywords.get("append"))
+                item = warnings.filters[-1 if is_appended else 0]
+                self._added_filters[id(item)] = item, is_appended
+            else:
+                self._is_reset = True

@@ -1,0 +1,135 @@
+"""Which restored cells must be replayed before code can run, and whether a replay can be trusted.
+
+Restoring a cell executes nothing, so the process then lacks whatever the cell left behind that is not a saved
+value: objects that cannot be loaded, and the state of libraries. `plan_replay` is the one place that decides
+how to get those back. The functions here are pure. They read records and a `Progress`, never the source of a
+cell or a live object. journal/replay-policy.md compares this policy with executing every cheap cell.
+"""
+
+from collections.abc import Container, Iterable, Mapping, Set
+from typing import NamedTuple
+
+from recell.notebook.records import CellRecord, Group, ReadKind, Variable
+from recell.notebook.replay.lineage import get_setting_library, is_state_setting
+from recell.notebook.state import Binding, Origin, State
+
+# A library setting, and the value that it had after a cell of its lineage.
+LibraryVersion = tuple[str, bytes]
+
+
+class Progress(NamedTuple):
+    """What a process already has: the objects of `bindings`, and the library changes up to `versions`."""
+
+    bindings: Container[Binding]
+    versions: Set[LibraryVersion]
+
+    def has_library_changes(self, origin: Origin) -> bool:
+        return list_versions(origin.record) <= self.versions
+
+
+def plan_replay(
+    state: State,
+    progress: Progress,
+    bindings: Iterable[Binding] = (),
+    libraries: Iterable[str] = (),
+    origins: Iterable[Origin] = (),
+) -> list[Origin]:
+    """Return, in order, the cells to replay so that code can use `bindings` and `libraries` in `state`.
+
+    The result includes `origins`, and whatever each of its cells needs in turn.
+    """
+    plan = _collect_lineages([*origins, *_list_requirements(state, progress, bindings, libraries)], progress)
+    # A change to a library cannot be undone. An earlier cell that used the library, and whose objects may be
+    # needed later, is therefore replayed first if that is cheap.
+    last_changes = {
+        setting: origin.position
+        for origin in _sort_origins(plan)
+        for setting in filter(is_state_setting, origin.record.library_changes)
+    }
+    for origin in _list_requirements(state, progress, state.bindings.values() if last_changes else (), ()):
+        settings = origin.record.list_reads(ReadKind.SETTING)
+        if origin not in plan and any(last_changes.get(name, 0) > origin.position for name in settings):
+            lineage = _collect_lineages([origin], progress)
+            if all(item.record.is_cheap for item in lineage - plan):
+                plan |= lineage
+    return _sort_origins(plan)
+
+
+def list_versions(record: CellRecord) -> set[LibraryVersion]:
+    return {(setting, record.settings[setting]) for setting in record.library_changes}
+
+
+def find_foreign_libraries(state: State, progress: Progress, record: CellRecord | None = None) -> list[str]:
+    """Return the libraries that cells outside `state` have changed, of those on which `record` depends."""
+    versions = set(progress.versions).difference(
+        *(list_versions(item.record) for item in state.library_origins)
+    )
+    settings = {setting for setting, _ in versions}
+    if record is not None:
+        settings.intersection_update(record.list_reads(ReadKind.SETTING))
+    return sorted(set(map(get_setting_library, settings)))
+
+
+def find_missed_origins(state: State, progress: Progress, record: CellRecord) -> list[Origin]:
+    """Return the cells that had to be replayed before the execution `record`, but were not.
+
+    That happens if a cell reaches a library only through a plugin, which nothing shows beforehand.
+    """
+    settings = set(record.list_reads(ReadKind.SETTING))
+    return [
+        origin
+        for origin in state.library_origins
+        if not (settings.isdisjoint(origin.record.library_changes) or progress.has_library_changes(origin))
+    ]
+
+
+def has_same_values(groups: Iterable[Group], variables: Mapping[str, Variable]) -> bool:
+    """Return whether another execution's `variables` equal the saved `groups`, where those have content."""
+    return all(
+        name in variables and saved.get_content_digest() in (b"", variables[name].get_content_digest())
+        for group in groups
+        for name, saved in group.variables.items()
+    )
+
+
+def has_same_library_changes(saved: Mapping[str, bytes], changes: Mapping[str, bytes]) -> bool:
+    """Return whether two executions made the same `library_changes`, as far as both have content."""
+    return all(changes.get(setting) in (None, b"", digest) for setting, digest in saved.items() if digest)
+
+
+def is_reproduction(saved: CellRecord, record: CellRecord) -> bool:
+    """Return whether the objects and library changes of the execution `record` can stand for `saved`."""
+    variables = {name: variable for group in record.groups for name, variable in group.variables.items()}
+    return (
+        not saved.has_unverifiable_values()
+        and has_same_values(saved.groups, variables)
+        and has_same_library_changes(saved.library_changes, record.library_changes)
+    )
+
+
+def _collect_lineages(pending: list[Origin], progress: Progress) -> set[Origin]:
+    origins: set[Origin] = set()
+    while pending:
+        if (origin := pending.pop()) not in origins:
+            origins.add(origin)
+            libraries = map(get_setting_library, origin.record.list_reads(ReadKind.SETTING))
+            pending += _list_requirements(origin.state, progress, origin.list_inputs(), libraries)
+    return origins
+
+
+def _list_requirements(
+    state: State, progress: Progress, bindings: Iterable[Binding], libraries: Iterable[str]
+) -> set[Origin]:
+    origins = {item.origin for item in bindings if item not in progress.bindings and state.is_unsaved(item)}
+    if used_libraries := set(libraries):
+        origins.update(
+            origin
+            for origin in state.library_origins
+            if not used_libraries.isdisjoint(map(get_setting_library, origin.record.library_changes))
+            and not progress.has_library_changes(origin)
+        )
+    return origins
+
+
+def _sort_origins(origins: Iterable[Origin]) -> list[Origin]:
+    return sorted(origins, key=lambda origin: origin.position)

@@ -1,0 +1,22 @@
+"""The error with which a replay gives way to a real execution."""
+
+from collections.abc import Sequence
+
+from recell.formats.errors import ContentMissingError
+from recell.notebook.state import Origin
+
+
+class ReplayError(ContentMissingError):
+    """The saved executions `origins` cannot be brought back, so their cells have to execute.
+
+    `reason` completes the sentence "The cell cannot be replayed, because ...".
+    """
+
+    def __init__(self, reason: str, origins: Sequence[Origin] = ()) -> None:
+        subject = (
+            f"Cell {origins[0].index} cannot be replayed"
+            if origins
+            else "The cell may differ from a fresh run"
+        )
+        super().__init__(f"{subject}, because {reason}")
+        self.reason, self.origins = reason, list(origins)

@@ -1,0 +1,123 @@
+"""Executing an earlier cell in the process state of its own time, and leaving the present state as it was.
+
+This may happen in the middle of another cell. The only lasting effects are the objects that the replay
+returns and its changes to libraries.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from typing import Protocol
+
+from recell.formats.errors import ClusterError, ContentMissingError
+from recell.notebook.access_tracker import AccessTracker
+from recell.notebook.external_variables import (
+    OPEN_FIGURES,
+    collect_external_values,
+    get_open_figures,
+    hide_figures,
+)
+from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.library_tracker import LibraryTracker
+from recell.notebook.live_classes import preserve_classes
+from recell.notebook.live_variables import GroupValues, LiveVariables
+from recell.notebook.module_state import ModuleState
+from recell.notebook.records import ReadKind, get_owner_module
+from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.lineage import get_state_setting
+from recell.notebook.replay.replayer import ReplayOutcome
+from recell.notebook.shell import TrackedShell
+from recell.notebook.state import Origin
+from recell.notebook.value_description import describe_values
+
+
+class Process(Protocol):
+    """The parts of the Runtime that a replay uses."""
+
+    shell: TrackedShell
+    variables: LiveVariables
+    modules: ModuleState
+    libraries: LibraryTracker
+
+    def create_variables(self) -> LiveVariables: ...
+
+    def use_settings(self, settings: dict[str, bytes]) -> AbstractContextManager[None]: ...
+
+
+def execute_in_isolation(
+    process: Process,
+    isolate_files: Callable[[Origin], AbstractContextManager[None]],
+    origin: Origin,
+    inputs: GroupValues,
+    describes_values: bool,
+) -> ReplayOutcome:
+    """Execute `origin` on the objects `inputs`, and on loaded copies of what else it reads."""
+    shell, record, outcome = process.shell, origin.record, ReplayOutcome()
+    owner_modules = set(record.list_reads(ReadKind.NAMES)) - {""}
+    changes = LibraryChanges(process.libraries.objects, shell.namespace.globals)
+    with (
+        shell.mute_outputs(),
+        shell.use_execution_count(origin.index),
+        _use_empty_namespace(process) as variables,
+        process.use_settings(origin.state.settings),
+        process.modules.use_initial_data(owner_modules),
+        hide_figures(),
+    ):
+        variables.activate_state(origin.state)
+        for binding, members in inputs.items():
+            variables.install_values(binding, members)
+        variables.load_variables(
+            name for name in origin.state.bindings if get_owner_module(name) in owner_modules
+        )
+        with isolate_files(origin), process.libraries.use_listener(changes):
+            with shell.use_listener(AccessTracker(variables)), _convert_failure(origin):
+                outcome.result = shell.evaluate_source(origin.source)
+                if describes_values:
+                    shell.imitate_display(outcome.result if record.has_result else None)
+            shell.namespace.remove_traps()
+        outcome.library_changes = {
+            get_state_setting(key): item for key, item in changes.hash_changes().items()
+        }
+        if describes_values:
+            values = variables.get_loaded_values() | variables.collect_namespace_values()
+            values |= collect_external_values(owner_modules & process.modules.import_digests.keys())
+            values[OPEN_FIGURES] = get_open_figures()
+            outcome.values = {name: values[name] for name in record.list_written_names() if name in values}
+            variables.classes.distinguish_classes(outcome.values, origin.state)
+            descriptions = describe_values(outcome.values, shell.namespace.globals)
+            outcome.variables = {name: item.variable for name, item in descriptions.items()}
+    return outcome
+
+
+@contextlib.contextmanager
+def _use_empty_namespace(process: Process) -> Iterator[LiveVariables]:
+    namespace, present = process.shell.namespace, process.variables
+    trapped_names, original_values = namespace.remove_traps(), namespace.copy_values()
+
+    def clear_namespace() -> None:
+        namespace.remove_traps()
+        for name in present.collect_namespace_values():
+            namespace.discard(name)
+
+    clear_namespace()
+    process.variables = process.create_variables()
+    process.variables.is_replay = True
+    try:
+        with preserve_classes(), process.shell.use_listener(process.shell.passive_listener):
+            yield process.variables
+    finally:
+        process.variables = present
+        clear_namespace()
+        namespace.update(original_values)
+        namespace.set_traps(trapped_names)
+
+
+@contextlib.contextmanager
+def _convert_failure(origin: Origin) -> Iterator[None]:
+    try:
+        yield
+    except (ClusterError, ContentMissingError):
+        raise
+    except Exception as error:
+        if not origin.record.has_failed():
+            raise ReplayError(f"it raised {error!r}", [origin]) from error

@@ -1,0 +1,228 @@
+"""Carrying out the plans of decision.py, and accepting a replay only if it reproduces the saved execution.
+
+Later cells were computed from the saved execution of a cell. If a replay gives other values, using its
+objects would mix two executions, as with a refitted model beside the scores of the first fit. Its objects are
+then dropped. That costs nothing unless one of them is needed and cannot be loaded, in which case the cell has
+to execute for real, and its dependants after it.
+"""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, Protocol
+
+from recell.notebook.dependencies import join_phrases
+from recell.notebook.live_variables import GroupValues, LiveVariables
+from recell.notebook.records import CellRecord, Variable
+from recell.notebook.replay.decision import (
+    LibraryVersion,
+    Progress,
+    find_foreign_libraries,
+    find_missed_origins,
+    has_same_library_changes,
+    has_same_values,
+    list_versions,
+    plan_replay,
+)
+from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.lineage import get_setting_library
+from recell.notebook.report import format_duration
+from recell.notebook.state import Binding, Origin, State
+
+
+@dataclass
+class ReplayOutcome:
+    """The `values` that a replay left, their descriptions in `variables`, and its displayed `result`."""
+
+    values: dict[str, Any] = field(default_factory=dict)
+    variables: dict[str, Variable] = field(default_factory=dict)
+    library_changes: dict[str, bytes] = field(default_factory=dict)
+    result: Any = None
+
+
+class Replay(NamedTuple):
+    """A finished replay, for reports. `duration` is in seconds."""
+
+    cell_index: int
+    reason: str
+    duration: float
+
+    def describe(self) -> str:
+        return f"replayed in {format_duration(self.duration)}: {self.reason}"
+
+
+class IsolatedExecution(Protocol):
+    def __call__(self, origin: Origin, inputs: GroupValues, describes_values: bool) -> ReplayOutcome:
+        """Execute `origin` on the objects `inputs`, and on loaded copies of what else it reads."""
+
+
+class Replayer:
+    """There is one per process, whose present variables are `variables`.
+
+    `failure` keeps the last ReplayError, which the running cell may have caught. An `is_interactive` kernel
+    cannot start again in a new process, so it also replays cells after their libraries have moved on.
+    """
+
+    def __init__(self, variables: LiveVariables, execute_cell: IsolatedExecution) -> None:
+        self.failure: ReplayError | None = None
+        self.is_interactive = False
+        self.on_replay: Callable[[Replay], None] = lambda replay: None
+        self._variables, self._execute_cell = variables, execute_cell
+        self._versions: set[LibraryVersion] = set()
+        # Objects that are not in the namespace: those that replays made, and the inputs of pending replays.
+        self._spare_values: GroupValues = {}
+
+    def replay_cells(
+        self,
+        state: State,
+        bindings: Iterable[Binding] = (),
+        libraries: Iterable[str] = (),
+        origins: Iterable[Origin] = (),
+    ) -> Any:
+        """Replay what `plan_replay` decides, and return the displayed value of the last cell.
+
+        `take_values` then has the objects of each of `bindings` that is unsaved or was made by `origins`.
+        """
+        bindings, origins = list(bindings), list(origins)
+        plan = plan_replay(state, self._get_progress(), bindings, libraries, origins)
+        required = {item for item in bindings if state.is_unsaved(item) or item.origin in origins}
+        required.update(item for cell in plan for item in cell.list_inputs() if cell.state.is_unsaved(item))
+        result = None
+        for position, origin in enumerate(plan):
+            with self._record_failure(plan[position:]):
+                result = self._replay_cell(origin, [item for item in origin.bindings if item in required])
+        return result
+
+    def replay_setup(self, origin: Origin) -> None:
+        """Replay `origin`, unless this process already has its changes to libraries."""
+        if not self._get_progress().has_library_changes(origin):
+            self.replay_cells(origin.state, origins=[origin])
+
+    def take_values(self, binding: Binding) -> dict[str, Any] | None:
+        """Hand over the objects of `binding`, if a replay made them."""
+        return self._spare_values.pop(binding, None)
+
+    def has_pending_changes(self, state: State) -> bool:
+        """Return whether a cell of `state` may have changed a library, and has not run in this process."""
+        return not all(map(Progress((), self._versions).has_library_changes, reversed(state.library_origins)))
+
+    def has_foreign_changes(self, state: State) -> bool:
+        """Return whether a cell outside `state` may have changed a library of this process."""
+        return bool(find_foreign_libraries(state, self._get_progress()))
+
+    def retain_inputs(self, state: State) -> None:
+        """Before the switch to `state`, keep the live objects from which its pending replays continue."""
+        values = self._spare_values | {
+            binding: members
+            for binding, members in self._variables.get_groups().items()
+            if binding.group.has_errors() and not state.list_members(binding)
+        }
+        if not values:
+            return
+        libraries = map(get_setting_library, state.settings)
+        plan = plan_replay(state, self._get_progress(), state.bindings.values(), libraries)
+        inputs = {
+            binding
+            for origin in plan
+            for binding in origin.list_inputs()
+            if values.get(binding, {}).keys() >= set(origin.state.list_members(binding))
+        }
+        self._spare_values = {
+            binding: members
+            for binding, members in values.items()
+            if binding in inputs or state.list_members(binding)
+        }
+
+    def add_execution(self, state: State, record: CellRecord) -> None:
+        """Account for `record`, executed here after `state`. Set `failure` if its libraries differed."""
+        progress = self._get_progress()
+        if origins := find_missed_origins(state, progress, record):
+            self.failure = self.failure or ReplayError("a later cell has already used its libraries", origins)
+        elif libraries := find_foreign_libraries(state, progress, record):
+            self.failure = self.failure or ReplayError(
+                f"a discarded cell may have changed {join_phrases(libraries)}"
+            )
+        self._versions |= list_versions(record)
+
+    def substitute_execution(self, record: CellRecord, saved: CellRecord) -> None:
+        """Count the library changes of `record`, which executed here, as those of the equivalent `saved`."""
+        if has_same_library_changes(saved.library_changes, record.library_changes):
+            self._versions = self._versions - list_versions(record) | list_versions(saved)
+
+    def _get_progress(self) -> Progress:
+        groups = self._variables.get_groups()
+        return Progress(self._spare_values | groups if self._spare_values else groups, self._versions)
+
+    def _replay_cell(self, origin: Origin, required: list[Binding]) -> Any:
+        record, start_time = origin.record, time.monotonic()
+        if not self.is_interactive:
+            self._check_process(origin, required)
+        available = self._spare_values | self._variables.get_groups()
+        inputs = {
+            item: available[item]
+            for item in origin.list_inputs()
+            if item in available and origin.state.is_unsaved(item)
+        }
+        written_names = set(record.list_written_names())
+        for binding in inputs:
+            if not written_names.isdisjoint(binding.group.variables):
+                self._spare_values.pop(binding, None)
+        # A library may now hold a function or class of the cell, which a loaded copy would not be.
+        kept = [item for item in origin.bindings if item in required or _has_identity(item)]
+        self._versions |= list_versions(record)
+        outcome = self._execute_cell(origin, inputs, describes_values=bool(kept))
+        if not has_same_library_changes(record.library_changes, outcome.library_changes):
+            raise ReplayError("it changes a library differently each time", [origin])
+        if (
+            kept
+            and has_same_values(record.groups, outcome.variables)
+            and not record.has_unverifiable_values()
+        ):
+            for binding in kept:
+                self._spare_values[binding] = {name: outcome.values[name] for name in binding.group.variables}
+        elif required:
+            raise ReplayError(
+                f"it gives other values each time, and {_describe_objects(required)} cannot be loaded",
+                [origin],
+            )
+        self.on_replay(Replay(origin.index, _explain_replay(record, required), time.monotonic() - start_time))
+        return outcome.result
+
+    def _check_process(self, origin: Origin, required: list[Binding]) -> None:
+        """Raise ReplayError if this process has irreversibly left the state in which `origin` ran."""
+        if libraries := find_foreign_libraries(origin.state, self._get_progress(), origin.record):
+            raise ReplayError(f"{join_phrases(libraries)} may have changed since it ran", [origin])
+        if required or any(origin.record.library_changes.values()):
+            groups = self._variables.get_groups()
+            for name, value in (
+                item for binding in origin.bindings for item in groups.get(binding, {}).items()
+            ):
+                if issubclass(type(value), type) and value.__module__ == "__main__":
+                    raise ReplayError(f"a copy of its class {name} is already in use", [origin])
+
+    @contextlib.contextmanager
+    def _record_failure(self, remaining_origins: list[Origin]) -> Iterator[None]:
+        try:
+            yield
+        except ReplayError as error:
+            self.failure = ReplayError(error.reason, list(dict.fromkeys(error.origins + remaining_origins)))
+            raise self.failure from error.__cause__
+
+
+def _has_identity(binding: Binding) -> bool:
+    return any(item.error or item.has_notebook_code for item in binding.group.variables.values())
+
+
+def _describe_objects(bindings: list[Binding]) -> str:
+    variables = [item for binding in bindings for item in binding.group.variables.items()]
+    phrases = [f"{name} ({variable.error})" for name, variable in variables if variable.error]
+    return join_phrases(phrases or [name for name, _ in variables])
+
+
+def _explain_replay(record: CellRecord, required: list[Binding]) -> str:
+    if required:
+        return f"rebuilds {_describe_objects(required)}"
+    if libraries := sorted(set(map(get_setting_library, record.library_changes))):
+        return f"rebuilds the state of {join_phrases(libraries)}"
+    return "rebuilds values that are not saved"

@@ -1,0 +1,1 @@
+"""The notebook's variables in this process: observing, loading and capturing them."""

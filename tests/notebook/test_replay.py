@@ -1,0 +1,173 @@
+"""Lineages and replays: which cells run again, and that they leave no trace and mix no two executions."""
+
+import pytest
+
+from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
+from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
+from tests.support.notebooks import Project
+
+EXPENSIVE = f"import time; time.sleep({MAX_CHEAP_DURATION})\n"
+# `store` and `fetch` keep their state in the operating system, where no watch can see it.
+LIBRARY = """
+import os
+_descriptor = os.memfd_create('gain')
+def store(gain): os.pwrite(_descriptor, bytes([gain]), 0)
+def fetch(): return list(os.pread(_descriptor, 1, 0))
+offsets = []
+def shift(offset): offsets.append(offset)
+"""
+NATIVE_READER = """
+import sys
+def query(name): return dict.get(sys._getframe(1).f_globals, name)
+"""
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.write_file("site-packages/database.py", NATIVE_READER)
+    project.environment["PYTHONPATH"] = str(project.write_file("site-packages/sensors.py", LIBRARY).parent)
+    return project
+
+
+def test_cheap_use_of_a_library_counts_as_a_change(project):
+    project.check(["import sensors", "sensors.store(1)", "print(0)", "print(sensors.fetch())"])
+    project.check(executed=[])
+    project.check(["import sensors", "sensors.store(2)", "print(0)", "print(sensors.fetch())"], [2, 4])
+    project.check(["import sensors", "sensors.store(2)", "print(1)", "print(sensors.fetch())"], [3])
+    result = project.check(["import sensors", "sensors.store(2)", "sensors.fetch()"], [3], replayed=[2])
+    assert result.statuses == ["restored", "replayed", "executed"]
+    assert result.get_reason(2) == "rebuilds the state of sensors"
+
+
+def test_expensive_use_without_a_seen_change_is_neither_replayed_nor_invalidated(project):
+    def list_cells(gain):
+        return [
+            "import sensors",
+            f"sensors.store({gain})",
+            EXPENSIVE + "len(sensors.offsets)",
+            "sensors.fetch()",
+        ]
+
+    project.run(list_cells(1))
+    project.check(list_cells(2), executed=[2, 4])
+
+
+def test_expensive_cell_depends_on_the_content_of_seen_changes(project):
+    reader = EXPENSIVE + "print(sensors.offsets)"
+    project.run(["import sensors", "sensors.shift(2)", reader])
+    project.check(["import sensors", "sensors.shift(1 + 1)", reader], executed=[2])
+    project.check(["import sensors", "sensors.shift(3)", reader], executed=[2, 3])
+
+
+def test_expensive_cell_with_a_seen_change_is_replayed(project):
+    start = ["import sensors", EXPENSIVE + "sensors.shift(2)"]
+    project.run(start)
+    project.check([*start, "sensors.offsets"], executed=[3], replayed=[2])
+
+
+def test_replay_writes_privately_and_prints_nothing(project):
+    start = [
+        "import pathlib, sensors\npath = pathlib.Path('result.txt')",
+        "sensors.shift(1)\npath.write_text('first')\nprint('saved')",
+        "path.write_text('second');",
+    ]
+    project.run(start)
+    result = project.check([*start, "print(sensors.offsets, path.read_text())"], executed=[4], replayed=[2])
+    assert result.process.stdout.count("saved") == 1
+
+
+def test_replay_sees_the_process_state_of_its_time_and_keeps_the_present_one(project):
+    start = [
+        "import os, random, sensors\nos.environ['REGION'] = 'north'\nrandom.seed(1)",
+        "sensors.shift((os.environ['REGION'], random.random()))",
+        "os.environ['REGION'] = 'south'\nos.umask(0o27);",
+    ]
+    project.run(start)
+    reader = (
+        "print(random.random(), eval('sensors').offsets, random.random(), os.environ['REGION'], os.umask(0))"
+    )
+    project.check([*start, reader], executed=[4], replayed=[2])
+
+
+def test_replay_draws_on_no_open_figure(project):
+    start = ["import matplotlib.pyplot as plt, sensors", "sensors.shift(1)\nplt.plot([3, 1]);"]
+    project.run(start)
+    project.check([*start, "plt.plot([1, 2])\nplt.title(eval('sensors').offsets);"], [3], replayed=[2])
+
+
+def test_replay_reuses_tasks(project):
+    start = [
+        "import recell, sensors\n@recell.task\ndef double(x):\n    COUNT('task')\n    return 2 * x",
+        "sensors.shift(double.map([1, 2]).result())",
+    ]
+    project.run(start)
+    assert not project.check([*start, "sensors.offsets"], executed=[3], replayed=[2]).counts
+
+
+def test_cell_whose_input_was_replaced_executes_instead(project):
+    start = [
+        "import pathlib, sensors\npath = pathlib.Path('gain.txt')\npath.write_text('1');",
+        "sensors.shift(path.read_text())",
+        "path.write_text('2');",
+    ]
+    project.run(start)
+    result = project.check([*start, "print(sensors.offsets, path.read_text())"], executed=[2, 4])
+    assert "gain.txt has changed" in result.get_reason(2)
+
+
+@pytest.mark.parametrize(
+    ("holder", "reader"),
+    [("values = (x for x in [token])", "next(values)"), ("sensors.shift(token)", "sensors.offsets[1]")],
+)
+def test_two_executions_are_never_mixed(project, holder, reader):
+    start = [
+        "import os, sensors\nsensors.shift(0)\nprint('ready')",
+        f"token = os.urandom(8)\n{holder}",
+        "copy = token",
+    ]
+    project.run(start)
+    result = project.check([*start, f"print({reader} == token == copy, len(sensors.offsets))"])
+    assert result.statuses[1:] == ["executed"] * 3
+    assert result.process.stdout.count("ready") == 1
+    project.check(executed=[])
+
+
+def test_saved_execution_stands_if_all_of_its_objects_can_be_loaded(project):
+    start = ["import os, sensors", "token = os.urandom(8)\nsensors.store(1)\nprint(token)"]
+    first_text = project.run(start).texts[1]
+    result = project.run([*start, "assert sensors.fetch() == [1]\nprint(token)"])
+    assert result.statuses == ["restored", "replayed", "executed"]
+    assert result.texts[2] == first_text
+
+
+def test_object_is_rebuilt_in_the_library_state_of_its_time(project):
+    cells = ["import math\nmath.level = 1", "levels = (x for x in [math.level])", "math.level = 2"]
+    project.run(cells[:2])
+    project.check([*cells, "print(list(levels))"])
+    project.check([*cells, "print(*levels)"], executed=[4], replayed=[1, 2, 3])
+
+
+def test_kernel_refuses_to_mix_two_executions(project):
+    cells = ["import os\ntoken = os.urandom(8)\nvalues = (x for x in [token])", "next(values) == token"]
+    project.run(cells[:1])
+    with open_kernel(project) as kernel:
+        kernel.execute_cell(project.instrument_cell(cells[0]))
+        reply = kernel.execute_cell(project.instrument_cell(cells[1]), expected_status="error").reply
+        assert "Cell 1 cannot be replayed" in reply["evalue"]
+        assert run_cells(kernel, project, cells)[-1].text == "True"
+
+
+@pytest.mark.parametrize("prefix", ["", EXPENSIVE, "for index in range(9999): pass\n"])
+def test_lookup_that_bypasses_the_namespace_methods_is_a_read(project, prefix):
+    reader = prefix + "print(database.query('rain'))"
+    project.check(["import database", "rain = 1", "snow = 1", reader])
+    project.check(["import database", "rain = 2", "snow = 1", reader], executed=[2, 4])
+    project.check(["import database", "rain = 2", "snow = 2", reader], executed=[3])
+    project.check(["import database", "rain = 2", "snow = 2", reader + "\nprint(snow)"], executed=[4])
+
+
+def test_restored_array_can_be_resized_under_any_name(project):
+    start = "import numpy as np\nvalues = np.arange(3)"
+    for size in (4, 5):
+        project.check([start, f"exec('values.res' + 'ize({size})')", "print(values)"])

@@ -76,7 +76,7 @@ def test_client_takes_an_offer_and_revokes_the_entries_of_other_attempts(store, 
     directory, destination = tmp_path / "project", str(tmp_path / "project/out/result")
     for data in (b"1" * MIN_HANDOFF_SIZE, b"2" * MIN_HANDOFF_SIZE):
         source, effect = stage_file(store, tmp_path, data)
-        offer_file(source, destination, get_digest(effect.content))
+        offer_file(source, destination, get_digest(effect.content), {})
     (directory / "out").mkdir()
     create_entry(str(directory / "out"), destination, lambda path: open(path, "w").close())
     (directory / "out" / f"{TEMPORARY_PREFIX}{os.geteuid()}-of-a-killed-client").touch()
@@ -87,7 +87,7 @@ def test_client_takes_an_offer_and_revokes_the_entries_of_other_attempts(store, 
 
 def test_client_downloads_a_file_whose_offer_is_incomplete(store, tmp_path):
     source, effect = stage_file(store, tmp_path, data := b"1" * 5_000_000)
-    os.truncate(offer_file(source, str(tmp_path / "project/out/result"), get_digest(effect.content)), 1)
+    os.truncate(offer_file(source, str(tmp_path / "project/out/result"), get_digest(effect.content), {}), 1)
     install_effects([effect], capture_view(tmp_path / "project"), store, FileDigests())
     assert read_tree(tmp_path / "project") == {"out": None, "out/result": data}
 

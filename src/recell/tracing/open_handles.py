@@ -4,14 +4,20 @@ import contextlib
 import fcntl
 import gc
 import os
+import posix
+import signal
 import socket
 import stat
 from collections.abc import Iterator
 
 from recell.formats.trace import EffectKind
+from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
 from recell.tracing.access_log import AccessLog
+from recell.tracing.files.mounts import find_device_mount
 
 _TCP_BYTES_ACKNOWLEDGED = slice(120, 128)  # tcpi_bytes_acked in struct tcp_info
+# For more files than this, examining every descriptor of the process is faster.
+_MAX_LEASE_COUNT = 8
 
 
 class OpenHandles:
@@ -25,6 +31,8 @@ class OpenHandles:
         self._report_activity(log)
         paths = {write.source: write.path for write in log.writes if write.kind == EffectKind.WRITE}
         paths.update((path, path) for path in log.opened_for_update)
+        if log.staged_paths and not log.opened_for_update and len(paths) <= _MAX_LEASE_COUNT:
+            paths = {location: path for location, path in paths.items() if _may_be_open(location)}
         if paths and _find_open_files(paths):
             # A file that only a reference cycle keeps open is complete once that is collected.
             gc.collect()
@@ -85,6 +93,20 @@ def _list_descriptors() -> list[tuple[int, os.stat_result]]:
         with contextlib.suppress(OSError):
             descriptors.append((int(name), os.fstat(int(name))))
     return descriptors
+
+
+def _may_be_open(location: str) -> bool:
+    """Linux grants a read lease only on a file that no process has open for writing."""
+    with contextlib.suppress(AttributeError, OSError):
+        if find_device_mount(stat_untraced(location).st_dev).is_local:
+            descriptor = posix.open(location, os.O_RDONLY | os.O_NONBLOCK, dir_fd=UNTRACED_DESCRIPTOR)
+            try:
+                fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)  # The default, SIGIO, is fatal.
+                fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+                return False
+            finally:
+                os.close(descriptor)
+    return True
 
 
 def _find_open_files(paths_by_location: dict[str, str]) -> dict[int, str]:

@@ -58,16 +58,16 @@ class OutputSet:
         """Return the real path that holds the state of `path`."""
         return self._overlay.locate(self.resolve_parents(path)) if self._outputs else path
 
-    def add_entry(self, path: str) -> None:
-        """Record that `path` is about to be created or replaced."""
+    def add_entry(self, path: str, is_new: bool | None = None) -> None:
+        """Record that `path` is about to be created or replaced. The caller may know whether it `is_new`."""
         self.on_change(path)
-        self._add_output(path, is_new=not os.path.lexists(self.locate(path)))
+        self._add_output(path, not os.path.lexists(self.locate(path)) if is_new is None else is_new)
 
     def add_directory(self, path: str) -> None:
         """Record that `path` is about to be a directory, whether or not it is one now."""
         status = get_status(self.locate(path), follow_symlinks=False)
         if status is None:
-            self.add_entry(path)
+            self.add_entry(path, is_new=True)
         elif not stat.S_ISLNK(status.st_mode):
             self._add_output(path, is_new=False)
 

@@ -10,7 +10,7 @@ from recell.formats.trace import Account
 from recell.tracing.accounts import has_permission, is_foreign
 from recell.tracing.file_states import TEMPORARY_PREFIX, get_signature, get_status, list_directory
 from recell.tracing.outputs.handoff import remove_entries
-from recell.tracing.outputs.permissions import EXACT_MODE, copy_permissions, create_file
+from recell.tracing.outputs.permissions import EXACT_MODE, apply_permissions, create_file, read_permissions
 from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.paths import iterate_ancestors
 
@@ -224,7 +224,7 @@ class Overlay:
         mode = self.get_mode(os.stat(location)) or EXACT_MODE
         if not mode & EXACT_MODE:
             os.close(create_file(path, mode))
-            copy_permissions(path, location)
+            apply_permissions(read_permissions(path), location)
         shutil.move(location, path)
 
     def _check_parent(self, path: str) -> None:

@@ -132,7 +132,7 @@ class Recorder:
                 if is_exclusive or not flags & os.O_CREAT:
                     self.record_probe(path, is_overwriting)
                 self.signatures_before_update.pop(path, None)
-                self.outputs.add_entry(path)
+                self.outputs.add_entry(path, is_new=status is None)
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
                 self.record_read(path)
@@ -331,7 +331,7 @@ class Recorder:
         return self._check_writable(os.path.dirname(path))
 
     def _check_writable(self, path: str) -> bool:
-        physical_path = self.outputs.resolve_parents(path)
+        physical_path = self.outputs.resolve_parents(path) if self.outputs else path
         location = self.overlay.locate(physical_path)
         if has_permission(self._account if location == physical_path else None, location, os.W_OK):
             return True

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -21,10 +20,10 @@ from recell.execution.worker.abandonment import find_abandonment
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import Blob, decode_blob, encode_blob
-from recell.formats.content import NO_CONTENT, Content, Payload, get_digest, get_size, is_stored
+from recell.formats.content import NO_CONTENT, Content, Payload, get_digest, is_stored
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry
-from recell.formats.merkle import StreamTree, build_tree
+from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import (
     EffectKind,
@@ -33,12 +32,12 @@ from recell.formats.trace import (
     encode_effects,
 )
 from recell.tracing.accounts import is_foreign
-from recell.tracing.effects import discard_staged, save_effects
-from recell.tracing.outputs.handoff import MIN_HANDOFF_SIZE, offer_file, remove_entries
+from recell.tracing.effects import BatchedFiles, discard_staged, save_effects
+from recell.tracing.outputs.handoff import offer_file, remove_entries
 from recell.tracing.paths import PathMapper
 from recell.tracing.resolution import resolve_trace
 
-MAX_ATTACHED_FILES_SIZE = 8 * 1024 * 1024
+OFFER_LIFETIME = 300.0
 UNCACHED_REASON = "has cache=False"
 
 
@@ -49,25 +48,6 @@ class _Offer(msgspec.Struct):
     source: str
     destination: str
     content: Content
-
-
-class _ReportFiles:
-    """Stores written files. Small ones go into `blobs`, to share the round trip and fsync of the results."""
-
-    def __init__(self, store: StoreAccess) -> None:
-        self.blobs: list[Blob] = []
-        self._store = store
-        self._size = 0
-
-    def put_file(self, path: str) -> Content:
-        size = os.path.getsize(path)
-        if self._size + size > MAX_ATTACHED_FILES_SIZE:
-            return self._store.put_file(path)
-        self._size += size
-        with open(path, "rb") as file:
-            tree = StreamTree(file)
-            self.blobs += list(map(encode_blob, tree))
-        return tree.content
 
 
 class ResultWriter:
@@ -92,19 +72,22 @@ class ResultWriter:
             else:
                 detailed[task_id] = record.details or TaskDetails()
         offers: list[_Offer] = []
-        files = _ReportFiles(self._store)
+        files = BatchedFiles(self._store, self._store.put_trees)
+        file_blobs: list[Blob] = []
 
         def resolve_attempts() -> None:
             for task_id, details in detailed.items():
                 attempts.append(
                     self._resolve_attempt(group, task_id, records[task_id], details, offers, files)
                 )
+            # The last small files share the round trip and the fsync of the results.
+            file_blobs.extend(encode_blob(node) for tree in files.take_trees() for node in tree.nodes)
 
         loop = asyncio.get_running_loop()
         try:
             if detailed:
                 await loop.run_in_executor(self._executor, resolve_attempts)
-            if blobs := [blob for record in records.values() for blob in record.blobs] + files.blobs:
+            if blobs := [blob for record in records.values() for blob in record.blobs] + file_blobs:
                 await (await self._store.uploader.start_upload(blobs))
             if offers:
                 await loop.run_in_executor(self._executor, self._offer_files, offers)
@@ -120,7 +103,7 @@ class ResultWriter:
         record: TaskRecord,
         details: TaskDetails,
         offers: list[_Offer],
-        files: _ReportFiles,
+        files: BatchedFiles,
     ) -> Attempt:
         has_modified_in_place = bool(details.log and details.log.modified_in_place)
         if details.missing_digests:
@@ -161,11 +144,11 @@ class ResultWriter:
             record.duration,
             record.flags,
         )
-        if not is_foreign(group.view.account):
+        if written and not is_foreign(group.view.account):
             offers += [
                 _Offer(task_id, write.source, PathMapper(group.view).require_path(write.path), effect.content)
                 for write, effect in zip(trace.writes, written, strict=True)
-                if write.kind is EffectKind.WRITE and get_size(effect.content) >= MIN_HANDOFF_SIZE
+                if write.kind is EffectKind.WRITE
             ]
         if reasons:
             return VolatileResult(task_id, entry, reasons, has_modified_in_place)
@@ -173,13 +156,20 @@ class ResultWriter:
 
     def _offer_files(self, offers: list[_Offer]) -> None:
         paths_by_task: dict[TaskId, list[str]] = {}
+        parents: dict[str, tuple[str, int]] = {}
         for offer in offers:
             with contextlib.suppress(OSError):  # The client downloads the file, and reports its own errors.
-                path = offer_file(offer.source, offer.destination, get_digest(offer.content))
-                paths_by_task.setdefault(offer.task_id, []).append(path)
+                if path := offer_file(offer.source, offer.destination, get_digest(offer.content), parents):
+                    paths_by_task.setdefault(offer.task_id, []).append(path)
         # A client that no longer waits would neither take these files nor delete them.
         awaited = self._store.run(self._claims.select_awaited(list(paths_by_task)))
         remove_entries(path for task_id in paths_by_task.keys() - awaited for path in paths_by_task[task_id])
+        # Neither would one that is killed from now on, or that sees another file system at these paths.
+        if paths := [path for task_id in awaited for path in paths_by_task[task_id]]:
+            loop = self._store.loop
+            loop.call_soon_threadsafe(
+                loop.call_later, OFFER_LIFETIME, self._executor.submit, remove_entries, paths
+            )
 
 
 def _get_outputs(record: TaskRecord) -> list[Buffer] | None:

@@ -23,9 +23,10 @@ from collections.abc import Callable, Collection, Iterable
 
 from recell.formats.digest import Digest, hash_parts
 from recell.tracing.file_states import TEMPORARY_PREFIX
+from recell.tracing.files.mounts import find_device_mount, get_mount_table
 from recell.tracing.paths import iterate_ancestors
 
-# The client needs less time to write a smaller file than to take over (journal/publishing-outputs.md).
+# On a shared file system, a smaller file is not worth the extra round trips (journal/publishing-outputs.md).
 MIN_HANDOFF_SIZE = 256 * 1024
 # An entry that has not changed for this many seconds is abandoned, whatever its destination.
 MAX_ENTRY_AGE = 24 * 3600
@@ -45,16 +46,16 @@ def create_entry(directory: str, destination: str, create: Callable[[str], objec
     handoff_directory = os.path.join(directory, _get_directory_name())
     path = f"{handoff_directory}/{hash_path(destination)}.{suffix or os.urandom(8).hex()}"
     for remaining_count in reversed(range(MAX_ATTEMPT_COUNT)):
-        with contextlib.suppress(FileExistsError):
-            os.mkdir(handoff_directory)
         try:
             create(path)
             break
         except OSError as error:
             # Any process removes a handoff directory that it finds empty.
             if not remaining_count or not is_revoked(error):
-                remove_entries([path])
+                remove_entries([] if isinstance(error, FileExistsError) else [path])
                 raise
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(handoff_directory)
     return path
 
 
@@ -63,12 +64,24 @@ def is_revoked(error: OSError) -> bool:
     return error.errno in (errno.ENOENT, errno.ESTALE)
 
 
-def offer_file(source: str, destination: str, digest: Digest) -> str:
-    """Move or copy the staged file `source` to where the client looks for it, and return that path."""
-    directory = find_existing_parent(destination)
-    if os.stat(source).st_dev == os.stat(directory).st_dev:
-        with contextlib.suppress(OSError):  # Bind mounts and project quotas refuse this rename too.
-            return create_entry(directory, destination, lambda path: os.rename(source, path), digest.hex())
+def offer_file(
+    source: str, destination: str, digest: Digest, parents: dict[str, tuple[str, int]]
+) -> str | None:
+    """Link or copy the staged file `source` to where the client looks for it, and return that path.
+
+    Return None if the client should download it. `parents` caches the nearest existing parent, and its
+    device, for the directory of a destination.
+    """
+    if (key := destination.rpartition("/")[0]) not in parents:
+        parents[key] = (directory := find_existing_parent(destination)), os.stat(directory).st_dev
+    (directory, device), status = parents[key], os.stat(source)
+    is_large = status.st_size >= MIN_HANDOFF_SIZE
+    if status.st_dev == device and status.st_nlink == 1 and (is_large or find_device_mount(device).is_local):
+        # Linux serializes all renames between directories of one file system.
+        with contextlib.suppress(OSError):  # Bind mounts and project quotas refuse this link too.
+            return create_entry(directory, destination, lambda path: os.link(source, path), digest.hex())
+    if not is_large:
+        return None
     partial_path = create_entry(directory, destination, lambda path: _copy_durably(source, path))
     path = f"{partial_path.rpartition('.')[0]}.{digest.hex()}"
     os.rename(partial_path, path)
@@ -93,19 +106,18 @@ def remove_entries(paths: Iterable[str]) -> None:
 
 
 class Handoffs:
-    """The entries that exist for `destinations`. As a context, it revokes on exit those that remain.
+    """The entries that exist for `destinations`. As a context, it revokes on exit those that remain."""
 
-    Unless `may_have_offers`, a directory that the cache of a network file system still hides is not found.
-    """
-
-    def __init__(self, destinations: Collection[str], may_have_offers: bool) -> None:
-        self._destinations = destinations
+    def __init__(self, destinations: Collection[str]) -> None:
+        self._destinations = set(destinations)
+        self._revoked_paths: list[str] = []
         self._directories: list[str] = []
         self._paths_by_hash: dict[str, list[str]] = {}
+        has_name_caches = get_mount_table().has_name_caches
         parents = {path.rpartition("/")[0] for path in destinations}
         for directory in {item for parent in parents for item in iterate_ancestors(parent + "/")}:
             with contextlib.suppress(OSError):
-                if may_have_offers:  # NFS forgets that a name was absent when its directory is opened.
+                if has_name_caches:  # NFS forgets that a name was absent when its directory is opened.
                     os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
                 handoff_directory = f"{directory}/{_get_directory_name()}"
                 for name in os.listdir(handoff_directory):
@@ -113,17 +125,21 @@ class Handoffs:
                     paths.append(f"{handoff_directory}/{name}")
                 self._directories.append(handoff_directory)
 
-    def find_offer(self, destination: str, digest: Digest) -> str | None:
-        """Return the path of a complete file with `digest` that was offered for `destination`."""
-        paths = self._paths_by_hash.get(hash_path(destination), ())
-        return next((path for path in paths if path.endswith(digest.hex())), None)
+    def take_offer(self, destination: str, digest: Digest) -> str | None:
+        """Return a complete file with `digest` for `destination`, which the caller must dispose of."""
+        paths = self._paths_by_hash.pop(hash_path(destination), []) if self._paths_by_hash else []
+        offer = next((path for path in paths if path.endswith(digest.hex())), None)
+        self._revoked_paths += [path for path in paths if path != offer]
+        self._destinations.discard(destination)
+        return offer
 
     def __enter__(self) -> "Handoffs":
         return self
 
     def __exit__(self, *exception_info: object) -> None:
         for destination in self._destinations if self._paths_by_hash else ():
-            remove_entries(self._paths_by_hash.pop(hash_path(destination), ()))
+            self._revoked_paths += self._paths_by_hash.pop(hash_path(destination), ())
+        remove_entries(self._revoked_paths)
         unswept_directories = set(self._directories) - _swept_directories
         _swept_directories.update(unswept_directories)
         remove_entries(

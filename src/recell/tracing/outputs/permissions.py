@@ -11,9 +11,15 @@ import errno
 import os
 import posix
 import stat
+from typing import NamedTuple
 
 # In `FileEffect.mode`: the work set these permissions with chmod. Otherwise they are an argument of `open`.
 EXACT_MODE = 1 << 16
+
+
+class Permissions(NamedTuple):
+    status: os.stat_result
+    extended_attributes: dict[str, bytes]
 
 
 def infer_creation_mode(status: os.stat_result) -> int:
@@ -26,14 +32,17 @@ def create_file(path: str, mode: int) -> int:
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode & 0o777)
 
 
-def copy_permissions(source: str, destination: str) -> None:
-    """Copy the owner and group as far as this process may, then the ACL, other attributes and the mode."""
-    status, present = os.stat(source), os.stat(destination)
+def read_permissions(path: str) -> Permissions:
+    return Permissions(os.lstat(path), _read_attributes(path))
+
+
+def apply_permissions(permissions: Permissions, destination: str) -> None:
+    """Set the owner and group as far as this process may, then the ACL, other attributes and the mode."""
+    (status, attributes), (present, present_attributes) = permissions, read_permissions(destination)
     if (status.st_uid, status.st_gid) != (present.st_uid, present.st_gid):
         with contextlib.suppress(PermissionError):
             os.chown(destination, -1, status.st_gid)
             os.chown(destination, status.st_uid, -1)
-    attributes, present_attributes = _read_attributes(source), _read_attributes(destination)
     for name in attributes.keys() | present_attributes.keys():
         try:
             if name not in attributes:

@@ -22,17 +22,23 @@ from recell.formats.trace import EffectKind, FileEffect
 from recell.tracing.accounts import describe_user
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, list_directory, read_link
-from recell.tracing.files.mounts import find_device_mount
+from recell.tracing.files.mounts import Mount, find_device_mount
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.outputs.handoff import (
     MAX_ATTEMPT_COUNT,
-    MIN_HANDOFF_SIZE,
     Handoffs,
     create_entry,
     is_revoked,
     remove_entries,
 )
-from recell.tracing.outputs.permissions import EXACT_MODE, adjust_mode, copy_permissions, create_file
+from recell.tracing.outputs.permissions import (
+    EXACT_MODE,
+    Permissions,
+    adjust_mode,
+    apply_permissions,
+    create_file,
+    read_permissions,
+)
 from recell.tracing.paths import iterate_ancestors
 
 DOWNLOAD_BATCH_SIZE = 64 * 2**20
@@ -50,7 +56,8 @@ class Publisher:
         self._store = store
         self._digests = digests
         self._before_removal = before_removal
-        self._moosefs_directories: set[str] = set()
+        self._mounts: dict[str, Mount] = {}
+        self._default_permissions: dict[tuple[str, int], Permissions] = {}
         self._large_files: list[tuple[str, os.stat_result, Digest]] = []
 
     def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
@@ -81,17 +88,15 @@ class Publisher:
 
     def _publish_files(self, effects: dict[str, FileEffect]) -> None:
         sizes = {path: get_size(effect.content) for path, effect in effects.items()}
-        with Handoffs(effects, may_have_offers=max(sizes.values()) >= MIN_HANDOFF_SIZE) as handoffs:
+        with Handoffs(effects) as handoffs:
             replaced = self._find_different_files(effects)
             for directory in {path.rpartition("/")[0] or "/" for path in replaced}:
                 _prepare_directory(directory)
-                if find_device_mount(os.stat(directory).st_dev).is_moosefs:
-                    self._moosefs_directories.add(directory)
+                self._mounts[directory] = find_device_mount(os.stat(directory).st_dev)
             offers = {
                 path: offer
                 for path in replaced
-                if sizes[path] >= MIN_HANDOFF_SIZE
-                and (offer := handoffs.find_offer(path, get_digest(effects[path].content)))
+                if (offer := handoffs.take_offer(path, get_digest(effects[path].content)))
             }
             data: dict[str, Buffer] = {}
 
@@ -112,7 +117,12 @@ class Publisher:
                 paths = list(filter(is_batched, batch))
                 frame_lists = self._store.get([effects[path].content for path in paths])
                 data = {path: frames[0] for path, frames in zip(paths, frame_lists, strict=True)}
-                map_file_operation(publish_file, batch)
+                # Threads only contend for the GIL unless they wait for a server or move many bytes.
+                is_local = all(mount.is_local for mount in self._mounts.values())
+                quick_paths = {path: None for path in batch if is_local and (path in data or path in offers)}
+                for path in quick_paths:
+                    publish_file(path)
+                map_file_operation(publish_file, [path for path in batch if path not in quick_paths])
         self._digests.add_installed_files(self._large_files)
 
     def _find_different_files(self, effects: dict[str, FileEffect]) -> dict[str, os.stat_result | None]:
@@ -148,6 +158,7 @@ class Publisher:
         if offer:
             with contextlib.suppress(OSError):  # The offer was revoked, or cannot take the attributes.
                 return self._accept_offer(offer, path, effect, replaced)
+            remove_entries([offer])
         for remaining_count in reversed(range(MAX_ATTEMPT_COUNT)):
             try:
                 return self._download_file(path, effect, replaced, data)
@@ -163,11 +174,10 @@ class Publisher:
         if (status.st_uid, status.st_size) != (posix.geteuid(), get_size(effect.content)):
             raise PermissionError(f"{offer} is not a complete file of this user")
         if not replaced:
-            os.close(create_file(template_path := _make_temporary_path(path), effect.mode))
-            try:
-                copy_permissions(template_path, offer)
-            finally:
-                os.unlink(template_path)
+            key = (path.rpartition("/")[0], effect.mode)
+            if key not in self._default_permissions:
+                self._default_permissions[key] = _probe_permissions(path, effect.mode)
+            apply_permissions(self._default_permissions[key], offer)
         self._move_into_place(offer, path, effect, replaced)
 
     def _download_file(
@@ -210,10 +220,10 @@ class Publisher:
     ) -> None:
         if replaced:
             with contextlib.suppress(FileNotFoundError):
-                copy_permissions(path, source)
+                apply_permissions(read_permissions(path), source)
         adjust_mode(source, effect.mode, replaced)
         if get_size(effect.content) < MAX_BATCHED_FILE_SIZE:
-            if path.rpartition("/")[0] in self._moosefs_directories:
+            if self._mounts[path.rpartition("/")[0] or "/"].is_moosefs:
                 os.utime(source)  # Otherwise the time can change seconds later, while a task reads the file.
             os.replace(source, path)
             return
@@ -244,6 +254,15 @@ class Publisher:
         for path, status in reversed(statuses.items()):
             with contextlib.suppress(FileNotFoundError):
                 (shutil.rmtree if stat.S_ISDIR(status.st_mode) else os.unlink)(path)
+
+
+def _probe_permissions(path: str, mode: int) -> Permissions:
+    """Return what the kernel gives a file that this process creates at `path` with `mode`."""
+    os.close(create_file(probe_path := _make_temporary_path(path), mode))
+    try:
+        return read_permissions(probe_path)
+    finally:
+        os.unlink(probe_path)
 
 
 def _get_link_status(path: str) -> os.stat_result | None:

@@ -46,6 +46,10 @@ def set_open_figures(figures: tuple[Any, ...]) -> None:
         if figure not in figures:
             pyplot.close(figure)
     for figure in figures:
+        if figure.canvas.manager is None:  # Before matplotlib 3.11, `pyplot.figure` rejects such a figure.
+            number = max(pyplot.get_fignums(), default=0) + 1
+            manager = pyplot._get_backend_mod().new_figure_manager_given_figure(number, figure)
+            pyplot._pylab_helpers.Gcf._set_new_active_manager(manager)
         pyplot.figure(figure)
 
 

@@ -181,9 +181,6 @@ class Session:
         if self._log and table not in self._log.tables[-1:]:
             self._log.tables.append(table)
 
-    def is_random_task(self, fingerprint: Digest) -> bool:
-        return fingerprint in self._random_fingerprints
-
     def add_random_task(self, batch: "Batch", index: int) -> None:
         counts = self._random_fingerprints
         counts[batch.fingerprints[index]] += 1

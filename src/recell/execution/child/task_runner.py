@@ -12,7 +12,7 @@ from typing import Any
 from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.channel import Descriptors, SetBlocked, TaskDetails, TaskRecord
 from recell.execution.child.failures import describe_failure
-from recell.execution.child.file_references import observe_file_references
+from recell.execution.child.file_references import TaskFileResolver, observe_file_references
 from recell.execution.child.file_retention import OpenFiles, release_files
 from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.output import OutputCapture
@@ -25,7 +25,6 @@ from recell.execution.task_context import TaskContext, set_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.locators import restored_roots
 from recell.fingerprint.snapshot import LoadedFunction, load_function
-from recell.fingerprint.values import serialize_many
 from recell.formats.arguments import Argument
 from recell.formats.blob import encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload
@@ -36,7 +35,6 @@ from recell.tracing.access_log import AccessLog, NoteKind
 from recell.tracing.accounts import is_foreign
 from recell.tracing.error_modes import call_with_error_modes
 from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.outputs.staging_area import moved_directories
 from recell.tracing.scope import state
 from recell.tracing.seccomp.launcher import Supervisor
@@ -91,7 +89,8 @@ class TaskRunner:
             os.close(self._directory_descriptor)
             self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
             sys.path[:] = [group.view.directory, *self._library_path]
-            set_file_resolver(ViewFileResolver(group.view, FileDigests(self._store)))
+            self._files = TaskFileResolver(group.view, FileDigests(self._store))
+            set_file_resolver(self._files)
         self.foreign_patches = list_foreign_patches(group.preload_modules)
         self.is_reusable &= not self.foreign_patches
         self._state = ProcessState(group)
@@ -129,7 +128,7 @@ class TaskRunner:
             if is_first_task:
                 self.setup_end_time = start_time
             details.observations += self._state.libraries.observe_task()
-            serialized = serialize_many((value,))[0]
+            serialized = self._files.serialize_result(value, tracer.log, details)
             self._save_result(serialized, record)
             for finalize in context.finalizers:
                 finalize()

@@ -22,6 +22,8 @@ import psutil
 
 import recell
 from benchmarks.harness import RECELL_COMMAND, check_equal, print_record, run_timed, start_cluster
+from recell.client.session import get_session
+from recell.execution.protocol import GET_QUEUE_STATUS
 
 SCENARIOS = ("save", "edit", "hot", "half", "new", "chain", "reduce", "fetch", "designed", "joblib")
 
@@ -91,9 +93,17 @@ class Workload:
         }
         return Counter({role: sum(sum(item.cpu_times()[:4]) for item in roles[role]) for role in roles})
 
+    def read_counters(self) -> Counter:
+        store, counters = get_session().store, Counter()
+        for address in store.client.routes.addresses.values():
+            counters.update(
+                store.run(store.client.connections.call(address, GET_QUEUE_STATUS, None)).counters
+            )
+        return Counter({name: counters[f"{name}_total"] for name in ("leases", "claims", "local_claims")})
+
     @contextlib.contextmanager
     def measure_scenario(self, scenario: str):
-        times = self.read_cpu_times()
+        counters, times = self.read_counters(), self.read_cpu_times()
         start_time, client_time = time.perf_counter(), time.process_time()
         yield
         seconds, client_time = time.perf_counter() - start_time, time.process_time() - client_time
@@ -101,7 +111,13 @@ class Workload:
         gigabytes = self.options.count * self.options.megabytes / 1000
         per_gigabyte = {role: round(value / gigabytes, 2) for role, value in times.items()}
         total = round(times.total() / gigabytes, 2)
-        print_record(scenario, wall_s=round(seconds, 2), cpu_s_per_gb=total, **per_gigabyte)
+        print_record(
+            scenario,
+            wall_s=round(seconds, 2),
+            cpu_s_per_gb=total,
+            **per_gigabyte,
+            **self.read_counters() - counters,
+        )
 
     def run_save(self) -> None:
         seeds = [random.getrandbits(60) for _ in range(self.options.count)]

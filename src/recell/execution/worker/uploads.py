@@ -1,12 +1,14 @@
 """Uploads blobs while tasks keep running."""
 
 import asyncio
+import itertools
 import os
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterator
 
 from recell.cluster.concurrency import Notifier, run_concurrently
-from recell.cluster.content_client import BATCH_CHUNK_COUNT, MIN_LARGE_BATCH_SIZE, BlobStore
+from recell.cluster.content_client import BATCH_CHUNK_COUNT, MIN_LARGE_BATCH_SIZE
 from recell.cluster.pipeline import map_concurrently
+from recell.cluster.store_client import StoreClient
 from recell.execution.worker.disk_cache import CacheFile
 from recell.formats.batches import split_by_length
 from recell.formats.blob import Blob, encode_blob
@@ -19,7 +21,7 @@ MAX_PENDING_SIZE = 64 * 1024 * 1024
 class Uploader:
     """`trusts_files` is false once a file has damaged a result. Later results avoid the disk."""
 
-    def __init__(self, store: BlobStore) -> None:
+    def __init__(self, store: StoreClient) -> None:
         self.trusts_files = True
         self._store = store
         self._pending_size = 0
@@ -63,6 +65,16 @@ class Uploader:
             blobs = [blob for blob in blobs if blob.digest in missing]
         await self._store.put_blobs(blobs)
 
+    def _split_by_primary(self, digests: list[Digest]) -> Iterator[list[Digest]]:
+        """Yield batches for one store node each, in rotation. A node's cost is largely per message."""
+        groups: dict[str | None, list[Digest]] = {}
+        for digest, address in zip(digests, self._store.get_primaries(digests), strict=True):
+            groups.setdefault(address, []).append(digest)
+        for batches in itertools.zip_longest(
+            *(split_by_length(item, BATCH_CHUNK_COUNT) for item in groups.values())
+        ):
+            yield from filter(None, batches)
+
     async def _upload_file(self, file: CacheFile, descriptor: int, parents: list[Blob]) -> None:
         """The task process hashed the result in memory, so the store refuses what the disk has changed."""
 
@@ -72,7 +84,7 @@ class Uploader:
 
         async def upload_chunks() -> None:
             missing = await self._store.confirm_blobs(list(indexes))
-            async for _ in map_concurrently(upload_batch, split_by_length(missing, BATCH_CHUNK_COUNT)):
+            async for _ in map_concurrently(upload_batch, self._split_by_primary(missing)):
                 pass
 
         indexes = {extent.digest: index for index, extent in file.extents.items()}

@@ -55,7 +55,7 @@ class CellExecution:
         state.wait_until_saved(predicted_names)
         if runtime.replayer.has_pending_changes(state):
             runtime.replayer.replay_cells(
-                state, libraries=runtime.libraries.find_libraries(source.list_imports())
+                state, settings=runtime.libraries.list_lineages(source.list_imports())
             )
         runtime.variables.load_variables(predicted_names | state.list_library_classes())
         runtime.process_settings.take_snapshot()

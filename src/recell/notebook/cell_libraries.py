@@ -12,10 +12,10 @@ from recell.notebook.accessors import find_accessor_modules
 from recell.notebook.background_work import BACKGROUND_WORK
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
-from recell.notebook.libraries.names import get_library, is_trusted
+from recell.notebook.libraries.names import get_library
 from recell.notebook.library_options import NUMPY_ERROR_OPTIONS
 from recell.notebook.live_variables import is_tracked_name
-from recell.notebook.local_modules import expand_local_imports, find_import_closure
+from recell.notebook.local_modules import find_import_closure
 from recell.notebook.module_state import get_import_setting
 from recell.notebook.outputs import has_mime_type
 from recell.notebook.process.warning_filters import WARNING_FILTERS
@@ -145,7 +145,7 @@ class CellLibraries:
             for package in libraries.find_packages_outside(used_modules | imported_modules, is_audited)
             if libraries.watch.is_opaque(package) or self._runtime.modules.is_opaque(package)
         }
-        untrusted_packages = libraries.find_packages_outside(expand_local_imports(used_modules), is_trusted)
+        record.used_libraries = libraries.list_untrusted_libraries(used_modules)
         packages = (
             self._find_library_usage(self.modules).packages | self.local_modules | (self.modules & {"ctypes"})
         )
@@ -153,12 +153,7 @@ class CellLibraries:
             set(map(get_library, libraries.find_reachable_packages(packages))) | {INTERPRETER},
             seen_changes,
             set(map(get_library, opaque_packages | (used_modules & {"ctypes"}))),
-            # The data of a local module is saved like the notebook's variables.
-            {
-                get_library(name)
-                for name in untrusted_packages
-                if name in sys.modules and not is_local_module(name)
-            },
+            record.used_libraries,
         )
 
     def _find_called_modules(self, record: CellRecord) -> set[str]:

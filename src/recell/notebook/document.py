@@ -12,7 +12,7 @@ from recell.formats.errors import InvalidInputError
 from recell.storage.durability import stage_replacement
 
 _PARAMETERS_TAG = "parameters"
-_INJECTED_TAG = "injected-parameters"
+INJECTED_TAG = "injected-parameters"
 
 
 class Document:
@@ -53,11 +53,11 @@ class Document:
                 raise InvalidInputError(f"Parameter name {name!r} is not a Python identifier")
             lines.append(f"{name} = {_translate_parameter(text)}")
         injected = _create_code_cell("\n".join(lines) + "\n")
-        injected["metadata"]["tags"] = [_INJECTED_TAG]
+        injected["metadata"]["tags"] = [INJECTED_TAG]
         if self.data["nbformat_minor"] >= 5:
-            injected["id"] = _INJECTED_TAG
+            injected["id"] = INJECTED_TAG
         cells = self.data["cells"]
-        if (index := self._find_tag(_INJECTED_TAG)) is not None:
+        if (index := self._find_tag(INJECTED_TAG)) is not None:
             cells[index] = injected
         else:
             index = self._find_tag(_PARAMETERS_TAG)

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from types import FrameType
 from typing import Protocol
@@ -12,9 +12,10 @@ from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
 from recell.notebook.accessors import list_registered_accessors
-from recell.notebook.libraries.names import get_library
+from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.libraries.objects import LibraryObjects
 from recell.notebook.local_modules import expand_local_imports, list_imported_modules
+from recell.notebook.replay.lineage import get_state_setting, get_use_setting
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
@@ -123,6 +124,24 @@ class LibraryTracker:
     def find_libraries(self, module_names: Iterable[str]) -> set[str]:
         """Return the libraries whose state code of `module_names` can reach, also through local modules."""
         return set(map(get_library, self.find_reachable_packages(expand_local_imports(module_names))))
+
+    def list_untrusted_libraries(self, module_names: Iterable[str]) -> list[str]:
+        """Return the libraries outside the core whose code `module_names` may run, their own first."""
+        named = set(map(get_package, expand_local_imports(module_names)))
+        packages = self.find_packages_outside(named, is_trusted)
+        # The data of a local module is saved like the notebook's variables.
+        installed = (
+            name for name in sorted(packages & named) + sorted(packages - named) if not is_local_module(name)
+        )
+        return list(dict.fromkeys(map(get_library, installed)))
+
+    def list_lineages(self, module_names: Collection[str]) -> list[str]:
+        """Return the settings whose lineages have to be replayed before code of `module_names` runs."""
+        with suspend_tracing():
+            return [
+                *map(get_state_setting, self.find_libraries(module_names)),
+                *map(get_use_setting, self.list_untrusted_libraries(module_names)),
+            ]
 
     def find_packages_outside(self, module_names: Iterable[str], is_known: Callable[[str], bool]) -> set[str]:
         """Return the packages that `module_names` reach without passing through one that `is_known`."""

@@ -137,7 +137,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     `library_changes` has the settings of the libraries that the cell may have changed, each with the digest
     of the change if one was seen (see replay/lineage.py). `callback_names` are the `global_names` of what it
     handed to libraries. A cell `is_setup` if any code may see its changes, so that it is replayed before any
-    later cell executes. `has_result` says that it displayed a value.
+    later cell executes. `used_libraries` are those outside the core whose code it ran. `has_result` says that
+    it displayed a value.
     """
 
     code: Digest
@@ -156,6 +157,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     temporary_directories: list[str] = []
     cached_arrays: list[tuple[IndexLink, Digest]] = []
     library_changes: dict[str, bytes] = {}
+    used_libraries: list[str] = []
     callback_names: list[str] = []
     is_cheap: bool = False
     is_setup: bool = False

@@ -11,7 +11,6 @@ if TYPE_CHECKING:
 
 BAR_WIDTH = 20
 MAX_LISTED_GROUPS = 3
-UNSEEDED_NOTE = ", with the unseeded random numbers of its first run; pass a seed to draw others"
 
 
 class TaskReport(msgspec.Struct):
@@ -41,13 +40,11 @@ class CellReport(msgspec.Struct):
     tasks: TaskReport = msgspec.field(default_factory=TaskReport)
     task_groups: list[TaskGroupReport] = []
     error: str = ""
-    has_unseeded_draws: bool = False
 
     def describe(self) -> str:
         """Return one line such as "executed in 2.1 s: threshold: 30.0 -> 32.0"."""
         if self.status == "restored":
-            saving = f", saving {format_duration(self.saved_s)}" if self.saved_s >= 0.1 else ""
-            return f"restored{saving}{UNSEEDED_NOTE if self.has_unseeded_draws else ''}"
+            return f"restored, saving {format_duration(self.saved_s)}" if self.saved_s >= 0.1 else "restored"
         parts = [
             f"{self.status} in {format_duration(self.wall_s)}: {self.error or self.reason}".splitlines()[0]
         ]

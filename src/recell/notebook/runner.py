@@ -17,7 +17,7 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoint_writer import CheckpointWriter
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.document import Document, has_tag
+from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.outputs import OutputConverter, OutputRecorder
 from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_owner_module
@@ -70,6 +70,7 @@ class NotebookRunner:
         ]
         self._file_name, self._notebook = os.path.basename(path), document.encode()
         self._observer = observer
+        self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
         self._messages: dict[int, list[Message]] = {}
         self._lost_indexes: set[int] = set()
         session.on_notice = self._handle_notice
@@ -150,7 +151,11 @@ class NotebookRunner:
             return True
         else:
             report.status, report.saved_s = "restored", step.cell.entry.duration
-            report.has_unseeded_draws = step.cell.record.has_unseeded_draws
+            if step.cell.record.has_unseeded_draws and self._has_parameters:
+                self._handle_notice(
+                    f"Cell {index} keeps the unseeded random numbers of its first run, whatever the "
+                    "parameters. For another sample, seed its generator from a parameter"
+                )
             self._messages[index] = step.messages
             for message in step.messages:
                 self._observer.handle_message(message)

@@ -45,7 +45,9 @@ from recell.tracing.library_caches import LibraryCaches
 from recell.tracing.library_state.packages import ENGINE_PACKAGES
 from recell.tracing.scope import is_recording, mark_volatile, suspend_tracing
 
-_ENVIRON_MODULES = frozenset({__name__, "os"})
+_FORWARDING_MODULES = frozenset(
+    {__name__, "os", "recell.libraries.patching", "recell.tracing.library_state.setter_calls"}
+)
 # These modules execute code only in namespaces of their own.
 _CODE_GENERATORS = frozenset({"importlib._bootstrap", "_frozen_importlib", "collections", "dataclasses"})
 
@@ -139,8 +141,8 @@ class Runtime:
             has_pending_changes = self.replayer.has_pending_changes(state)
             if has_pending_changes or any(map(state.is_unsaved, bindings)):
                 with suspend_tracing():
-                    libraries = self.libraries.find_libraries(module_names) if has_pending_changes else ()
-                    self.replayer.replay_cells(state, bindings, libraries)
+                    settings = self.libraries.list_lineages(module_names) if has_pending_changes else ()
+                    self.replayer.replay_cells(state, bindings, settings)
             tracker = self.shell.namespace.listener
             packages = set(map(get_package, module_names)) - ENGINE_PACKAGES
             if isinstance(tracker, AccessTracker) and not all(map(is_core, packages)):
@@ -192,7 +194,7 @@ class Runtime:
 
     def _register_exit_handler(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
         """A run that executes no cell replays none, so the handler's cell has to execute every time."""
-        if is_user_call({__name__}):
+        if is_user_call(_FORWARDING_MODULES):
             mark_volatile("called atexit.register")
             self._exit_handler_names |= search_references(arguments)[1]
         return original(*arguments, **keywords)
@@ -202,7 +204,7 @@ class Runtime:
         return self.shell.namespace.get(name)
 
     def _handle_assignment(self, name: str) -> None:
-        self.assigned_environment[name] = is_user_call(_ENVIRON_MODULES)
+        self.assigned_environment[name] = is_user_call(_FORWARDING_MODULES)
         if is_recording() and not is_session_variable(name):
             with suspend_tracing():
                 self.imports.complete_imports(item.module for item in self.variables.state.imports)

@@ -111,7 +111,6 @@ class InteractiveEngine:
                 self._save_execution(request, request.running, error)
             elif request.step is not None:
                 request.report.status, request.report.saved_s = "restored", request.step.cell.entry.duration
-                request.report.has_unseeded_draws = request.step.cell.record.has_unseeded_draws
             self.engine.required_executions.pop(request.source.digest, None)
             if failure := self.executor.take_replay_failure():
                 remedy = (

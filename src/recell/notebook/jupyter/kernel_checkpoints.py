@@ -116,6 +116,8 @@ class KernelCheckpoints:
 
 def _arrange_steps(steps: Sequence[Step], cells: list[OrderedCell]) -> tuple[list[Step], list[int]]:
     """Return the steps to commit, and the positions among them of the notebook's current cells."""
+    if not steps:
+        return [], []
     cells = list(itertools.takewhile(lambda cell: cell.is_saved and not cell.problem, cells))
     ordered_steps = [cell.step for cell in cells if cell.step]
     states = [steps[-1].state, *(cell.state for cell in cells[-1:])]

@@ -10,7 +10,7 @@ from collections.abc import Container, Iterable, Mapping, Set
 from typing import NamedTuple
 
 from recell.notebook.records import CellRecord, Group, ReadKind, Variable
-from recell.notebook.replay.lineage import get_setting_library, is_state_setting
+from recell.notebook.replay.lineage import get_setting_library, get_use_setting, is_state_setting
 from recell.notebook.state import Binding, Origin, State
 
 # A library setting, and the value that it had after a cell of its lineage.
@@ -31,14 +31,15 @@ def plan_replay(
     state: State,
     progress: Progress,
     bindings: Iterable[Binding] = (),
-    libraries: Iterable[str] = (),
+    settings: Iterable[str] = (),
     origins: Iterable[Origin] = (),
 ) -> list[Origin]:
-    """Return, in order, the cells to replay so that code can use `bindings` and `libraries` in `state`.
+    """Return, in order, the cells to replay so that code can use `bindings` and libraries in `state`.
 
+    `settings` name the lineages of those libraries (see lineage.py).
     The result includes `origins`, and whatever each of its cells needs in turn.
     """
-    plan = _collect_lineages([*origins, *_list_requirements(state, progress, bindings, libraries)], progress)
+    plan = _collect_lineages([*origins, *_list_requirements(state, progress, bindings, settings)], progress)
     # A change to a library cannot be undone. An earlier cell that used the library, and whose objects may be
     # needed later, is therefore replayed first if that is cheap.
     last_changes = {
@@ -112,20 +113,21 @@ def _collect_lineages(pending: list[Origin], progress: Progress) -> set[Origin]:
     while pending:
         if (origin := pending.pop()) not in origins:
             origins.add(origin)
-            libraries = map(get_setting_library, origin.record.list_reads(ReadKind.SETTING))
-            pending += _list_requirements(origin.state, progress, origin.list_inputs(), libraries)
+            settings = origin.record.list_reads(ReadKind.SETTING)
+            settings += map(get_use_setting, origin.record.used_libraries)
+            pending += _list_requirements(origin.state, progress, origin.list_inputs(), settings)
     return origins
 
 
 def _list_requirements(
-    state: State, progress: Progress, bindings: Iterable[Binding], libraries: Iterable[str]
+    state: State, progress: Progress, bindings: Iterable[Binding], settings: Iterable[str]
 ) -> set[Origin]:
     origins = {item.origin for item in bindings if item not in progress.bindings and state.is_unsaved(item)}
-    if used_libraries := set(libraries):
+    if required_settings := set(settings):
         origins.update(
             origin
             for origin in state.library_origins
-            if not used_libraries.isdisjoint(map(get_setting_library, origin.record.library_changes))
+            if not required_settings.isdisjoint(origin.record.library_changes)
             and not progress.has_library_changes(origin)
         )
     return origins

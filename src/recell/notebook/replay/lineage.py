@@ -32,17 +32,21 @@ class LibraryUsage:
     """What was observed of one execution, by library.
 
     `seen_changes` has the digest of each change that the watch found. The cell ran code of `opaque`, whose
-    state cannot be inspected, and of `untrusted`, which are outside the core.
+    state cannot be inspected, and of `untrusted`, which are outside the core, those that it named first.
     """
 
     reachable: set[str]
     seen_changes: dict[str, bytes]
     opaque: set[str]
-    untrusted: set[str]
+    untrusted: list[str]
 
 
 def get_state_setting(library: str) -> str:
     return _STATE_PREFIX + library
+
+
+def get_use_setting(library: str) -> str:
+    return _USE_PREFIX + library
 
 
 def is_state_setting(setting: str) -> bool:
@@ -57,10 +61,10 @@ def get_setting_library(setting: str) -> str:
 def classify_usage(usage: LibraryUsage, is_cheap: bool) -> tuple[set[str], dict[str, bytes]]:
     """Return the settings on which a cell depends, and its `CellRecord.library_changes`."""
     states = usage.seen_changes | dict.fromkeys(usage.opaque, UNKNOWN_CHANGE)
-    changes = {get_state_setting(library): digest for library, digest in states.items()}
+    changes = {get_state_setting(library): digest for library, digest in sorted(states.items())}
     if is_cheap:
-        changes |= {_USE_PREFIX + library: UNKNOWN_CHANGE for library in usage.untrusted}
-    return {*map(get_state_setting, usage.reachable), *changes}, dict(sorted(changes.items()))
+        changes |= {get_use_setting(library): UNKNOWN_CHANGE for library in usage.untrusted}
+    return {*map(get_state_setting, usage.reachable), *changes}, changes
 
 
 def extend_lineages(settings: Mapping[str, bytes], changes: Mapping[str, bytes]) -> dict[str, bytes]:

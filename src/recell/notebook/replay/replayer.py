@@ -77,7 +77,7 @@ class Replayer:
         self,
         state: State,
         bindings: Iterable[Binding] = (),
-        libraries: Iterable[str] = (),
+        settings: Iterable[str] = (),
         origins: Iterable[Origin] = (),
     ) -> Any:
         """Replay what `plan_replay` decides, and return the displayed value of the last cell.
@@ -85,7 +85,7 @@ class Replayer:
         `take_values` then has the objects of each of `bindings` that is unsaved or was made by `origins`.
         """
         bindings, origins = list(bindings), list(origins)
-        plan = plan_replay(state, self._get_progress(), bindings, libraries, origins)
+        plan = plan_replay(state, self._get_progress(), bindings, settings, origins)
         required = {item for item in bindings if state.is_unsaved(item) or item.origin in origins}
         required.update(item for cell in plan for item in cell.list_inputs() if cell.state.is_unsaved(item))
         result = None
@@ -120,8 +120,7 @@ class Replayer:
         }
         if not values:
             return
-        libraries = map(get_setting_library, state.settings)
-        plan = plan_replay(state, self._get_progress(), state.bindings.values(), libraries)
+        plan = plan_replay(state, self._get_progress(), state.bindings.values(), state.settings)
         inputs = {
             binding
             for origin in plan
@@ -223,6 +222,6 @@ def _describe_objects(bindings: list[Binding]) -> str:
 def _explain_replay(record: CellRecord, required: list[Binding]) -> str:
     if required:
         return f"rebuilds {_describe_objects(required)}"
-    if libraries := sorted(set(map(get_setting_library, record.library_changes))):
+    if libraries := list(dict.fromkeys(map(get_setting_library, record.library_changes))):
         return f"rebuilds the state of {join_phrases(libraries)}"
     return "rebuilds values that are not saved"

@@ -8,22 +8,22 @@ from dataclasses import dataclass, field
 
 from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
-from recell.notebook.access_tracker import AccessTracker
-from recell.notebook.cell_libraries import CellLibraries
 from recell.notebook.cell_source import CellSource
-from recell.notebook.cell_variables import CellVariables
 from recell.notebook.dependencies import resolve_reads
+from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
-from recell.notebook.live_variables import is_tracked_name
-from recell.notebook.process_settings import is_secret
+from recell.notebook.process.settings import is_secret
 from recell.notebook.random_state import take_unseeded_draws
 from recell.notebook.records import CellRecord, Message, Read, get_owner_module
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.runtime import Runtime
 from recell.notebook.state import State
-from recell.notebook.variable_capture import VariableChanges
+from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.capture import VariableChanges
+from recell.notebook.variables.cell_variables import CellVariables
+from recell.notebook.variables.live_variables import is_tracked_name
 from recell.tracing.access_log import AccessLog
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests

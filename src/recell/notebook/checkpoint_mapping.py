@@ -10,11 +10,11 @@ from recell.fingerprint.input_binding import bind_inputs
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
-from recell.notebook.external_variables import install_external_values
-from recell.notebook.group_values import deserialize_group
 from recell.notebook.libraries.names import get_library
 from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.state import Binding
+from recell.notebook.variables.external_variables import install_external_values
+from recell.notebook.variables.group_values import deserialize_group
 from recell.tracing.scope import mark_volatile
 
 

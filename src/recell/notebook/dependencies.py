@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
-from recell.notebook.process_settings import use_search_path
+from recell.notebook.process.settings import use_search_path
 from recell.notebook.records import Dependency, Read, ReadKind
 from recell.notebook.state import State
 
@@ -80,7 +80,7 @@ def _resolve_read(state: State, read: Read) -> Dependency:
                 read, _PRESENT if any(item.module == read.name for item in state.imports) else b""
             )
         case ReadKind.LOCAL_MODULE:
-            from recell.notebook.local_modules import hash_local_module
+            from recell.notebook.libraries.local_modules import hash_local_module
 
             name, _, search_path = read.name.partition(" ")
             with use_search_path(search_path):

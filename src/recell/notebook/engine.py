@@ -16,15 +16,15 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import Effects
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
-from recell.notebook.cell_publication import CellPublication
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
-from recell.notebook.invalidation import invalidate_cell
-from recell.notebook.process_settings import ProcessSettings
+from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import CellRecord, Group, Message
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import ReplayError
+from recell.notebook.saving.cell_publication import CellPublication
+from recell.notebook.saving.invalidation import invalidate_cell
 from recell.notebook.state import Origin, State
 from recell.tracing.path_literals import source_paths
 
@@ -86,7 +86,7 @@ class Engine:
         if isinstance(outcome, Miss):
             return outcome
         if paths := outcome.record.temporary_directories:
-            from recell.notebook.temporary_directories import claim_directory
+            from recell.notebook.process.temporary_directories import claim_directory
 
             if not all(map(claim_directory, paths)):
                 return Miss(reason="its temporary directory is not available")
@@ -107,7 +107,7 @@ class Engine:
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
         if any(step.cell.record.temporary_directories for step in self.steps):
-            from recell.notebook.temporary_directories import remove_unused_directories
+            from recell.notebook.process.temporary_directories import remove_unused_directories
 
             remove_unused_directories(self.state)
         return self.steps[-1]

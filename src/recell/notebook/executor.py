@@ -26,22 +26,22 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
-from recell.notebook.library_options import add_task_options
-from recell.notebook.local_modules import adopt_edited_sources
-from recell.notebook.output_history import provide_output_history
+from recell.notebook.ipython.output_history import provide_output_history
+from recell.notebook.ipython.tracked_shell import TrackedShell
+from recell.notebook.libraries.local_modules import adopt_edited_sources
 from recell.notebook.outputs import has_live_widgets
-from recell.notebook.rebasing import is_worth_rebasing, rebase_record
+from recell.notebook.process.library_options import add_task_options
 from recell.notebook.records import RAISED_EXCEPTION
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.files import isolate_files
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
+from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.runtime import Runtime
-from recell.notebook.shell import TrackedShell
 from recell.notebook.state import Origin
-from recell.notebook.task_explanations import explain_task_groups
-from recell.notebook.value_description import is_widget
-from recell.notebook.variable_capture import retry_serialization
+from recell.notebook.variables.capture import retry_serialization
+from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
+from recell.notebook.variables.value_description import is_widget
 from recell.tracing.effects import BatchedFiles, save_effects
 from recell.tracing.nested_work import merge_effects, merge_observations
 from recell.tracing.scope import mark_volatile

@@ -11,10 +11,8 @@ from recell.client.session import Session, close_session
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
-from recell.notebook.background_saves import BackgroundSaves
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.checkpoint_writer import CheckpointWriter
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
@@ -24,6 +22,8 @@ from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_o
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.restart import ProcessRestarter, RunProgress
 from recell.notebook.report import CellReport, RunReport
+from recell.notebook.saving.background_saves import BackgroundSaves
+from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.state import State
 from recell.tracing.paths import format_subject
 
@@ -31,7 +31,7 @@ if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
     from recell.notebook.cell_execution import CellCapture, CellExecution
     from recell.notebook.executor import Executor, RunningCell
-    from recell.notebook.headless_shell import HeadlessShell
+    from recell.notebook.ipython.headless_shell import HeadlessShell
     from recell.notebook.replay.replayer import Replay
 
 # How often the run may go back to one cell because a value is lost or cannot be replayed.
@@ -308,7 +308,7 @@ class NotebookRunner:
         self._supervisor = Supervisor.start_if_supported()
         with pause_cyclic_gc():
             import recell.notebook.executor  # noqa: F401
-            from recell.notebook.headless_shell import HeadlessShell
+            from recell.notebook.ipython.headless_shell import HeadlessShell
 
             return HeadlessShell.create(self._forward_message)
 

@@ -13,30 +13,30 @@ from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
-from recell.notebook.access_tracker import AccessTracker
-from recell.notebook.accessors import find_accessor_modules, find_pending_accessor_modules
-from recell.notebook.background_work import BackgroundWork
-from recell.notebook.deferred_imports import DeferredImports
-from recell.notebook.frozen_libraries import LibraryFreezer
-from recell.notebook.lazy_arrays import LazyArrayMonitor, fill_cache
+from recell.notebook.ipython.tracked_shell import TrackedShell
+from recell.notebook.libraries.accessors import find_accessor_modules, find_pending_accessor_modules
+from recell.notebook.libraries.deferred_imports import DeferredImports
+from recell.notebook.libraries.frozen_libraries import LibraryFreezer
 from recell.notebook.libraries.imports import repeat_imports
-from recell.notebook.library_options import LibraryOptions
-from recell.notebook.library_tracker import LibraryTracker, RepeatedImports
-from recell.notebook.live_variables import GroupValues, LiveVariables
-from recell.notebook.module_state import ModuleState
+from recell.notebook.libraries.module_state import ModuleState
+from recell.notebook.libraries.shell_settings import read_shell_settings
+from recell.notebook.libraries.tracker import LibraryTracker, RepeatedImports
+from recell.notebook.process.background_work import BackgroundWork
+from recell.notebook.process.library_options import LibraryOptions
+from recell.notebook.process.settings import ProcessSettings
+from recell.notebook.process.temporary_directories import register_directory_reducer
 from recell.notebook.process.warning_filters import WarningFilters
-from recell.notebook.process_settings import ProcessSettings
 from recell.notebook.random_state import create_random_states
 from recell.notebook.records import get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.isolation import execute_in_isolation
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.replay.stopwatch import preparation_time
-from recell.notebook.shell import TrackedShell
-from recell.notebook.shell_settings import read_shell_settings
 from recell.notebook.state import Binding, Origin, State
-from recell.notebook.temporary_directories import register_directory_reducer
-from recell.notebook.value_description import search_references
+from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.lazy_arrays import LazyArrayMonitor, fill_cache
+from recell.notebook.variables.live_variables import GroupValues, LiveVariables
+from recell.notebook.variables.value_description import search_references
 from recell.tracing.environment_variables import is_session_variable
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_import, is_user_call

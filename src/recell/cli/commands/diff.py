@@ -6,7 +6,7 @@ from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json
 from recell.client.session import get_session
 from recell.notebook.checkpoints import find_checkpoint
-from recell.notebook.comparison import CellDifference, compare_checkpoints
+from recell.notebook.reporting.comparison import CellDifference, compare_checkpoints
 
 MAX_LISTED_ITEMS = 40
 

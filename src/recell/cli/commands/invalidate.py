@@ -5,7 +5,7 @@ import click
 from recell.cli.options import cluster_option
 from recell.client.session import get_session
 from recell.notebook.checkpoints import find_checkpoint
-from recell.notebook.invalidation import invalidate_cell
+from recell.notebook.saving.invalidation import invalidate_cell
 
 
 @click.command()

@@ -6,8 +6,8 @@ from recell.cli.notebook_options import describe_runs, format_checkpoint
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json, print_table
 from recell.client.session import get_session
-from recell.notebook.cell_description import describe_cell
 from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.reporting.cell_description import describe_cell
 
 
 @click.command()

@@ -21,10 +21,10 @@ from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
-from recell.notebook.live_classes import release_class_keys
 from recell.notebook.outputs import has_timings
 from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.report import CellReport
+from recell.notebook.variables.live_classes import release_class_keys
 from recell.tracing.scope import mark_volatile, suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
 

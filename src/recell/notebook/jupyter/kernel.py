@@ -18,9 +18,9 @@ from recell.notebook.jupyter.pending_session import PendingSession
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
+from recell.notebook.libraries.shell_settings import read_shell_settings
 from recell.notebook.outputs import OutputRecorder
 from recell.notebook.report import CellReport
-from recell.notebook.shell_settings import read_shell_settings
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks

@@ -12,13 +12,13 @@ from recell.client.session import Session
 from recell.cluster.catalog_messages import PinKind
 from recell.formats.content import Content
 from recell.formats.errors import RecellError
-from recell.notebook.checkpoint_writer import CheckpointWriter
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
 from recell.notebook.jupyter.checkpoint_names import choose_name, hash_location
 from recell.notebook.jupyter.notebook_order import NotebookOrder, OrderedCell
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.records import Group
+from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.state import Origin
 from recell.tracing.scope import suspend_thread
 

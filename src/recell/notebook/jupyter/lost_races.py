@@ -4,9 +4,9 @@ import collections
 import contextlib
 
 from recell.notebook.cell_index import Lookup, SavedCell
-from recell.notebook.cell_publication import CellPublication, UndecidedRaceError
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.engine import Engine, Step
+from recell.notebook.saving.cell_publication import CellPublication, UndecidedRaceError
 
 
 class LostRaces:

@@ -7,13 +7,13 @@ from typing import TYPE_CHECKING
 from IPython.core.error import UsageError
 
 from recell.formats.errors import InvalidInputError
-from recell.notebook.cell_description import describe_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import find_checkpoint
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_document
 from recell.notebook.jupyter.interactive_engine import InteractiveEngine
 from recell.notebook.jupyter.magic_cells import is_magic_cell
+from recell.notebook.reporting.cell_description import describe_cell
 
 if TYPE_CHECKING:
     from recell.notebook.jupyter.kernel import RecellKernel

@@ -6,9 +6,9 @@ from typing import Any
 
 from ipykernel.zmqshell import ZMQInteractiveShell
 
+from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.outputs import WIDGET_MIME_TYPE, convert_to_json
 from recell.notebook.records import Message
-from recell.notebook.shell import TrackedShell
 
 _OUTPUT_TYPES = {"stream", "display_data", "update_display_data", "execute_result", "error", "clear_output"}
 

@@ -11,12 +11,12 @@ from typing import Any
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
+from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.objects import LibraryObjects, is_literal, list_path
-from recell.notebook.local_modules import hash_local_module
 from recell.notebook.records import Import
 from recell.notebook.replay.lineage import UNKNOWN_CHANGE
-from recell.notebook.value_description import describe_value
+from recell.notebook.variables.value_description import describe_value
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.nodes import Difference, Node, compute_difference
 from recell.tracing.library_state.sections import Change

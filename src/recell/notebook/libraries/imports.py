@@ -4,14 +4,14 @@ import sys
 from collections.abc import Iterable
 
 from recell.formats.module_names import get_package
-from recell.notebook.accessors import import_on_access
-from recell.notebook.deferred_imports import DeferredImports
+from recell.notebook.libraries.accessors import import_on_access
 from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.libraries.names import get_library
-from recell.notebook.library_tracker import LibraryTracker
-from recell.notebook.process_settings import ProcessSettings, encode_variables
+from recell.notebook.libraries.replaced_variables import ReplacedVariable, describe_replacement
+from recell.notebook.libraries.tracker import LibraryTracker
+from recell.notebook.process.settings import ProcessSettings, encode_variables
 from recell.notebook.records import Import
-from recell.notebook.replaced_variables import ReplacedVariable, describe_replacement
 from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
 from recell.notebook.state import Origin, State
 from recell.tracing.library_state.packages import is_audited

@@ -10,7 +10,7 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
-from recell.notebook.packed_values import pack_values, unpack_values
+from recell.notebook.variables.packed_values import pack_values, unpack_values
 from recell.tracing.hooks.callers import find_caller, is_library_import
 from recell.tracing.hooks.patching import Function, wrap_permanently
 

@@ -10,25 +10,25 @@ from contextlib import AbstractContextManager
 from typing import Protocol
 
 from recell.formats.errors import ClusterError, ContentMissingError
-from recell.notebook.access_tracker import AccessTracker
-from recell.notebook.external_variables import (
+from recell.notebook.ipython.tracked_shell import TrackedShell
+from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.module_state import ModuleState
+from recell.notebook.libraries.tracker import LibraryTracker
+from recell.notebook.records import ReadKind, get_owner_module
+from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.lineage import get_state_setting
+from recell.notebook.replay.replayer import ReplayOutcome
+from recell.notebook.state import Origin
+from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.external_variables import (
     OPEN_FIGURES,
     collect_external_values,
     get_open_figures,
     hide_figures,
 )
-from recell.notebook.libraries.changes import LibraryChanges
-from recell.notebook.library_tracker import LibraryTracker
-from recell.notebook.live_classes import preserve_classes
-from recell.notebook.live_variables import GroupValues, LiveVariables
-from recell.notebook.module_state import ModuleState
-from recell.notebook.records import ReadKind, get_owner_module
-from recell.notebook.replay.errors import ReplayError
-from recell.notebook.replay.lineage import get_state_setting
-from recell.notebook.replay.replayer import ReplayOutcome
-from recell.notebook.shell import TrackedShell
-from recell.notebook.state import Origin
-from recell.notebook.value_description import describe_values
+from recell.notebook.variables.live_classes import preserve_classes
+from recell.notebook.variables.live_variables import GroupValues, LiveVariables
+from recell.notebook.variables.value_description import describe_values
 
 
 class Process(Protocol):

@@ -13,7 +13,6 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
 
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.live_variables import GroupValues, LiveVariables
 from recell.notebook.records import CellRecord, Variable
 from recell.notebook.replay.decision import (
     LibraryVersion,
@@ -29,6 +28,7 @@ from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.lineage import get_setting_library
 from recell.notebook.report import format_duration
 from recell.notebook.state import Binding, Origin, State
+from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 
 
 @dataclass

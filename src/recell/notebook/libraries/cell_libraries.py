@@ -7,21 +7,19 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.notebook.access_tracker import AccessTracker
-from recell.notebook.accessors import find_accessor_modules
-from recell.notebook.background_work import BACKGROUND_WORK
+from recell.notebook.libraries.accessors import find_accessor_modules
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
+from recell.notebook.libraries.local_modules import find_import_closure
+from recell.notebook.libraries.module_state import get_import_setting
 from recell.notebook.libraries.names import get_library
-from recell.notebook.library_options import NUMPY_ERROR_OPTIONS
-from recell.notebook.live_variables import is_tracked_name
-from recell.notebook.local_modules import find_import_closure
-from recell.notebook.module_state import get_import_setting
+from recell.notebook.libraries.replaced_variables import find_reading_packages
 from recell.notebook.outputs import has_mime_type
+from recell.notebook.process.background_work import BACKGROUND_WORK
+from recell.notebook.process.library_options import NUMPY_ERROR_OPTIONS
+from recell.notebook.process.settings import MODULE_PATH, UMASK, WORKING_DIRECTORY
 from recell.notebook.process.warning_filters import WARNING_FILTERS
-from recell.notebook.process_settings import MODULE_PATH, UMASK, WORKING_DIRECTORY
 from recell.notebook.records import CellRecord, Message, Read, ReadKind
-from recell.notebook.replaced_variables import find_reading_packages
 from recell.notebook.replay.lineage import (
     INTERPRETER,
     LibraryUsage,
@@ -30,7 +28,9 @@ from recell.notebook.replay.lineage import (
     get_state_setting,
 )
 from recell.notebook.runtime import Runtime
-from recell.notebook.variable_capture import VariableChanges
+from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.capture import VariableChanges
+from recell.notebook.variables.live_variables import is_tracked_name
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
 from recell.tracing.library_inputs import LibraryInputs

@@ -11,10 +11,10 @@ from typing import Protocol
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
-from recell.notebook.accessors import list_registered_accessors
+from recell.notebook.libraries.accessors import list_registered_accessors
+from recell.notebook.libraries.local_modules import expand_local_imports, list_imported_modules
 from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.libraries.objects import LibraryObjects
-from recell.notebook.local_modules import expand_local_imports, list_imported_modules
 from recell.notebook.replay.lineage import get_state_setting, get_use_setting
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.import_contexts import observe_imports
@@ -40,7 +40,7 @@ _REFLECTIVE_PACKAGES = frozenset({"sys", "unittest"})
 _WATCH_PACKAGE = "recell.tracing.library_state"
 _IMPORT_MACHINERY = (
     *("_frozen_importlib", "contextlib", "importlib"),
-    *("recell.notebook.module_state", "recell.tracing", __name__),
+    *("recell.notebook.libraries.module_state", "recell.tracing", __name__),
 )
 
 

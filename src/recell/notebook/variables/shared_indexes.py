@@ -13,11 +13,11 @@ from typing import Any, NamedTuple
 
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
-from recell.notebook.group_values import serialize_group
-from recell.notebook.lazy_arrays import is_array_cache
 from recell.notebook.records import Group, IndexLink, Variable
 from recell.notebook.state import Binding, IndexToken, State
 from recell.notebook.variables.frame_references import add_stand_in, is_block_references
+from recell.notebook.variables.group_values import serialize_group
+from recell.notebook.variables.lazy_arrays import is_array_cache
 
 
 class LiveIndex(NamedTuple):

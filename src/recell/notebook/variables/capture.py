@@ -9,11 +9,11 @@ from recell.formats.content import NO_CONTENT
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
-from recell.notebook.group_values import serialize_group
-from recell.notebook.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
-from recell.notebook.value_description import (
+from recell.notebook.variables.group_values import serialize_group
+from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
+from recell.notebook.variables.value_description import (
     ValueDescription,
     describe_unserializable,
     describe_value,

@@ -4,15 +4,20 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from recell.notebook.access_tracker import AccessTracker
-from recell.notebook.external_variables import OPEN_FIGURES, PYPLOT, collect_external_values, get_open_figures
-from recell.notebook.lazy_arrays import get_cached_digest, identify_backend, is_array_cache
-from recell.notebook.live_variables import is_tracked_name
+from recell.notebook.process.temporary_directories import take_new_directories
 from recell.notebook.records import CellRecord, IndexLink, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
-from recell.notebook.temporary_directories import take_new_directories
-from recell.notebook.variable_capture import VariableChanges, capture_variables
+from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.capture import VariableChanges, capture_variables
+from recell.notebook.variables.external_variables import (
+    OPEN_FIGURES,
+    PYPLOT,
+    collect_external_values,
+    get_open_figures,
+)
 from recell.notebook.variables.frame_references import is_block_references
+from recell.notebook.variables.lazy_arrays import get_cached_digest, identify_backend, is_array_cache
+from recell.notebook.variables.live_variables import is_tracked_name
 
 
 class CellVariables:

@@ -12,10 +12,10 @@ from typing import Any
 from recell.formats.errors import SerializationError
 from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.dependencies import resolve_reads
-from recell.notebook.packed_values import pack_values, unpack_values
-from recell.notebook.process_settings import may_contain_secret
+from recell.notebook.process.settings import may_contain_secret
 from recell.notebook.records import CellRecord, Read, ReadKind
 from recell.notebook.state import State
+from recell.notebook.variables.packed_values import pack_values, unpack_values
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.import_hooks import call_after_import
 from recell.tracing.options import monitor

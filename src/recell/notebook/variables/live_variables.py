@@ -9,17 +9,17 @@ from typing import Any, Protocol
 from recell.fingerprint.context import copy_loaded_arrays
 from recell.formats.content import ContentStore, get_size
 from recell.formats.errors import SerializationError
-from recell.notebook.deferred_imports import DeferredImports
-from recell.notebook.external_variables import install_external_values
-from recell.notebook.group_values import deserialize_group
-from recell.notebook.lazy_arrays import is_filled
-from recell.notebook.live_classes import LiveClasses, find_class_variables
-from recell.notebook.namespace import Namespace
+from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.records import Variable, get_owner_module
 from recell.notebook.replay.stopwatch import preparation_time
-from recell.notebook.shared_indexes import SharedIndexes
 from recell.notebook.state import Binding, Origin, State
-from recell.notebook.value_description import hash_live_values
+from recell.notebook.variables.external_variables import install_external_values
+from recell.notebook.variables.group_values import deserialize_group
+from recell.notebook.variables.lazy_arrays import is_filled
+from recell.notebook.variables.live_classes import LiveClasses, find_class_variables
+from recell.notebook.variables.namespace import Namespace
+from recell.notebook.variables.shared_indexes import SharedIndexes
+from recell.notebook.variables.value_description import hash_live_values
 from recell.tracing.scope import suspend_tracing
 
 # A smaller value is hashed again when loaded, so that an unstable encoding is not taken for a mutation.

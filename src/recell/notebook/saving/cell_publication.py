@@ -21,7 +21,7 @@ from recell.notebook.cell_index import (
     build_reads_tree,
     create_candidate,
 )
-from recell.notebook.process_settings import ProcessSettings
+from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import compute_cell_fingerprint, compute_rebase_fingerprint
 from recell.notebook.state import State
 

@@ -22,12 +22,12 @@ from recell.formats.content import ContentStore, get_size
 from recell.formats.merkle import build_tree
 from recell.formats.module_names import get_package
 from recell.notebook.dependencies import resolve_reads
-from recell.notebook.group_values import deserialize_group, serialize_group
-from recell.notebook.lazy_arrays import fill_cache, get_cached_digest, is_array_cache, is_filled
-from recell.notebook.live_variables import LiveVariables
 from recell.notebook.records import CellRecord, Group, IndexLink, ReadKind, get_owner_module
-from recell.notebook.value_description import describe_values
-from recell.notebook.variable_capture import VariableChanges, partition_by_sharing
+from recell.notebook.variables.capture import VariableChanges, partition_by_sharing
+from recell.notebook.variables.group_values import deserialize_group, serialize_group
+from recell.notebook.variables.lazy_arrays import fill_cache, get_cached_digest, is_array_cache, is_filled
+from recell.notebook.variables.live_variables import LiveVariables
+from recell.notebook.variables.value_description import describe_values
 
 _REBASED_BYTES_PER_SECOND = 100e6
 

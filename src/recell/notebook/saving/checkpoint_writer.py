@@ -87,7 +87,7 @@ def _collect_local_modules(cells: Sequence[SavedCell], directory: str) -> dict[s
     }
     sources = {}
     for name in sorted(names):
-        from recell.notebook.local_modules import find_source_path, read_source
+        from recell.notebook.libraries.local_modules import find_source_path, read_source
 
         if path := find_source_path(name):
             relative_path = os.path.relpath(path, directory)

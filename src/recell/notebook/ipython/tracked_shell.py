@@ -13,9 +13,9 @@ from IPython.core.interactiveshell import InteractiveShell
 from IPython.utils.text import DollarFormatter
 
 from recell.formats.errors import RecellError
-from recell.notebook.access_tracker import PassiveListener
-from recell.notebook.namespace import Namespace, NamespaceListener
 from recell.notebook.outputs import OutputRecorder
+from recell.notebook.variables.access_tracker import PassiveListener
+from recell.notebook.variables.namespace import Namespace, NamespaceListener
 from recell.tracing.access_log import NoteKind
 from recell.tracing.scope import add_note, mark_volatile, suspend_tracing
 

@@ -14,8 +14,8 @@ from IPython.core.displayhook import DisplayHook
 from IPython.core.displaypub import DisplayPublisher
 from traitlets.config import Config
 
+from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.outputs import convert_to_json
-from recell.notebook.shell import TrackedShell
 
 
 class HeadlessShell(TrackedShell):

@@ -20,9 +20,9 @@ from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
-from recell.notebook.group_values import serialize_group
 from recell.notebook.records import Variable
-from recell.notebook.shared_indexes import can_hold_indexes
+from recell.notebook.variables.group_values import serialize_group
+from recell.notebook.variables.shared_indexes import can_hold_indexes
 
 MAX_PREVIEW_LENGTH = 60
 # Bounds of the search through the references of an unserializable value.

@@ -13,10 +13,14 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation
-from recell.notebook.external_variables import MAX_DEPTH, collect_external_values, install_external_values
-from recell.notebook.local_modules import install_source_loader
-from recell.notebook.packed_values import pack_values, unpack_values
-from recell.notebook.value_description import describe_value
+from recell.notebook.libraries.local_modules import install_source_loader
+from recell.notebook.variables.external_variables import (
+    MAX_DEPTH,
+    collect_external_values,
+    install_external_values,
+)
+from recell.notebook.variables.packed_values import pack_values, unpack_values
+from recell.notebook.variables.value_description import describe_value
 from recell.tracing.hooks.patching import wrap_function
 from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.scope import is_recording

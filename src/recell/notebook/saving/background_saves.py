@@ -10,10 +10,10 @@ from typing import NamedTuple
 from recell.formats.content import get_size
 from recell.formats.errors import CorruptDataError
 from recell.notebook.cell_index import SavedCell
-from recell.notebook.cell_publication import CellPublication, UndecidedRaceError
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.engine import Engine, Step
 from recell.notebook.records import Group, get_owner_module
+from recell.notebook.saving.cell_publication import CellPublication, UndecidedRaceError
 from recell.tracing.scope import suspend_thread
 
 MIN_DEFERRED_SIZE = 4 * 2**20

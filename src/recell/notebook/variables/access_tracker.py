@@ -9,9 +9,9 @@ import sys
 from collections.abc import Iterable
 from types import CodeType
 
-from recell.notebook.bytecode import find_code_names
-from recell.notebook.live_variables import LiveVariables, is_tracked_name
-from recell.notebook.namespace import Namespace
+from recell.notebook.variables.bytecode import find_code_names
+from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
+from recell.notebook.variables.namespace import Namespace
 from recell.tracing.library_state.owners import find_defining_package
 
 STATEMENT_ACCESS_BUDGET = 2000

@@ -1,0 +1,1 @@
+"""The IPython shell in which cells run, and their outputs."""

@@ -1,0 +1,1 @@
+"""Publishing executed cells, committing checkpoints and discarding saved results."""

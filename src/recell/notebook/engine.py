@@ -86,7 +86,7 @@ class Engine:
         if isinstance(outcome, Miss):
             return outcome
         if paths := outcome.record.temporary_directories:
-            from recell.notebook.process.temporary_directories import claim_directory
+            from recell.notebook.temporary_directories import claim_directory
 
             if not all(map(claim_directory, paths)):
                 return Miss(reason="its temporary directory is not available")
@@ -107,7 +107,7 @@ class Engine:
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
         if any(step.cell.record.temporary_directories for step in self.steps):
-            from recell.notebook.process.temporary_directories import remove_unused_directories
+            from recell.notebook.temporary_directories import remove_unused_directories
 
             remove_unused_directories(self.state)
         return self.steps[-1]

@@ -24,7 +24,6 @@ from recell.notebook.libraries.tracker import LibraryTracker, RepeatedImports
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.process.library_options import LibraryOptions
 from recell.notebook.process.settings import ProcessSettings
-from recell.notebook.process.temporary_directories import register_directory_reducer
 from recell.notebook.process.warning_filters import WarningFilters
 from recell.notebook.random_state import create_random_states
 from recell.notebook.records import get_owner_module
@@ -33,6 +32,7 @@ from recell.notebook.replay.isolation import execute_in_isolation
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.state import Binding, Origin, State
+from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.lazy_arrays import LazyArrayMonitor, fill_cache
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables

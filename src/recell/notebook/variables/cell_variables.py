@@ -4,9 +4,9 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from recell.notebook.process.temporary_directories import take_new_directories
 from recell.notebook.records import CellRecord, IndexLink, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
+from recell.notebook.temporary_directories import take_new_directories
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import VariableChanges, capture_variables
 from recell.notebook.variables.external_variables import (

@@ -1,6 +1,7 @@
 """Keeping the path of a `TemporaryDirectory` across runs, so that the cells that use it can be restored.
 
 A run that restores the creating cell takes the directory for itself, empty, and removes it at exit.
+Saved values name `restore_directory` by its module, so this file cannot move.
 """
 
 import atexit

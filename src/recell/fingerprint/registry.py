@@ -154,7 +154,8 @@ def find_reducer(cls: type) -> Reducer | None:
         pass
     for base in cls.__mro__:
         if (package := get_package(base.__module__)) in _ADAPTED_PACKAGES:
-            importlib.import_module(f"recell.fingerprint.adapters.{package}")
+            is_zarr_2 = package == "zarr" and hasattr(sys.modules["zarr.storage"], "DirectoryStore")
+            importlib.import_module(f"recell.fingerprint.adapters.{'zarr_2' if is_zarr_2 else package}")
     reducer = None
     for base in cls.__mro__:
         name = f"{base.__module__}.{base.__qualname__}"

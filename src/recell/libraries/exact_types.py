@@ -24,7 +24,7 @@ NATIVE_LEAF_TYPES = frozenset(
     fsspec.implementations.local.LocalFileOpener fsspec.spec.AbstractBufferedFile
     fsspec.spec.AbstractFileSystem
     cartopy.crs param.parameterized._InstancePrivate pydantic_core pyproj rasterio.crs.CRS
-    statsmodels.tsa.statespace
+    statsmodels.tsa.statespace _loss
     scipy.spatial._ckdtree.cKDTree sklearn._loss._loss sklearn.metrics._dist_metrics sklearn.tree._tree.Tree
     """.split()
 )

@@ -288,3 +288,16 @@ def restore_memory_map(path: str, file_offset: int, size: int, layout: tuple[Any
     array = numpy.ndarray.__new__(numpy.memmap, shape, dtype, mapping, offset, strides)
     vars(array).update(vars(mapping))
     return array
+
+
+def _reduce_generator(generator: Any, encoder: Encoder) -> Reduction:
+    return Reduction(type(generator), (generator.bit_generator,), sharing=Sharing.PRESERVED)
+
+
+def _reduce_bit_generator(generator: Any, encoder: Encoder) -> Reduction:
+    return Reduction(type(generator), (generator.seed_seq,), generator.state, sharing=Sharing.PRESERVED)
+
+
+if numpy.__version__.startswith("1."):  # Its pickles omit the seed sequence, from which `spawn` draws.
+    register_reducer("numpy.random._generator.Generator")(_reduce_generator)
+    register_reducer("numpy.random.bit_generator.BitGenerator", subclasses=True)(_reduce_bit_generator)

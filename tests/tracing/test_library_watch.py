@@ -13,6 +13,7 @@ class Settings:
     gain = 0
     def __init__(self): self.gain = 0
 _gain, _settings, _table, _pending, _done = 0, Settings(), {{"gain": 0}}, [None] * 200, []
+_nested, _weights = {{"probe": Settings()}}, __import__("numpy").zeros(2)
 def change_state(value):
     global _gain
     {statement}
@@ -27,6 +28,8 @@ def change_state(value):
         "Settings.gain = value",
         "_settings.gain = value",
         "_table['gain'] = value",
+        "_nested['probe'].gain = value",
+        "_weights[0] = value",
         "_done.append(_pending.pop())",
     ],
 )

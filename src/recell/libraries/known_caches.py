@@ -229,7 +229,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         _threadpool_controller
         """,
     "sqlite3": "adapters+ converters+",
-    "statsmodels": "_NormalizeTruncCov._cache _faa_di_bruno_cache",
+    "statsmodels": "RegressionResults._cache _NormalizeTruncCov._cache _faa_di_bruno_cache",
     "subprocess": "_active",
     "sympy": """
         .physics.control .utilities.lambdify AssumptionKeys.* Basic.* CACHE ClassFactRegistry.*

@@ -1,11 +1,12 @@
 """Which objects below the modules of an audited package are watched.
 
-These are its classes, the instances in its modules, and their containers, except the known caches. Unlike in
-other packages, functions, descriptors and nested instances are not searched: the audit lists what they hold.
+These are its classes, instances, containers and arrays, except the known caches. Unlike in other packages,
+functions and descriptors are not searched: the audit lists what they hold.
 """
 
 import enum
 import functools
+import sys
 import types
 from collections.abc import Iterator, Mapping
 from itertools import chain, compress, repeat
@@ -36,17 +37,11 @@ _UNAUDITED_ONLY_ACCESSORS = (
 class _AccessorsByType(dict[type, Accessor | None]):
     """The accessor for each type of value that an audited package holds. A hit runs no Python code."""
 
-    def __init__(self, includes_instances: bool) -> None:
-        self._includes_instances = includes_instances
-
     def __missing__(self, cls: type) -> Accessor | None:
-        accessor = _find_audited_accessor(cls)
-        is_instance = accessor in (NAMESPACE, containers.FIELDS, containers.LOGGER)
-        return self.setdefault(cls, accessor if self._includes_instances or not is_instance else None)
+        return self.setdefault(cls, _find_audited_accessor(cls))
 
 
-_get_global_accessor = _AccessorsByType(includes_instances=True).__getitem__
-_get_item_accessor = _AccessorsByType(includes_instances=False).__getitem__
+_get_accessor = _AccessorsByType().__getitem__
 
 
 def iterate_audited_children(
@@ -57,11 +52,10 @@ def iterate_audited_children(
     All of `parents` are of one package, and either all or none are modules. They have tens of thousands of
     items, so Python code runs only for the distinct candidates that are not in `known_objects`.
     """
-    get_accessor = _get_item_accessor if parents[0].parent else _get_global_accessor
     parents = list(filter(_is_searched, parents))
     dictionaries = [parent.items for parent in parents]
     values = list(chain.from_iterable(map(dict.values, dictionaries)))
-    accessors: list[Any] = list(map(get_accessor, map(type, values)))
+    accessors: list[Any] = list(map(_get_accessor, map(type, values)))
     candidates = list(compress(values, accessors))
     items = zip(
         iterate_ids(candidates),
@@ -90,7 +84,7 @@ def _is_watched(value: Any, parent: Node, key: Any) -> bool:
     return not (
         (has_attributes and str(key).endswith("__"))
         or key is ATTRIBUTES_KEY
-        or (cls is tuple and not any(map(_get_item_accessor, map(type, value))))
+        or (cls is tuple and not any(map(_get_accessor, map(type, value))))
         or (cls is dict and "__builtins__" in value)
         or (has_attributes and is_cache(parent.value, key))
     )
@@ -104,6 +98,8 @@ def _find_watching_package(module_name: str) -> str | None:
 def _find_audited_accessor(cls: Any) -> Accessor | None:
     if issubclass(cls, type):
         return NAMESPACE
+    if cls is getattr(sys.modules.get("numpy"), "ndarray", None):
+        return containers.ARRAY
     is_descriptor = cls is types.MethodType or any("__get__" in vars(base) for base in get_class_bases(cls))
     if (
         is_descriptor

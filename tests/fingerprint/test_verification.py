@@ -8,7 +8,8 @@ import pytest
 from recell.fingerprint.values import serialize
 from recell.fingerprint.variables import deserialize_variables, serialize_variables
 from recell.formats.errors import SerializationError
-from tests.support.serialization import compute_digest, copy_frames, copy_value, execute_cell
+from tests.support.notebooks import Project
+from tests.support.serialization import compute_digest, copy_frames, copy_value, execute_cell, run_script
 
 LIBRARY_SOURCE = """
 import collections, datetime, hashlib, os, sqlite3, threading
@@ -171,3 +172,25 @@ def test_no_trial_copy_releases_a_resource(library):
     with pytest.raises(SerializationError):
         copy_variables(value=value)
     assert library.Owner.released == []
+
+
+def test_native_code_cannot_write_while_a_copy_loads(cluster, tmp_path):
+    source = """
+        import ctypes, recell
+
+        def reopen(path):
+            ctypes.CDLL(None).truncate(path.encode(), 0)
+            return Archive(path)
+
+        class Archive:
+            def __init__(self, path):
+                self.path = path
+            def __reduce__(self):
+                return reopen, (self.path,)
+
+        print(recell.task(lambda: Archive("archive")).submit().result().path)
+    """
+    project = Project(tmp_path)
+    path = project.write_file("archive", "content")
+    assert run_script(project, source) == "archive\n"
+    assert path.read_text() == "content"

@@ -8,8 +8,10 @@ import contextvars
 import functools
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
+
+NativeGuard = Callable[[list[str]], contextlib.AbstractContextManager[Any]]
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 # The audit events, besides `open`, that change a file or start a program that can.
@@ -22,6 +24,13 @@ _WRITE_EVENTS = frozenset(
 _attempts: contextvars.ContextVar[list[str] | None] = contextvars.ContextVar("write_attempts", default=None)
 # A callback can outlive the trial with a copy of its context, so only the lists in here are in force.
 _active_ids: set[int] = set()
+_native_guard: NativeGuard = contextlib.nullcontext
+
+
+def set_native_guard(guard: NativeGuard) -> None:
+    """Install the tracer's context that also denies the writes of native code, and adds them to a list."""
+    global _native_guard
+    _native_guard = guard
 
 
 @contextlib.contextmanager
@@ -31,9 +40,12 @@ def deny_writes() -> Iterator[list[str]]:
     attempts: list[str] = []
     token = _attempts.set(attempts)
     _active_ids.add(id(attempts))
+    previous_setting, sys.dont_write_bytecode = sys.dont_write_bytecode, True  # Loading may import modules.
     try:
-        yield attempts
+        with _native_guard(attempts):
+            yield attempts
     finally:
+        sys.dont_write_bytecode = previous_setting
         _active_ids.remove(id(attempts))
         _attempts.reset(token)
 
@@ -46,8 +58,7 @@ def _install_audit_hook() -> None:
 def _check_event(event: str, arguments: tuple[Any, ...]) -> None:
     if _active_ids and _is_write(event, arguments) and id(attempts := _attempts.get()) in _active_ids:
         target = str(arguments[0])
-        # An import caches its bytecode, and carries on if it cannot.
-        if attempts is not None and "__pycache__" not in target:
+        if attempts is not None:
             attempts.append(target)
         raise PermissionError(f"Loading a saved value must not write to {target}")
 

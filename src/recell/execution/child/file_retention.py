@@ -58,13 +58,15 @@ def _list_open_files() -> set[int]:
     for descriptor in map(int, os.listdir("/dev/fd")):
         with contextlib.suppress(OSError):
             status = os.fstat(descriptor)
-            if stat.S_ISREG(status.st_mode) and status.st_nlink and not _is_mapped_input(descriptor):
+            if stat.S_ISREG(status.st_mode) and status.st_nlink and not _is_internal_file(descriptor):
                 descriptors.add(descriptor)
     return descriptors
 
 
-def _is_mapped_input(descriptor: int) -> bool:
-    return sys.platform == "linux" and os.readlink(f"/dev/fd/{descriptor}").endswith(CONTENT_FILE_SUFFIX)
+def _is_internal_file(descriptor: int) -> bool:
+    """Return whether `descriptor` is a task's mapped argument, or the shared memory of MPICH."""
+    path = os.readlink(f"/dev/fd/{descriptor}") if sys.platform == "linux" else ""
+    return path.endswith(CONTENT_FILE_SUFFIX) or path.startswith("/dev/shm/mpich_shm_")
 
 
 def _has_caching_instance(cls: Any) -> bool:

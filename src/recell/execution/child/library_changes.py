@@ -15,7 +15,8 @@ from recell.fingerprint.function_caches import is_mutable
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.libraries.generators import NUMBA_GENERATORS
-from recell.libraries.packages import AUDITED_PACKAGES, ENGINE_PACKAGES, SELF_CONTAINED_PACKAGES
+from recell.libraries.packages import AUDITED_PACKAGES, ENGINE_PACKAGES, SELF_CONTAINED_PACKAGES, is_audited
+from recell.tracing.hooks.numba_cache import enable_compilation_cache
 from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import FUNCTION_CACHE, MAPPING, SEQUENCE
@@ -32,6 +33,7 @@ _REFLECTIVE_NAMES = frozenset({"eval", "exec", "__globals__", "__subclasses__"})
 
 library_watch = LibraryWatch()
 _is_importing = False
+_preloaded_packages: set[str] = set()
 
 
 def watch_loaded_libraries() -> None:
@@ -39,6 +41,7 @@ def watch_loaded_libraries() -> None:
     install_setter_hooks()
     _watch_new_modules()
     library_watch.commit_changes(library_watch.find_changes(), INITIAL_EPOCH)
+    _preloaded_packages.update(library_watch.list_packages())
 
 
 def _watch_new_modules() -> None:
@@ -50,7 +53,7 @@ class LibraryChanges:
     """The present state of the packages that the loaded user code can reach from `module_names`."""
 
     def __init__(self, module_names: Set[str]) -> None:
-        _install_import_hook()
+        _install_hooks()
         _watch_new_modules()
         names = {
             name for code in decoded_code.values() for item in iterate_code(code) for name in item.co_names
@@ -125,8 +128,17 @@ def _can_affect_tasks(change: Change) -> bool:
 
 
 @functools.cache
-def _install_import_hook() -> None:
+def _install_hooks() -> None:
     observe_imports(_observe_import)
+    enable_compilation_cache(_has_changed_third_party_data)
+
+
+def _has_changed_third_party_data() -> bool:
+    """An unknown package that this process imported counts, because it may have read the task's files."""
+    packages = set(library_watch.list_packages()) - sys.stdlib_module_names
+    if not all(map(is_audited, packages - _preloaded_packages)):
+        return True
+    return any(map(_can_affect_tasks, library_watch.find_changes(packages)))
 
 
 @contextlib.contextmanager

@@ -1,10 +1,13 @@
 """Lets the tasks of a process share numba's machine code, although each has its own copy of a function."""
 
+import functools
 import types
 from typing import Any
 
 from recell.fingerprint.modules import is_user_module
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
+from recell.tracing.hooks.numba_cache import load_or_compile
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.scope import state, suspend_tracing
 
@@ -25,8 +28,17 @@ def install_numba_hooks() -> None:
 def _compile_function(
     original: Function, typingctx: Any, targetctx: Any, func: Any, args: Any, *more: Any, **options: Any
 ) -> Any:
-    if type(func) is not types.FunctionType or not is_user_module(func.__module__):
+    if type(func) is not types.FunctionType or get_package(func.__module__) == "numba":
         return original(typingctx, targetctx, func, args, *more, **options)
+
+    def compile_or_load(function: types.FunctionType) -> Any:
+        compile_function = functools.partial(original, typingctx, targetctx, function, args, *more, **options)
+        settings = repr((type(targetctx), more, options))
+        key = b"" if " at 0x" in settings else _hash_shareable_function(function, tuple(args), settings)
+        return load_or_compile(key, targetctx, compile_function) if key else compile_function()
+
+    if not is_user_module(func.__module__):
+        return compile_or_load(func)
     from recell.fingerprint.adapters.numba import compile_with_frozen_globals
 
     def compile_once(function: types.FunctionType) -> Any:
@@ -35,7 +47,7 @@ def _compile_function(
         if key in _compilations:
             _compilations[key].metadata.pop("timers", None)  # A dispatcher refuses to record them twice.
             return _compilations[key]
-        result = original(typingctx, targetctx, function, args, *more, **options)
+        result = compile_or_load(function)
         if digest and not result.objectmode and len(_compilations) < MAX_SHARED_COMPILATIONS:
             _compilations[key], _loops[id(result)] = result, {}
         return result
@@ -43,7 +55,7 @@ def _compile_function(
     return compile_with_frozen_globals(func, repr(tuple(args)), compile_once)
 
 
-def _hash_shareable_function(function: types.FunctionType) -> bytes:
+def _hash_shareable_function(function: types.FunctionType, *settings: object) -> bytes:
     """Return b"" outside tasks, and for code that reads its globals when it runs."""
     from recell.fingerprint.values import hash_value
 
@@ -51,7 +63,7 @@ def _hash_shareable_function(function: types.FunctionType) -> bytes:
         return b""
     try:
         with suspend_tracing():
-            return hash_value(function)
+            return hash_value((function, *settings))
     except SerializationError:
         return b""
 

@@ -1,0 +1,32 @@
+"""Task processes that end after each task share numba's compilations, but never one with other constants."""
+
+import pytest
+
+from tests.support.notebooks import Project
+from tests.support.serialization import run_script
+
+pytestmark = pytest.mark.optional_libraries
+
+SCRIPT = """
+import os, numba, numpy, recell
+
+@numba.njit
+def scale(value):
+    return value * FACTOR * numpy.e
+
+@recell.task
+def compute(index):
+    os.environ["ENDS_PROCESS"] = "1"
+    if index % 4 == 3:
+        numpy.e = 100.0
+    return round(scale(1.0)), type(scale.overloads[scale.signatures[0]].type_annotation) is str
+
+for FACTOR in (1, 2):
+    values, were_loaded = zip(*compute.map(range(12)).result())
+    print(*values[:4], values == values[:4] * 3, any(were_loaded))
+"""
+
+
+def test_compilation_is_shared_only_between_equal_processes(cluster, tmp_path):
+    pytest.importorskip("numba")
+    assert run_script(Project(tmp_path), SCRIPT) == "3 3 3 100 True True\n5 5 5 200 True True\n"

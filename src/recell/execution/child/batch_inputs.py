@@ -37,9 +37,13 @@ class BatchInputs:
         if batch.group_data:
             argument_cache.clear()
         arguments = itertools.chain(group.shared_keywords.values(), *batch.argument_lists)
-        self._atoms = _load_atoms(
-            {item for item in arguments if isinstance(item, bytes) and not is_stored(item)}
-        )
+        contents = set()
+        for argument in arguments:
+            if isinstance(argument, Composite):
+                contents.update(argument.inputs)
+            else:
+                contents.add(argument)
+        self._atoms = _load_atoms(itertools.filterfalse(is_stored, contents))
 
     def load_arguments(self, arguments: Sequence[Argument]) -> tuple[list[Any], dict[str, Any]]:
         """Return the positional and keyword values of the call with `arguments`."""
@@ -64,7 +68,8 @@ class BatchInputs:
 
     def _load_argument(self, argument: Argument, parameter: int | str | None = None) -> Any:
         if not isinstance(argument, bytes):
-            inputs = list(map(self._load_argument, argument.inputs))
+            atoms = self._atoms
+            inputs = [atoms[item] if item in atoms else self._load_argument(item) for item in argument.inputs]
             return fill_template(self._load_argument(argument.template), inputs)
         if argument in self._atoms:
             return self._atoms[argument]

@@ -54,5 +54,5 @@ def _classify_call(operation: Operation, operands: tuple[Node, ...]) -> Kind:
     if kind is Kind.SLICE or computed:
         return Kind.SLICE if len(computed) == 1 and computed[0] is operands[0] else Kind.EXACT
     operations = [operation, *(operand.operation for operand in operands)]
-    values = [constant.value for item in operations for constant in item.constants]
-    return Kind.READ if any(map(costs.is_library_array, values)) else Kind.OPAQUE
+    has_array = any(constant.is_library_array() for item in operations for constant in item.constants)
+    return Kind.READ if has_array else Kind.OPAQUE

@@ -6,15 +6,23 @@ from typing import Any
 
 import msgspec
 
-from recell.client.dask.graph.costs import Kind, Profile
+from recell.client.dask.graph.costs import Kind, Profile, is_library_array
 from recell.client.dask.graph.expressions import compile_code
+from recell.client.dask.layers.packed_layer import UnloadedArray
 
 
 @dataclass(slots=True, eq=False)
 class Constant:
     """An object that the graph embeds: a function, an array, a lazily opened file or a Ref."""
 
-    value: Any
+    embedded: Any
+
+    @property
+    def value(self) -> Any:
+        return self.embedded.array if type(self.embedded) is UnloadedArray else self.embedded
+
+    def is_library_array(self) -> bool:
+        return type(self.embedded) is UnloadedArray or is_library_array(self.embedded)
 
 
 @dataclass(slots=True, eq=False)

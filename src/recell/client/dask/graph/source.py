@@ -41,7 +41,7 @@ from recell.client.dask.graph.expressions import (
 from recell.client.dask.graph.nodes import Constant, Node, Operation
 from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
 from recell.client.dask.internals import DaskKey
-from recell.client.dask.layers.packing import find_packed_layer
+from recell.client.dask.layers.packing import find_packed_layer, load_for_translation
 from recell.client.dask.layers.segments import InnerLayers, SavedLayer
 from recell.client.dask.layers.writer import get_key_name
 
@@ -190,7 +190,7 @@ class GraphSource:
         layer = self._unread_layers.pop(name)
         packed = find_packed_layer(layer)
         assert packed is not None
-        self._add_layer(name, layer.load_layer() if type(layer) is SavedLayer else layer)
+        self._add_layer(name, load_for_translation(layer))
         if not all(item in self._unread_layers or item in self._block_sizes for item in packed.dependencies):
             self._list_inner_layers()
         for dependency in packed.dependencies if packed.has_foreign_keys else ():

@@ -9,11 +9,12 @@ import types
 from typing import Any
 
 from recell.client.dask.futures import Future
-from recell.client.dask.graph.costs import is_opaque_function
+from recell.client.dask.graph.costs import is_library_array, is_opaque_function
 from recell.client.dask.layers.packed_layer import StoredObject
 from recell.client.refs import Ref, RefList
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import restore_path
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.objects import encode_value, reduce_object
 from recell.fingerprint.registry import Reduction, Reference
@@ -88,10 +89,10 @@ class ObjectPacker:
             mutable = [part for part in mutable if type(part).__name__ in _WRITABLE_WRAPPER_PARTS]
             mutable += [value]
         is_mutable = bool(mutable) and (has_arrays or not is_dask_function)
-        is_constant = not (
-            findings.objects or findings.borrowed or "recell.fingerprint.files" in findings.modules
-        )
-        stored = StoredObject(list(map(bytes, frames)), is_constant, sorted(findings.modules))
+        has_paths = restore_path.__module__ in findings.modules
+        is_constant = not (findings.objects or findings.borrowed or has_paths)
+        is_lazy_array = has_paths and is_library_array(value)
+        stored = StoredObject(list(map(bytes, frames)), is_constant, is_lazy_array, sorted(findings.modules))
         return stored, [part for part in mutable if part is not value] if is_mutable else None
 
     def _create_encoder(self, context: EncodingContext) -> Encoder:

@@ -17,16 +17,19 @@ from recell.client.dask.internals import PersistedTask, rebuild_task
 from recell.client.refs import RefList
 from recell.fingerprint.values import deserialize
 from recell.formats.content import Content
+from recell.tracing.scope import suspend_tracing
 
 
 class StoredObject(msgspec.Struct, array_like=True, gc=False):
     """The serialized `frames` of an object that only its layer holds, such as a lazily opened variable.
 
     If `is_constant`, it has no mutable part and no path, so every layer can use one copy of it.
+    If `is_lazy_array`, it is a variable in a file.
     """
 
     frames: list[bytes]
     is_constant: bool
+    is_lazy_array: bool
     modules: list[str]
 
 
@@ -76,10 +79,29 @@ class _Unpickler(pickle.Unpickler):
         raise NotImplementedError
 
 
-def unpack_layer(packed: PackedLayer, exposed_objects: Sequence[Any]) -> Any:
-    """Return a new Dask layer that equals the one that was packed."""
+class UnloadedArray:
+    """Stands for a lazily opened variable during translation. Tasks receive its frames as they are."""
+
+    def __init__(self, stored: StoredObject) -> None:
+        self.stored = stored
+
+    @functools.cached_property
+    def array(self) -> Any:
+        with suspend_tracing():
+            return load_object(self.stored)
+
+
+def unpack_layer(packed: PackedLayer, exposed_objects: Sequence[Any], loads_arrays: bool) -> Any:
+    """Return a new Dask layer that equals the one that was packed, or else has UnloadedArrays."""
     exposed = iter(exposed_objects)
-    objects = [next(exposed) if item is None else load_object(item) for item in packed.objects]
+    objects = [
+        next(exposed)
+        if item is None
+        else load_object(item)
+        if loads_arrays or not item.is_lazy_array
+        else UnloadedArray(item)
+        for item in packed.objects
+    ]
     return _Unpickler(packed.code, [*CONSTRUCTORS, *packed.names, *reversed(objects)]).load()
 
 

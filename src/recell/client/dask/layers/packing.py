@@ -14,7 +14,7 @@ from dask.layers import ArrayOverlapLayer
 
 from recell.client.dask.graph.costs import is_opaque_function
 from recell.client.dask.layers.objects import ObjectPacker
-from recell.client.dask.layers.packed_layer import PackedLayer
+from recell.client.dask.layers.packed_layer import PackedLayer, unpack_layer
 from recell.client.dask.layers.segments import (
     ExposedObjects,
     InnerLayers,
@@ -34,6 +34,7 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
+from recell.tracing.scope import suspend_tracing
 
 MAX_PACK_SIZE = 2**20
 # A segment with more layers than this lists only about its last LISTED_LAYER_COUNT in its index.
@@ -66,6 +67,19 @@ def find_packed_layer(layer: Any) -> PackedLayer | None:
         return layer.segment.load_packed_layer(layer.record)
     packing = _packings.get(id(layer))
     return packing.packed if packing else None
+
+
+def load_for_translation(layer: Any) -> Any:
+    """Return the packed `layer` with UnloadedArrays, which need not be serialized again."""
+    if type(layer) is SavedLayer:
+        return layer.load_layer(loads_arrays=False)
+    packing = _packings[id(layer)]
+    if not any(item and item.is_lazy_array for item in packing.packed.objects):
+        return layer
+    with suspend_tracing():
+        return unpack_layer(
+            packing.packed, packing.objects.values if packing.objects else (), loads_arrays=False
+        )
 
 
 def find_segments(graph: HighLevelGraph, names: Iterable[str]) -> list[Segment]:

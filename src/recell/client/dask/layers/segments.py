@@ -193,11 +193,14 @@ class SavedLayer(DeferredLayer):
     def __init__(self, segment: Segment, record: LayerRecord) -> None:
         self.segment, self.record, self.length = segment, record, record.length
 
-    def load_layer(self) -> Any:
+    def load_layer(self, loads_arrays: bool = True) -> Any:
         segment = self.segment
+        loads_arrays |= segment.binding is not None
         with suspend_tracing(), bind_inputs(segment.binding):
             return unpack_layer(
-                segment.load_packed_layer(self.record), segment.get_exposed_values(self.record.name)
+                segment.load_packed_layer(self.record),
+                segment.get_exposed_values(self.record.name),
+                loads_arrays,
             )
 
 

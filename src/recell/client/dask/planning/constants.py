@@ -1,18 +1,20 @@
 """Serializes each object that a graph embeds once, however many tasks use it."""
 
+import functools
 from dataclasses import dataclass
 from typing import Any
 
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph.costs import Kind, is_opaque_function
 from recell.client.dask.graph.nodes import Constant, Graph, Operation
+from recell.client.dask.layers.packed_layer import UnloadedArray
 from recell.client.dask.local.library_state import check_library_state, get_packages
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.verification import encode_verified
 from recell.formats.arguments import replace_leaves
-from recell.formats.content import Content
+from recell.formats.content import Content, Payload
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
@@ -32,6 +34,11 @@ class CapturedConstant:
     is_mutable: bool = False
     is_function: bool = False
     digest: Digest = b""
+
+
+@functools.lru_cache(maxsize=64)
+def _get_stored_packages(*module_names: str) -> frozenset[str]:
+    return get_packages(module_names)
 
 
 class ConstantTable:
@@ -55,7 +62,7 @@ class ConstantTable:
                 for constant in operation.constants:
                     if constant not in self.captured and constant not in errors:
                         try:
-                            self.captured[constant] = self._capture_value(constant.value)
+                            self.captured[constant] = self._capture_value(constant.embedded)
                         except SerializationError as error:
                             errors[constant] = error
                     if constant in errors:
@@ -70,6 +77,10 @@ class ConstantTable:
         return list(errors.values())
 
     def _capture_value(self, value: Any) -> CapturedConstant:
+        if type(value) is UnloadedArray:
+            return self._intern_payload(
+                Payload(value.stored.frames), _get_stored_packages(*value.stored.modules), is_mutable=True
+            )
         if replace_leaves(value, (Future, Ref, RefList), lambda leaf: None) is not value:
             return CapturedConstant(replace_futures(value))
         encoder = encode_verified(value, self._context)
@@ -87,6 +98,11 @@ class ConstantTable:
             function = CapturedConstant(value, packages, is_mutable, is_function=True)
             function.digest = encoder.compute_digest()
             return self._interned.setdefault(function.digest, function)
+        return self._intern_payload(payload, packages, is_mutable)
+
+    def _intern_payload(
+        self, payload: Payload, packages: frozenset[str], is_mutable: bool
+    ) -> CapturedConstant:
         tree = build_tree(payload)
         if tree.content not in self._interned:
             if tree.nodes:

@@ -5,6 +5,7 @@ import os
 import tempfile
 from typing import Protocol
 
+from recell.fingerprint.write_guard import set_native_guard
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.access_log import AccessLog, Note, NoteKind
@@ -29,6 +30,7 @@ from recell.tracing.seccomp.backend import SeccompBackend
 from recell.tracing.seccomp.kernel import check_support
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.seccomp.transport import TransportKind
+from recell.tracing.seccomp.write_denial import deny_native_writes
 from recell.tracing.update_gate import UpdateGate
 
 _EMPTY_LOG = AccessLog()
@@ -168,4 +170,5 @@ def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tr
         tracer = Tracer(backend, os.devnull, None, str(error))
     state.thread_modes = backend.thread_modes
     state.send_note = backend.send_note
+    set_native_guard(deny_native_writes)
     return tracer

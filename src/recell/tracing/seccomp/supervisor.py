@@ -22,6 +22,7 @@ from recell.tracing.seccomp.ptrace import PtraceTransport
 from recell.tracing.seccomp.transport import Notification, Transport, TransportKind
 from recell.tracing.seccomp.untracked_calls import UntrackedCalls
 from recell.tracing.seccomp.update_journal import UpdateJournal
+from recell.tracing.seccomp.write_denial import is_write
 from recell.tracing.update_gate import UpdateGate
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Attach | Configure | Collect)
@@ -45,13 +46,18 @@ class _Tracee:
         self._staging_root = staging_root
         self._handler: SyscallHandler | None = None
         self._handler_number = 0
+        self._untracked_calls: UntrackedCalls | tuple[()] = ()
 
     def observe_call(self, notification: Notification) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
+        if (mode := self.channel.thread_modes[notification[1]]) > Mode.SUSPENDED:
+            if is_write(Call(notification, mode)) and notification not in self._untracked_calls:
+                self.channel.thread_modes[notification[1]] = Mode.WRITE_DENIED
+                return -errno.EACCES
+            mode = Mode.SUSPENDED
         if not (number := self.channel.observation_number[0]):
             self.channel.has_intercepted[0] = True
             return None
-        mode = self.channel.thread_modes[notification[1]]
         if not self._needs_handler(notification, mode):
             return None
         handler = self._get_handler(number)

@@ -50,7 +50,7 @@ def check_libraries() -> list[Finding]:
                 name, Finding("libraries", "warning" if requirement.marker else "error", message)
             )
     for name in TESTED_VERSIONS:
-        if (version := _get_release(name)) and not is_core(name):
+        if name not in findings and (version := _get_release(name)) and not is_core(name):
             message = (
                 f"{name} {version} is untested, so cells that use it are checked and replayed more often"
             )

@@ -1,10 +1,12 @@
 """Adapters for libraries whose system calls hide a read or suggest a dependency that does not exist."""
 
+import contextlib
 import os
 import threading
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
+from recell.libraries.import_hooks import call_after_import
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.file_states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import, is_user_call
@@ -44,6 +46,7 @@ def install_library_hooks() -> None:
     for name in ("copy", "copy2", "move"):
         wrap_function("shutil", name, _copy_file)
     wrap_function("shutil", "rmtree", _remove_tree)
+    call_after_import("zarr.storage", _adapt_zarr_2)
     wrap_function("xarray.backends.api", "_find_absolute_paths", _find_dataset_paths)
     wrap_function("dask.bytes.core", "read_bytes", _read_with_paths)
     wrap_function("dask.bag.text", "file_to_blocks", _read_with_paths)
@@ -66,6 +69,20 @@ def install_library_hooks() -> None:
     wrap_function(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
     )
+
+
+def _adapt_zarr_2(storage: Any) -> None:
+    if hasattr(storage, "DirectoryStore"):
+        wrap_function("zarr.storage", "DirectoryStore.__setitem__", _call_ignoring_probes)
+        wrap_function("zarr.storage", "DirectoryStore.rmdir", _clear_zarr_directory)
+
+
+def _clear_zarr_directory(original: Function, store: Any, path: str | None = None) -> Any:
+    """Zarr 2 removes only a directory that exists. Creating it shows that its content is no input."""
+    if is_recording():
+        with contextlib.suppress(OSError):
+            os.makedirs(store.dir_path(path), exist_ok=True)
+    return original(store, path)
 
 
 def _customize_registry(original: Function, /, *args: Any, **kwargs: Any) -> Any:

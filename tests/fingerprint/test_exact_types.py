@@ -107,6 +107,7 @@ SAMPLES = {
         "v.predict(X / 2)",
     ),
 }
+SAMPLES["_loss"] = SAMPLES["sklearn._loss._loss"]  # Its name in scikit-learn 1.5.
 RECORD_CLASSES = """
 import dataclasses
 @dataclasses.dataclass
@@ -261,12 +262,16 @@ def test_read_only_hdf5_handle_is_opened_again(netcdf_path):
 
 
 @pytest.mark.parametrize(("module_name", "class_name"), [("netCDF4", "Dataset"), ("h5py", "File")])
-def test_writable_or_closed_handle_is_refused(netcdf_path, module_name, class_name):
+def test_writable_handle_is_refused_until_it_is_closed(netcdf_path, module_name, class_name):
     handle = getattr(pytest.importorskip(module_name), class_name)(netcdf_path, "r+")
     with handle, pytest.raises(SerializationError, match="writable"):
         copy_variables(handle=handle)
-    with pytest.raises(SerializationError, match="closed"):
-        copy_variables(handle=handle)
+    restored = copy_variables(handle=handle)["handle"]
+    if module_name == "netCDF4":
+        assert not restored.isopen() and list(restored.variables) == ["t"]
+        assert (restored["inner/u"].dtype, restored["inner/u"].ndim) == ("i4", 1)
+    else:
+        assert repr(restored) == repr(handle)
 
 
 @pytest.mark.optional_libraries

@@ -171,3 +171,9 @@ def test_environment_has_used_distributions_and_their_dependencies():
     environment = snapshot_cell("def run():\n import sklearn.svm").environment
     assert {"scikit-learn", "scipy", "numpy"} <= environment.keys()
     assert not {"pytest", "xarray"} & environment.keys()
+
+
+def test_docstring_that_only_a_library_reads_is_part_of_the_identity():
+    source = "import inspect\ndef anomaly(): {!r}\ndef describe(): return inspect.getdoc(anomaly)"
+    functions = [execute_cell(source.format(units))["describe"] for units in ("In K.", "In degC.")]
+    assert len({snapshot_function(function).identity for function in functions}) == 2

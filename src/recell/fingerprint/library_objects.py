@@ -5,7 +5,7 @@ A process that has no library state, as in `load_checkpoint`, loads the saved co
 """
 
 import functools
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Mapping, Set
 from typing import Any, Protocol
 
 from recell.fingerprint.context import EncodingContext, get_decoding_context
@@ -17,7 +17,6 @@ from recell.formats.errors import SerializationError
 
 # The name of a module, and a path from there that only the directory interprets.
 Address = tuple[str, Any]
-AddressFinder = Callable[[int], Address | None]
 
 
 class ObjectDirectory(Protocol):
@@ -48,21 +47,15 @@ def find_changed_packages(packages: Set[str]) -> set[str]:
     return _directory.find_changed_packages(packages) if _directory and packages else set()
 
 
-def encode_with_addresses(
-    value: object, context: EncodingContext, find_address: AddressFinder | None
-) -> Encoder:
-    """As `encode_value`. Without `find_address`, a library's object in `value` costs a second pass."""
-    includes_copies = find_address is None
-    if find_address is None:
-        encoder = encode_value(value, context)
-        addresses = (
-            _directory.find_addresses(encoder.findings.objects, context.variable_ids) if _directory else {}
-        )
-        if not addresses:
-            return encoder
-        find_address = addresses.get
-    create = functools.partial(_AddressEncoder, find_address, includes_copies)
-    return encode_value(value, context, create, create)
+def encode_with_addresses(value: object, context: EncodingContext) -> Encoder:
+    """As `encode_value`. A library's object in `value` costs a second pass."""
+    encoder = encode_value(value, context)
+    if _directory and (
+        addresses := _directory.find_addresses(encoder.findings.objects, context.variable_ids)
+    ):
+        create = functools.partial(_AddressEncoder, addresses)
+        return encode_value(value, context, create, create)
+    return encoder
 
 
 def load_library_object(address: Address, *copies: object) -> Any:
@@ -93,15 +86,11 @@ def _locate_view(view: Any, address: Address) -> tuple[int, tuple[int, ...]]:
 
 
 class _AddressEncoder(Encoder):
-    """Encodes each outermost object for which `find_address(id)` has an address by that address.
+    """Encodes each outermost object that has one of `addresses`, which are by id, after that address."""
 
-    If `includes_copies`, the object's content follows its address.
-    """
-
-    def __init__(self, find_address: AddressFinder, includes_copies: bool, context: EncodingContext) -> None:
+    def __init__(self, addresses: dict[int, Address], context: EncodingContext) -> None:
         super().__init__(reduce_object, context)
-        self._find_address = find_address
-        self._includes_copies = includes_copies
+        self._find_address = addresses.get
         self._is_in_copy = False
 
     def encode_root(self, value: Any) -> None:
@@ -110,7 +99,7 @@ class _AddressEncoder(Encoder):
     def encode(self, value: Any) -> None:
         address = None if self._is_in_copy else self._find_address(id(value))
         layout: tuple[object, ...] = ()
-        if not (address or self._is_in_copy) and self._includes_copies and type(value).__name__ == "ndarray":
+        if not (address or self._is_in_copy) and type(value).__name__ == "ndarray":
             from recell.fingerprint.adapters.array_memory import find_memory_owner
 
             if value.size and (address := self._find_address(id(find_memory_owner(value)))):
@@ -122,12 +111,7 @@ class _AddressEncoder(Encoder):
         self.findings.global_names.add(get_holder_key(address))
         self._is_in_copy = True
         super().encode(
-            make_call(
-                load_library_view if layout else load_library_object,
-                address,
-                *[value] * self._includes_copies,
-                *layout,
-            )
+            make_call(load_library_view if layout else load_library_object, address, value, *layout)
         )
         self._is_in_copy = False
 

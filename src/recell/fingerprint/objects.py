@@ -11,7 +11,7 @@ import msgspec
 import recell.fingerprint.adapters.standard_library
 import recell.fingerprint.classes  # noqa: F401  (both register reducers)
 from recell.fingerprint.atoms import is_flat
-from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
+from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.instance_state import (
     find_native_base,
@@ -76,16 +76,6 @@ def encode_value(
         context = msgspec.structs.replace(context, array_layouts=layouts, shared_dict_ids=dict_ids)
         encoder = _encode_deep_value(value, context, create_again)
     return encoder
-
-
-def verify_loadable(encoder: Encoder) -> None:
-    """Raise SerializationError unless a copy of the encoder's payload loads."""
-    frames = [bytearray(frame) for frame in encoder.build_payload().frames]
-    try:
-        decode_frames(frames, DecodingContext(encoder.context.namespace, is_isolated=True))
-    except SerializationError as error:
-        names = ", ".join(sorted(cls.__qualname__ for cls in encoder.findings.unfamiliar_types))
-        raise SerializationError(f"Cannot serialize a value that contains {names}. {error}") from error
 
 
 def _encode_deep_value(

@@ -1,6 +1,5 @@
 """Serialization of notebook variables, whose functions stay bound to the live namespace."""
 
-import functools
 import sys
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -10,7 +9,7 @@ import msgspec
 from recell.fingerprint.code import encode_sidecar, load_sidecar
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
-from recell.fingerprint.library_objects import AddressFinder, encode_with_addresses
+from recell.fingerprint.library_objects import encode_with_addresses
 from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import is_local_module
 from recell.fingerprint.objects import create_encoder
@@ -44,17 +43,13 @@ class SerializedVariables(msgspec.Struct):
     normalized_pickle: bytes | None
 
 
-def serialize_variables(
-    variables: Mapping[str, object], namespace: dict[str, Any], find_address: AddressFinder | None = None
-) -> SerializedVariables:
+def serialize_variables(variables: Mapping[str, object], namespace: dict[str, Any]) -> SerializedVariables:
     """Serialize `variables` together, preserving what they share. Raises SerializationError.
 
     Local modules and their definitions are saved by reference, with a digest of what they reach.
-    The objects that `find_address` knows are saved as their address alone.
     """
     context = EncodingContext(namespace, frozenset(map(id, variables.values())))
-    encode = functools.partial(encode_with_addresses, find_address=find_address)
-    encoder = encode_verified(tuple(variables.items()), context, encode)
+    encoder = encode_verified(tuple(variables.items()), context, encode_with_addresses)
     findings = encoder.findings
     if id(namespace) in findings.objects:
         raise SerializationError("Cannot serialize a value that holds the notebook's namespace")

@@ -17,13 +17,13 @@ TESTED_VERSIONS = {
     "h5py": ((3, 12), (3, 16)),
     "matplotlib": ((3, 9), (3, 11)),
     "netCDF4": ((1, 7), (1, 7)),
-    "numcodecs": ((0, 14), (0, 16)),
+    "numcodecs": ((0, 13), (0, 18)),
     "numpy": ((2, 0), (2, 5)),
     "pandas": ((2, 2), (3, 1)),
     "pyarrow": ((18, 1), (27, 0)),
     "scipy": ((1, 14), (1, 18)),
     "xarray": ((2024, 11), (2026, 9)),
-    "zarr": ((2, 18), (3, 1)),
+    "zarr": ((2, 18), (3, 5)),
 }
 # What those require. recell has no reducer or hook that depends on the version of one of these.
 _DEPENDENCIES = frozenset(

@@ -1,7 +1,7 @@
 """What is known about the state of each installed package.
 
 A package is audited once `python -m tests.audit PACKAGE` finds nothing unclassified in it. Its caches are
-then in known_caches.py, and its native settings in setters.py or tracing/library_state/native_settings.py.
+then in known_caches.py, and its native settings in setters.py or native_settings.py.
 """
 
 # ruff: noqa: SIM905

@@ -19,7 +19,7 @@ SETTERS = {
     "netCDF4": "rc_set set_alignment set_plugin_path",
     "numba.extending": "overload overload_attribute overload_method register_jitable",
     "numpy.random": "set_bit_generator",
-    "os": "nice putenv umask unsetenv",
+    "os": "nice putenv unsetenv",
     "polars": "set_random_seed",
     "pyarrow": "register_extension_type set_timezone_db_path unregister_extension_type",
     "pyarrow.compute": """
@@ -34,5 +34,4 @@ SETTERS = {
     "sys": "addaudithook",
     "time": "tzset",
     "urllib.request": "install_opener",
-    "warnings": "filterwarnings simplefilter",
 }

@@ -8,14 +8,17 @@ import contextlib
 import functools
 import importlib
 from collections.abc import Callable, Iterator
+from importlib.machinery import ModuleSpec
 from typing import Any
 
 import msgspec
 
 from recell.client.dask.sample_counts import SampleCounts, sample_counts
+from recell.fingerprint.environment import is_library_path
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.patching import Function, patch_function
 from recell.tracing.entropy import install_entropy_hooks, take_entropy_use
+from recell.tracing.import_contexts import observe_imports
 
 
 class RandomState:
@@ -76,6 +79,16 @@ class RandomState:
         self._is_reseeded_randomly = False
         return is_used
 
+    @contextlib.contextmanager
+    def ignore_unseeded_draws(self) -> Iterator[None]:
+        self._detect_draws()
+        was_read = self._is_read
+        try:
+            yield
+        finally:
+            if not self.is_seeded():
+                self._initial, self._is_read = self._encode_state(), was_read
+
     def _detect_draws(self) -> None:
         if not self._is_overwritten and self._encode_state() != self._initial:
             self._is_read = True
@@ -113,6 +126,24 @@ class RandomState:
 
 
 _states: list[RandomState] = []
+_is_importing = False
+
+
+@contextlib.contextmanager
+def _observe_import(spec: ModuleSpec) -> Iterator[None]:
+    """What an installed library draws while it is imported, such as a name or a port, is no sample."""
+    global _is_importing
+    if _is_importing or not is_library_path(spec.origin or ""):
+        yield
+        return
+    _is_importing = True
+    try:
+        with contextlib.ExitStack() as stack:
+            for state in _states:
+                stack.enter_context(state.ignore_unseeded_draws())
+            yield
+    finally:
+        _is_importing = False
 
 
 def take_unseeded_draws() -> bool:
@@ -128,4 +159,5 @@ def create_random_states() -> list[RandomState | SampleCounts]:
     # client.dask.integration adds these two functions.
     _states[:] = [*generators, RandomState("dask.array.random", "get_state", "set_state")]
     install_entropy_hooks()
+    observe_imports(_observe_import)
     return [*_states, sample_counts]

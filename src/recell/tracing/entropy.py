@@ -11,10 +11,11 @@ from typing import Any
 
 from recell.fingerprint.context import is_decoding
 from recell.fingerprint.modules import is_user_module
+from recell.formats.module_names import get_package
 from recell.libraries.patching import Function, patch_function, replace_function
 from recell.tracing.scope import is_recording
 
-_FORWARDING_MODULES = (__name__, patch_function.__module__, "random", "uuid")
+_FORWARDING_MODULES = (__name__, patch_function.__module__, "random", "secrets", "uuid")
 
 _reads: set[object] = set()
 
@@ -41,7 +42,8 @@ def _record_read(token: object = None) -> None:
 
 
 def _read_for_generator(original: Function, size: int) -> Any:
-    _record_read()
+    if get_package(_find_calling_module()) != "recell":
+        _record_read()
     return original(size)
 
 
@@ -52,7 +54,7 @@ def _read_directly(original: Function, size: int) -> Any:
 
 
 def _seed_generator(original: Function, generator: object, a: object = None, version: int = 2) -> None:
-    if a is None and _find_calling_module() != "tempfile":
+    if a is None and get_package(_find_calling_module()) not in ("recell", "tempfile"):
         _record_read()
     original(generator, a, version)
 

@@ -15,6 +15,9 @@ from recell.fingerprint.registry import Reduction, make_call, register_reducer
 # Most variables of an analysis share a few long time axes, and dates are immutable.
 _CACHED_AXIS_COUNT = 4
 _MIN_CACHED_LENGTH = 256
+# The members of an ensemble have a file for each year, with the same axes.
+_CACHED_SHORT_AXIS_COUNT = 512
+_MAX_SHORT_AXIS_LENGTH = 1500
 
 _FIELDS = struct.Struct("<i5Bi")
 _get_fields = operator.attrgetter("year", "month", "day", "hour", "minute", "second", "microsecond")
@@ -48,6 +51,14 @@ def reduce_dates(items: list[Any]) -> Reduction | list[Any]:
     return reduction
 
 
-@functools.lru_cache(_CACHED_AXIS_COUNT)
 def restore_dates(calendar: tuple[type, str, bool], packed_fields: bytes) -> tuple[Any, ...]:
+    is_short = len(packed_fields) <= _MAX_SHORT_AXIS_LENGTH * _FIELDS.size
+    return (_decode_short_axis if is_short else _decode_long_axis)(calendar, packed_fields)
+
+
+def _decode_axis(calendar: tuple[type, str, bool], packed_fields: bytes) -> tuple[Any, ...]:
     return tuple(restore_date(*calendar, *fields) for fields in _FIELDS.iter_unpack(packed_fields))
+
+
+_decode_short_axis = functools.lru_cache(_CACHED_SHORT_AXIS_COUNT)(_decode_axis)
+_decode_long_axis = functools.lru_cache(_CACHED_AXIS_COUNT)(_decode_axis)

@@ -1,6 +1,7 @@
-"""Reducers for h5py's read-only handles, which are opened again. A closed or writable one is refused."""
+"""Reducers for h5py's read-only handles, which are opened again. A writable one is refused."""
 
 import functools
+import io
 import operator
 from typing import Any
 
@@ -31,8 +32,17 @@ def _reduce_file(file: _OpenFile, encoder: Encoder) -> Reduction:
 
 @register_reducer(h5py.File, h5py.Group, h5py.Dataset)
 def _reduce_handle(handle: Any, encoder: Encoder) -> Reduction:
-    file = handle if type(handle) is h5py.File or not handle else handle.file
-    if not file or file.id.get_intent() != h5py.h5f.ACC_RDONLY or file.driver != "sec2":
-        raise TypeError("it is closed, writable or not a plain file")
+    if not handle and type(handle) is h5py.Dataset:
+        raise TypeError("it is closed, but may have cached its shape")
+    if not handle:
+        return make_call(create_closed_handle, type(handle))
+    file = handle if type(handle) is h5py.File else handle.file
+    if file.id.get_intent() != h5py.h5f.ACC_RDONLY or file.driver != "sec2":
+        raise TypeError("it is writable or not a plain file")
     root = _get_open_file(file.id.id, file.filename)
     return make_call(select_first, root) if handle is file else make_call(operator.getitem, root, handle.name)
+
+
+def create_closed_handle(cls: type) -> Any:
+    with h5py.File(io.BytesIO(), "w") as file:
+        return {h5py.File: file, h5py.Group: file["/"]}[cls]

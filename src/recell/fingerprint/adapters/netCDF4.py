@@ -1,7 +1,8 @@
-"""Reducers for netCDF4's read-only handles, which are opened again. A closed or writable one is refused."""
+"""Reducers for netCDF4's read-only handles, which are opened again. A writable one is refused."""
 
 import ctypes
 import operator
+import os
 from typing import Any
 
 import netCDF4
@@ -22,8 +23,10 @@ _SETTERS_BY_FLAG = {
 
 @register_reducer(netCDF4.Dataset)
 def _reduce_dataset(dataset: Any, encoder: Encoder) -> Reduction:
-    if not dataset.isopen() or _read_mode(dataset) & _UNSAVED_MODES:
-        raise TypeError("it is closed, writable or in memory")
+    if not dataset.isopen():
+        return Reduction(create_closed_dataset, (dataset.data_model, _outline_group(dataset)))
+    if _read_mode(dataset) & _UNSAVED_MODES:
+        raise TypeError("it is writable or in memory")
     options = tuple(name for name in ("keepweakref", "auto_complex") if _get_field(dataset, name))
     path = reduce_open_file(dataset.filepath(), encoder)
     return Reduction(open_dataset, (path, options, _describe_group(dataset)))
@@ -71,8 +74,37 @@ def _configure_group(group: Any, variables: Any, children: Any) -> None:
         _configure_group(group.groups[name], *description)
 
 
+def _outline_group(group: Any) -> tuple[Any, ...]:
+    """Return what a closed `group` still has: the names of its members, and each variable's type and rank."""
+    if not all(variable._isprimitive or variable.dtype is str for variable in group.variables.values()):
+        raise TypeError("it is closed and has variables of user-defined types")
+    return (
+        tuple(group.dimensions),
+        tuple((name, variable.dtype, variable.ndim) for name, variable in group.variables.items()),
+        tuple((name, _outline_group(child)) for name, child in group.groups.items()),
+    )
+
+
+def create_closed_dataset(data_model: Any, outline: tuple[Any, ...]) -> Any:
+    # No file can have this path, and a diskless dataset creates none.
+    with netCDF4.Dataset(f"{os.devnull}/closed", "w", format=data_model, diskless=True) as dataset:
+        _add_members(dataset, outline, ())
+    return dataset
+
+
+def _add_members(group: Any, outline: tuple[Any, ...], outer_dimensions: tuple[str, ...]) -> None:
+    dimensions, variables, children = outline
+    for name in dimensions:
+        group.createDimension(name, 1)
+    for name, dtype, rank in variables:
+        group.createVariable(name, dtype, (dimensions or outer_dimensions)[:1] * rank)
+    for name, child in children:
+        _add_members(group.createGroup(name), child, dimensions or outer_dimensions)
+
+
 @register_reducer(netCDF4.Group, netCDF4.Variable, netCDF4.Dimension)
 def _reduce_member(member: Any, encoder: Encoder) -> Reduction:
     parent = member.parent if type(member) is netCDF4.Group else member.group()
-    table = make_call(getattr, parent, f"{type(member).__name__.lower()}s")
-    return make_call(operator.getitem, table, member.name)
+    table_name = f"{type(member).__name__.lower()}s"
+    (name,) = (name for name, item in getattr(parent, table_name).items() if item is member)
+    return make_call(operator.getitem, make_call(getattr, parent, table_name), name)

@@ -291,11 +291,11 @@ def restore_memory_map(path: str, file_offset: int, size: int, layout: tuple[Any
 
 
 def _reduce_generator(generator: Any, encoder: Encoder) -> Reduction:
-    return Reduction(type(generator), (generator.bit_generator,), sharing=Sharing.PRESERVED)
+    return Reduction(type(generator), (generator.bit_generator,))
 
 
 def _reduce_bit_generator(generator: Any, encoder: Encoder) -> Reduction:
-    return Reduction(type(generator), (generator.seed_seq,), generator.state, sharing=Sharing.PRESERVED)
+    return Reduction(type(generator), (generator.seed_seq,), generator.state)
 
 
 if numpy.__version__.startswith("1."):  # Its pickles omit the seed sequence, from which `spawn` draws.

@@ -1,17 +1,15 @@
-"""Reading and writing any mutable object as a dictionary, without running code of its class."""
+"""Reading any mutable object as a dictionary, without running code of its class."""
 
 import collections
-import contextlib
 import contextvars
 import functools
 import gc
 import pickle
-import sys
 import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from recell.fingerprint.function_caches import is_mutable, list_stateful_entries, set_cache_entries
+from recell.fingerprint.function_caches import is_mutable, list_stateful_entries
 from recell.formats.errors import SerializationError
 
 Items = dict[Any, Any]
@@ -31,14 +29,13 @@ get_class_attributes = vars(type)["__dict__"].__get__
 
 
 class Accessor(NamedTuple):
-    """`write(value, removed_keys, assigned_items)` is None if the object can only be compared.
+    """`read` returns the items of an object.
 
     Unless `is_computed`, the items can change only if the object's attributes or direct references do.
-    If `is_positional`, a change is written by removing and assigning all items.
+    If `is_positional`, the keys are indexes, so one change can move all items.
     """
 
     read: Callable[[Any], Items]
-    write: Callable[[Any, list[Any], Items], object] | None = None
     is_computed: bool = False
     is_positional: bool = False
 
@@ -76,28 +73,10 @@ def list_field_names(cls: type) -> tuple[str, ...]:
     )
 
 
-def _write_fields(value: Any, removed_keys: list[Any], items: Items) -> None:
-    base: Any = type if issubclass(type(value), type) else object
-    for name in removed_keys:
-        with contextlib.suppress(AttributeError):
-            base.__delattr__(value, name)
-    for name, item in items.items():
-        base.__setattr__(value, name, item)
-
-
 def _add_attributes(value: object, items: Items) -> Items:
     if type(value).__dictoffset__ and "__dict__" in (fields := _read_fields(value)):
         items[ATTRIBUTES_KEY] = fields["__dict__"]
     return items
-
-
-def _write_mapping(value: Any, removed_keys: list[Any], items: Items) -> None:
-    base: Any = collections.OrderedDict if isinstance(value, collections.OrderedDict) else dict
-    for key in removed_keys:
-        if dict.__contains__(value, key):
-            base.__delitem__(value, key)
-    for key, item in items.items():
-        base.__setitem__(value, key, item)
 
 
 def _get_sequence_type(value: object) -> Any:
@@ -106,12 +85,6 @@ def _get_sequence_type(value: object) -> Any:
 
 def _read_sequence(value: object) -> Items:
     return _add_attributes(value, dict(enumerate(_get_sequence_type(value).__iter__(value))))
-
-
-def _write_sequence(value: Any, removed_keys: list[Any], items: Items) -> None:
-    base = _get_sequence_type(value)
-    base.clear(value)
-    (set.update if base is set else base.extend)(value, items.values())
 
 
 def _read_digest(value: object) -> Items:
@@ -127,23 +100,13 @@ def _read_array(array: Any) -> Items:
     return {"data": array.tobytes()}
 
 
-def _write_array(array: Any, removed_keys: list[Any], items: Items) -> None:
-    array[...] = sys.modules["numpy"].frombuffer(items["data"], array.dtype).reshape(array.shape)
-
-
-def _get_bit_generator(generator: Any) -> Any:
-    return getattr(generator, "bit_generator", generator)
+def _read_generator(generator: Any) -> Items:
+    return {"state": pickle.dumps(getattr(generator, "bit_generator", generator).__getstate__())}
 
 
 def _read_function_cache(function: Any) -> Items:
     """A key that is hashed by identity, as `self` usually is, would match no restored object."""
     return {entry[:2]: entry[2] for entry in list_stateful_entries(function) if not is_mutable(entry[:2])}
-
-
-def _write_function_cache(function: Any, removed_keys: list[Any], items: Items) -> None:
-    removed = set(removed_keys)
-    kept = {key: result for key, result in _read_function_cache(function).items() if key not in removed}
-    set_cache_entries(function, [(*key, result) for key, result in (kept | items).items()])
 
 
 def _read_context_variable(variable: contextvars.ContextVar[Any]) -> Items:
@@ -159,27 +122,16 @@ def _read_logger(logger: Any) -> Items:
     }
 
 
-def _write_logger(logger: Any, removed_keys: list[Any], items: Items) -> None:
-    vars(logger).update(items)
-    logger.setLevel(logger.level)  # Clears the caches of effective levels.
-
-
-NAMESPACE = Accessor(_copy_attributes, _write_fields)
-FIELDS = Accessor(_read_fields, _write_fields)
-MAPPING = Accessor(lambda value: _add_attributes(value, dict(dict.items(value))), _write_mapping)
-SEQUENCE = Accessor(_read_sequence, _write_sequence, is_positional=True)
+NAMESPACE = Accessor(_copy_attributes)
+FIELDS = Accessor(_read_fields)
+MAPPING = Accessor(lambda value: _add_attributes(value, dict(dict.items(value))))
+SEQUENCE = Accessor(_read_sequence, is_positional=True)
 DIGEST = Accessor(_read_digest, is_computed=True)
-ARRAY = Accessor(_read_array, _write_array, is_computed=True)
-GENERATOR = Accessor(
-    lambda generator: {"state": pickle.dumps(_get_bit_generator(generator).__getstate__())},
-    lambda generator, _, items: _get_bit_generator(generator).__setstate__(pickle.loads(items["state"])),
-    is_computed=True,
-)
-FUNCTION_CACHE = Accessor(_read_function_cache, _write_function_cache, is_computed=True)
+ARRAY = Accessor(_read_array, is_computed=True)
+GENERATOR = Accessor(_read_generator, is_computed=True)
+FUNCTION_CACHE = Accessor(_read_function_cache, is_computed=True)
 WEAK_REGISTRY = Accessor(lambda registry: dict(registry.data), is_computed=True)
 COUNTER = Accessor(lambda counter: {"text": repr(counter)}, is_computed=True)
-CONTEXT_VARIABLE = Accessor(
-    _read_context_variable, lambda variable, _, items: variable.set(items["value"]), is_computed=True
-)
+CONTEXT_VARIABLE = Accessor(_read_context_variable, is_computed=True)
 THREAD_LOCAL = Accessor(lambda local: {"__dict__": local.__dict__})
-LOGGER = Accessor(_read_logger, _write_logger)
+LOGGER = Accessor(_read_logger)

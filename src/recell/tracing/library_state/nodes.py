@@ -43,15 +43,10 @@ class Node:
 
 
 class Difference(NamedTuple):
-    """`removed_keys` is None if all items are removed."""
+    """`removed_keys` is None if the items may have moved, and all count as assigned."""
 
     removed_keys: list[Any] | None
     assigned_items: Items
-
-    def apply_to(self, node: Node) -> None:
-        if node.accessor.write is not None:
-            keys = list(node.accessor.read(node.value)) if self.removed_keys is None else self.removed_keys
-            node.accessor.write(node.value, keys, self.assigned_items)
 
 
 def compute_difference(node: Node, old: Items, new: Items) -> Difference | None:

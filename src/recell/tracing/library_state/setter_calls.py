@@ -5,7 +5,6 @@ import functools
 import logging
 import os
 import sys
-import warnings
 from typing import Any
 
 from recell.fingerprint.atoms import is_flat
@@ -30,7 +29,6 @@ call_counts = collections.Counter[str]()
 # What those calls did to the standard library.
 _call_descriptions: list[str] = []
 _configured_loggers: set[logging.Logger] = set()
-_added_filters: set[object] = set()
 
 
 @functools.cache
@@ -42,21 +40,14 @@ def install_setter_hooks() -> None:
 
 
 def read_standard_library_settings() -> Items:
-    """Describe the calls, the loggers, and the filters that turn built-in warnings into errors.
+    """Describe the calls and the loggers.
 
     Equal descriptions in two processes stand for equal settings.
     """
-    filters = (item for item in warnings.filters if item[0] == "error" and item[2].__module__ == "builtins")
     return {
         "calls": tuple(_call_descriptions),
         "loggers": tuple(sorted(map(_describe_logger, filter(_is_user_logger, read_logger_settings())))),
-        "warning filters": tuple(map(repr, filters)),
     }
-
-
-def read_warning_filters() -> Items:
-    """Describe the filters that user code has added, apart from those of a finished `catch_warnings`."""
-    return {"filters": repr([item for item in warnings.filters if item in _added_filters])}
 
 
 def record_generator_use(packages: set[str]) -> None:
@@ -71,10 +62,6 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
         frame = frame.f_back
     caller = get_package(dict.get(frame.f_globals, "__name__"))
     result = original(*arguments, **keywords)
-    if module_name == "warnings":
-        if caller == "__main__" or (not is_audited(caller) and is_user_module(caller)):
-            _added_filters.add(warnings.filters[-1 if keywords.get("append") else 0])
-        return result
     if caller != "__main__" and is_audited(caller):
         return result
     # A module sets up its own classes and loggers, and a notebook's abstract class is saved with its own.

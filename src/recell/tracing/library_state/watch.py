@@ -1,11 +1,18 @@
-"""Finding the changes to libraries' Python-level data, by the identity of what each object references."""
+"""Detects changes to the data that installed libraries keep in memory.
 
-import contextlib
+`library.calibrate(3)` changes later results, but touches no variable and no file. The watch walks from a
+package's modules through their classes, instances and containers, and remembers what each one references.
+Comparing those references later reveals the change without running any code of the library.
+
+It only detects. A notebook replays the cell that made a change, and a task that made one ends its process.
+It cannot see native state, so a package that is not audited and has native code is reported as opaque.
+"""
+
 import itertools
 import operator
 import sys
 import types
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any
 
@@ -22,7 +29,7 @@ from recell.tracing.library_state.containers import (
 )
 from recell.tracing.library_state.exemptions import TRACKED_ELSEWHERE
 from recell.tracing.library_state.native_settings import create_settings_accessor
-from recell.tracing.library_state.nodes import ATOM_TYPES, Node, compute_difference
+from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_defining_package
 from recell.tracing.library_state.sections import Change, Section, create_sections
 from recell.tracing.library_state.selection import has_unreadable_state, select_accessor
@@ -109,18 +116,6 @@ class LibraryWatch:
                 # Watching the registered objects would keep them alive.
                 self._opaque_packages.add(change.node.package)
             self._add_nodes(self._create_children([change.node], epoch), epoch)
-
-    @contextlib.contextmanager
-    def undo_changes(self, committed_changes: Iterable[Change] = ()) -> Iterator[None]:
-        """Undo the uncommitted changes and `committed_changes` temporarily. Commit nothing meanwhile."""
-        uncommitted = self.find_changes()
-        revert_changes([*committed_changes, *uncommitted])
-        try:
-            yield
-        finally:
-            revert_changes(self.find_changes())
-            for change in uncommitted:
-                change.difference.apply_to(change.node)
 
     def list_cached_functions(self, package: str) -> list[Any]:
         """Return the functions of the unaudited `package` that have a `functools` cache."""
@@ -228,9 +223,3 @@ class LibraryWatch:
             self.array_nodes.setdefault(id(find_memory_owner(value)), node)
         self.nodes[id(value)] = node
         return node
-
-
-def revert_changes(changes: list[Change]) -> None:
-    for node, old_items, new_items, _ in reversed(changes):
-        if difference := compute_difference(node, new_items, old_items):
-            difference.apply_to(node)

@@ -83,8 +83,8 @@ class DirectoryResolver:
     def get_absolute_path(self, logical_path, is_retained):
         return self.prefix + logical_path
 
-    def get_file_state(self, path):
-        return files.hash_file(path)
+    def get_file_states(self, paths):
+        return list(map(files.hash_file, paths))
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -30,6 +30,8 @@ class NoteKind(enum.IntEnum):
     LIBRARY_INPUT = 18  # the subject is an input of the ObservationKind named in `detail`
     SUBPROCESS_IMPORT = 19  # a subprocess imported the installed package
     OWN_ACCOUNT = 20  # only the user's own account can use the path as the task needs to
+    BEGIN_REPLACEMENT = 21  # until END_REPLACEMENT, the path is examined only in order to replace it
+    END_REPLACEMENT = 22
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):
@@ -57,6 +59,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `anchors` maps paths outside every root to the name of the root that they were derived from; a key
     that ends in "/" covers a tree. `commands` holds each executed program's path and arguments.
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
+    `versions_before_update` has their earlier signature and, if it was computed, their digest.
+    `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
     `dual_paths` were named both as literals and relative to a root.
@@ -82,6 +86,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     connections: set[tuple[str, int]] = set()
     opened_for_update: list[str] = []
     modified_in_place: list[str] = []
+    versions_before_update: dict[str, tuple[bytes, bytes]] = {}
+    logged_texts: dict[str, str] = {}
     volatile_reasons: list[str] = []
     new_paths: list[str] = []
     temporary_trees: list[str] = []

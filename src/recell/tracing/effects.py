@@ -86,7 +86,7 @@ def install_effects(
     with suspend_tracing():
         backups = Backups(view, store, digests)
         publisher = Publisher(store, digests, (lambda paths: None) if is_fresh else backups.save_files)
-        publisher.publish_entries(*_collapse_effects(effects, PathMapper(view)))
+        publisher.publish_entries(*collapse_effects(effects, PathMapper(view)))
     return backups.paths
 
 
@@ -97,7 +97,7 @@ def discard_staged(log: AccessLog | None) -> None:
             remove_entries(log.staged_paths)
 
 
-def _collapse_effects(
+def collapse_effects(
     effects: Iterable[FileEffect], mapper: PathMapper
 ) -> tuple[dict[str, FileEffect], set[str]]:
     """Return the entries that exist after `effects` by path, and the trees in which nothing else does."""

@@ -14,6 +14,7 @@ from recell.formats.trace import EffectKind
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
 from recell.tracing.access_log import AccessLog
 from recell.tracing.files.mounts import find_device_mount
+from recell.tracing.outputs.log_files import logged_sizes, register_log_file, take_logged_texts
 
 _TCP_BYTES_ACKNOWLEDGED = slice(120, 128)  # tcpi_bytes_acked in struct tcp_info
 # For more files than this, examining every descriptor of the process is faster.
@@ -29,6 +30,7 @@ class OpenHandles:
 
     def update_log(self, log: AccessLog) -> None:
         self._report_activity(log)
+        log.logged_texts = take_logged_texts()
         paths = {write.source: write.path for write in log.writes if write.kind == EffectKind.WRITE}
         paths.update((path, path) for path in log.opened_for_update)
         if log.staged_paths and not log.opened_for_update and len(paths) <= _MAX_LEASE_COUNT:
@@ -38,6 +40,7 @@ class OpenHandles:
             gc.collect()
             for descriptor, path in _find_open_files(paths).items():
                 log.volatile_reasons.append(f"left {path} open for writing")
+                register_log_file(path)
                 self._add_handle(descriptor, path)
         for descriptor, status in _list_descriptors() if log.connections else ():
             if stat.S_ISSOCK(status.st_mode):
@@ -67,6 +70,8 @@ def _get_activity(descriptor: int, target: str | tuple[str, int]) -> object:
     try:
         if isinstance(target, str):
             status = os.stat(target)
+            if target in logged_sizes:
+                return status.st_size - logged_sizes[target]
             return status.st_size, status.st_mtime_ns
         if not hasattr(socket, "TCP_INFO"):
             return object()

@@ -41,6 +41,7 @@ def apply_origins(log: AccessLog) -> None:
     log.derived_paths = {path: root for path, root in state.path_origins.items() if root}
     if log.derived_paths or state.value_origins:
         paths = {strip_selector(item.subject) for item in log.inputs} | {item.path for item in log.writes}
+        paths.update(log.opened_for_update)
         # A library examines and creates the parents of the path that it made absolute.
         parents = {
             parent: root for path, root in log.derived_paths.items() for parent in iterate_ancestors(path)

@@ -16,13 +16,22 @@ from recell.tracing.output_set import OutputSet
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.free_space import measure_free_space
 from recell.tracing.outputs.staging_area import StagingArea
+from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
 from recell.tracing.overlay import Overlay, remove_hidden_entries
 from recell.tracing.path_normalizer import PathNormalizer
 from recell.tracing.paths import is_utf8
 from recell.tracing.policy import PathPolicy
 from recell.tracing.update_gate import UpdateGate
 
-_PATH_NOTE_KINDS = (NoteKind.READ, NoteKind.PROBE, NoteKind.LINK, NoteKind.GLOB, NoteKind.ANCHOR)
+_PATH_NOTE_KINDS = (
+    NoteKind.READ,
+    NoteKind.PROBE,
+    NoteKind.LINK,
+    NoteKind.GLOB,
+    NoteKind.ANCHOR,
+    NoteKind.BEGIN_REPLACEMENT,
+    NoteKind.END_REPLACEMENT,
+)
 _DNS_PORT = 53
 _SYSTEM_SOCKET = re.compile(
     r"/(nscd|nslcd|sss|uuidd|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$|^@/tmp/dbus-"
@@ -45,6 +54,7 @@ class Recorder:
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
         self._gate = gate
         self.signatures_before_update: dict[str, bytes] = {}
+        self._replaced_paths: set[str] = set()
         self._own_sockets: set[str] = set()
 
     def record_note(self, note: Note) -> None:
@@ -70,6 +80,10 @@ class Recorder:
                 self.record_link_read(path)
             elif note.kind == NoteKind.GLOB:
                 self.record_listing(path, note.detail)
+            elif note.kind == NoteKind.BEGIN_REPLACEMENT:
+                self._replaced_paths.add(path)
+            elif note.kind == NoteKind.END_REPLACEMENT:
+                self._replaced_paths.discard(path)
             else:
                 self.log.anchors[path + "/"] = note.detail
 
@@ -84,6 +98,8 @@ class Recorder:
         self.inputs.add_probe(path, is_overwriting)
 
     def record_read(self, path: str) -> None:
+        if path in self._replaced_paths:
+            return
         path = self.paths.follow_own_links(path)
         self.paths.add_input(path)
         self.inputs.add_read(path)
@@ -139,6 +155,11 @@ class Recorder:
             self._authorize_real_change(path, is_creation=status is None)
             if not self.signatures_before_update:
                 self._pass_gate()
+            if status and not self.overlay.directory and path not in self.log.versions_before_update:
+                self.log.versions_before_update[path] = (
+                    get_signature(status),
+                    hash_before_update(path, status),
+                )
             self.outputs.on_change(path)
             self.signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
         return None
@@ -272,6 +293,7 @@ class Recorder:
 
     def _check_files_in_place(self) -> None:
         log = self.log
+        add_cell_outputs(log)
         log.change_times = self.outputs.change_times
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()

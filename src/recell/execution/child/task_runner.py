@@ -35,6 +35,7 @@ from recell.tracing.access_log import AccessLog, NoteKind
 from recell.tracing.accounts import is_foreign
 from recell.tracing.error_modes import call_with_error_modes
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.outputs.staging_area import moved_directories
 from recell.tracing.scope import state
 from recell.tracing.seccomp.launcher import Supervisor
@@ -71,6 +72,7 @@ class TaskRunner:
         self._library_path = list(sys.path)
         self._scratch_directory = supervisor.staging_root if supervisor else tempfile.gettempdir()
         self._has_working_directory = False
+        self._shared_directory = ""
         self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
         self._umask = posix.umask(0o077)
         posix.umask(self._umask)
@@ -88,6 +90,10 @@ class TaskRunner:
             self._umask = group.view.account.umask if group.view.account else self._umask
             os.close(self._directory_descriptor)
             self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
+            is_local = find_device_mount(os.fstat(self._directory_descriptor).st_dev).is_local
+            self._shared_directory = (
+                "" if is_local or sys.platform != "linux" else posix.readlink("/proc/self/cwd")
+            )
             sys.path[:] = [group.view.directory, *self._library_path]
             self._files = TaskFileResolver(group.view, FileDigests(self._store))
             set_file_resolver(self._files)
@@ -107,8 +113,9 @@ class TaskRunner:
         keywords: dict[str, Any] = {}
         serialized: Content | Payload = NO_CONTENT
         is_first_task, denied_path = self._function is None, ""
-        # Restoring these two is cheaper than detecting that the previous task changed them.
-        os.fchdir(self._directory_descriptor)
+        # On a local disk, restoring is cheaper than detecting a change. Elsewhere it is a round trip.
+        if not self._shared_directory or posix.readlink("/proc/self/cwd") != self._shared_directory:
+            os.fchdir(self._directory_descriptor)
         posix.umask(self._umask)
         try:
             with tracer.observe(group.view, stage_writes=True):

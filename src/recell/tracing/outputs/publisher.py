@@ -13,7 +13,7 @@ import os
 import posix
 import shutil
 import stat
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from recell.formats.batches import split_by_size
 from recell.formats.content import ContentStore, get_digest, get_size
@@ -63,8 +63,7 @@ class Publisher:
     def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
         """Make each path of `entries` what its effect describes, and remove all else in `deleted_trees`."""
         if deleted_trees:
-            kept_paths = {*entries, *(parent for path in entries for parent in iterate_ancestors(path))}
-            self._remove_trees(sorted(deleted_trees), kept_paths)
+            self._remove_trees(sorted(deleted_trees), list_kept_paths(entries))
         files = {path: effect for path, effect in entries.items() if effect.kind == EffectKind.WRITE}
         others = sorted(item for item in entries.items() if item[0] not in files)
         for path, effect in others:
@@ -235,25 +234,37 @@ class Publisher:
             self._large_files.append((path, os.fstat(file.fileno()), get_digest(effect.content)))
 
     def _remove_trees(self, roots: list[str], kept_paths: set[str]) -> None:
-        statuses: dict[str, os.stat_result] = {}
-        while roots:
-            found = zip(roots, map_file_operation(_get_link_status, roots), strict=True)
-            level = {path: status for path, status in found if status}
-            roots = [
-                os.path.join(path, name)
-                for path, status in level.items()
-                if stat.S_ISDIR(status.st_mode)
-                for name, is_directory in list_directory(path).items()
-                if not name.startswith(TEMPORARY_PREFIX)
-                and (is_directory or os.path.join(path, name) not in kept_paths)
-            ]
-            statuses |= {path: status for path, status in level.items() if path not in kept_paths}
+        statuses = list_removals(roots, kept_paths)
         self._before_removal(
             {path: item.st_size for path, item in statuses.items() if stat.S_ISREG(item.st_mode)}
         )
         for path, status in reversed(statuses.items()):
             with contextlib.suppress(FileNotFoundError):
                 (shutil.rmtree if stat.S_ISDIR(status.st_mode) else os.unlink)(path)
+
+
+def list_kept_paths(paths: Collection[str]) -> set[str]:
+    """Return `paths` and their parents."""
+    directories = {path.rpartition("/")[0] for path in paths}
+    return {*paths, *(parent for directory in directories for parent in iterate_ancestors(directory + "/"))}
+
+
+def list_removals(roots: list[str], kept_paths: set[str]) -> dict[str, os.stat_result]:
+    """Return the entries of the trees `roots` that are not among `kept_paths`, parents first."""
+    statuses: dict[str, os.stat_result] = {}
+    while roots:
+        found = zip(roots, map_file_operation(_get_link_status, roots), strict=True)
+        level = {path: status for path, status in found if status}
+        roots = [
+            os.path.join(path, name)
+            for path, status in level.items()
+            if stat.S_ISDIR(status.st_mode)
+            for name, is_directory in list_directory(path).items()
+            if not name.startswith(TEMPORARY_PREFIX)
+            and (is_directory or os.path.join(path, name) not in kept_paths)
+        ]
+        statuses |= {path: status for path, status in level.items() if path not in kept_paths}
+    return statuses
 
 
 def _probe_permissions(path: str, mode: int) -> Permissions:

@@ -1,0 +1,59 @@
+"""Adapters for libraries that write files in ways that would look like a dependency."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from typing import Any
+
+from recell.fingerprint.files import PortablePath
+from recell.tracing.access_log import Note, NoteKind
+from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.outputs.log_files import emit_log_record
+from recell.tracing.scope import Mode, ThreadMode, add_path_note, is_recording, make_absolute, state
+
+
+def install_writer_hooks() -> None:
+    wrap_permanently("logging", "FileHandler.emit", emit_log_record)
+    wrap_function("rasterio", "open", _open_raster)
+    wrap_function("rasterio.io", "BufferedDatasetWriter.close", _close_buffered_raster)
+    wrap_function(
+        "dask.dataframe.io.parquet.core", "ToParquetFunctionWrapper.__init__", _create_parquet_writer
+    )
+
+
+def _open_raster(original: Function, fp: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
+    is_appending = any(name.upper() == "APPEND_SUBDATASET" for name in kwargs)
+    with _replace_raster(fp if mode in ("w", "w+") and not is_appending else None):
+        return original(fp, mode, *args, **kwargs)
+
+
+def _close_buffered_raster(original: Function, dataset: Any, *args: Any, **kwargs: Any) -> Any:
+    """A format such as COG or PNG is written only when its dataset is closed."""
+    with _replace_raster(dataset.name if dataset.mode in ("w", "w+") else None):
+        return original(dataset, *args, **kwargs)
+
+
+@contextlib.contextmanager
+def _replace_raster(path: Any) -> Iterator[None]:
+    """GDAL reads the old dataset and lists its directory only to delete it with its sidecar files."""
+    if not (isinstance(path, str | os.PathLike) and is_recording()):
+        yield
+        return
+    location = (os.fspath(path), "", os.path.normpath(make_absolute("")))
+    state.send_note(Note(NoteKind.BEGIN_REPLACEMENT, *location))
+    try:
+        with ThreadMode(Mode.REMOVE_TREE):
+            yield
+    finally:
+        state.send_note(Note(NoteKind.END_REPLACEMENT, *location))
+    import glob
+
+    directory, name = os.path.split(path)
+    add_path_note(NoteKind.GLOB, directory, glob.escape(os.path.splitext(name)[0]) + ".*")
+
+
+def _create_parquet_writer(original: Function, writer: Any, *args: Any, **kwargs: Any) -> None:
+    """Dask has made the destination absolute, and its tasks would take that path as a literal."""
+    original(writer, *args, **kwargs)
+    if type(writer.path) is str and type(writer.fs).__module__ == "fsspec.implementations.local":
+        writer.path = PortablePath(writer.path)

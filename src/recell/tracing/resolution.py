@@ -40,15 +40,13 @@ _URL_KINDS = {NoteKind.URL: ObservationKind.URL, NoteKind.URL_LISTING: Observati
 class Trace(msgspec.Struct):
     """What one cell or task read and wrote. The paths of `writes` are subjects.
 
-    Work with `volatile_reasons` must not be indexed. `can_install_early` is false if installing the
-    writes would invalidate the observations, so that a waiter has to validate first. The last four
-    fields are those of AccessLog, with subjects for the new paths and temporary trees.
+    Work with `volatile_reasons` must not be indexed. The last four fields are those of AccessLog, with
+    subjects for the new paths and temporary trees.
     """
 
     observations: list[Observation] = []
     writes: list[Write] = []
     volatile_reasons: list[str] = []
-    can_install_early: bool = True
     knows_location: bool = False
     derived_paths: dict[str, str] = {}
     new_paths: set[str] = set()
@@ -129,12 +127,10 @@ class _Resolver:
                 )
             else:
                 writes.append(msgspec.structs.replace(write, path=subject))
-        can_install_early = not self._has_observed_outputs()
         return Trace(
             sorted(observations),
             writes,
             self._reasons,
-            can_install_early,
             log.knows_location,
             log.derived_paths,
             {subject for path in log.new_paths for subject in (path, self._to_subject(path))},
@@ -250,16 +246,6 @@ class _Resolver:
             return False
         location = re.compile(b"|".join(re.escape(os.fsencode(name)) for name in names))
         return outputs is None or any(map(location.search, outputs)) or is_written(names, self._log.writes)
-
-    def _has_observed_outputs(self) -> bool:
-        paths = {write.path for write in self._log.writes}
-        parents = {os.path.dirname(path) for path in paths}
-        return bool(paths) and any(
-            split_listing_subject(item.subject)[0] in parents
-            if item.kind == ObservationKind.LISTING
-            else item.subject in paths or not paths.isdisjoint(iterate_ancestors(item.subject))
-            for item in self._log.inputs
-        )
 
     def _list_subjects(self, path: str) -> list[str]:
         """Return two subjects for a path that may be a literal, derived from a root, or both."""

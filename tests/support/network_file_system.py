@@ -154,6 +154,9 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
         def rename(self, old, new):
             os.rename(send_request("rename", old), source + new)
 
+        def link(self, target, source):
+            os.link(send_request("link", source), send_request("link", target))
+
         def symlink(self, target, source):
             os.symlink(source, send_request("symlink", target))
 

@@ -4,7 +4,6 @@ import contextlib
 import fnmatch
 import os
 import stat
-import time
 from collections.abc import Collection, Mapping
 
 from recell.formats.digest import hash_parts
@@ -12,7 +11,13 @@ from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.files.signatures import get_signature as get_signature
 from recell.tracing.files.signatures import get_version_signature, is_verifiable
 from recell.tracing.files.status import ABSENCE_ERRORS, StatusReader
-from recell.tracing.files.timestamps import KERNEL_TICK_NS, READ_RATE, get_settling_delay, is_settled
+from recell.tracing.files.timestamps import (
+    MAX_FINE_TICK_NS,
+    READ_RATE,
+    SECOND_NS,
+    is_settled,
+    wait_until_settled,
+)
 
 ABSENT = b""
 DIRECTORY = b"d"
@@ -29,15 +34,12 @@ def guard_racy_read(path: str, status: os.stat_result) -> bytes:
     The tick is waited out, unless hashing the file is faster. In that case, return the digest that the file
     must still have when the work ends. Otherwise return b"".
     """
-    delay = get_settling_delay(path, status)
-    if delay > max(2 * KERNEL_TICK_NS / 1e9, status.st_size / READ_RATE):
+    if not wait_until_settled(path, status, max(MAX_FINE_TICK_NS / SECOND_NS, status.st_size / READ_RATE)):
         from recell.formats.content import get_digest
         from recell.formats.merkle import hash_stream
 
         with contextlib.suppress(OSError), open(path, "rb") as stream:
             return get_digest(hash_stream(stream))
-    elif delay:
-        time.sleep(delay)
     return b""
 
 

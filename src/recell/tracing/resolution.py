@@ -14,6 +14,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH
 from recell.tracing.files.hashing import FileVersion
+from recell.tracing.files.signatures import get_change_time
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.library_graph import resolve_providers
@@ -88,6 +89,18 @@ def observe_location(view: View, root: str = NOTEBOOK_ROOT) -> Observation:
     return Observation(ObservationKind.LOCATION, root, hash_location(view, root))
 
 
+def _is_version_read(item: Observation, version: FileVersion) -> bool:
+    """Return whether `version` is the one whose signature, and perhaps digest, `item` took at the open.
+
+    MooseFS may still advance the modification time of a new file after its writer has closed it.
+    """
+    if item.state:
+        return item.state == version.digest and get_change_time(item.signature) == get_change_time(
+            version.signature
+        )
+    return version.signature.startswith(item.signature)
+
+
 class _Resolver:
     def __init__(self, log: AccessLog, view: View, digests: FileDigests) -> None:
         self._log = log
@@ -147,14 +160,12 @@ class _Resolver:
                     files.append((item, item.subject, path))
                 else:
                     observations.append(item)
-        versions = self._get_versions({path: item.signature for item, _, path in files})
+        versions = self._get_versions(
+            {path: b"" if item.state else item.signature for item, _, path in files}
+        )
         for item, subject, path in files:
             version = versions[path]
-            if (
-                version
-                and version.signature.startswith(item.signature)
-                and item.state in (b"", version.digest)
-            ):
+            if version and _is_version_read(item, version):
                 signature = version.signature if version.is_settled else b""
                 subjects = (
                     self._list_subjects(item.subject) if item.kind == ObservationKind.FILE else [subject]

@@ -10,6 +10,7 @@ import posix
 import stat
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from recell.formats.batches import split_by_length
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.tracing.file_states import ABSENT, get_probe_state
 from recell.tracing.files.mounts import Mount, get_mount_table
@@ -27,6 +28,8 @@ from recell.tracing.files.timestamps import SECOND_NS
 UNAVAILABLE = b"unavailable"
 # Fewer names of one MooseFS directory are looked up singly, because the directory may be very large.
 MIN_LISTED_NAMES = 24
+MIN_NAMES_PER_LISTING = 2000
+MAX_LISTINGS_PER_DIRECTORY = 8
 
 
 def is_signature(stamp: bytes) -> bool:
@@ -107,7 +110,8 @@ def check_shared_directories(
     items: list[tuple[str, Sequence[str]]] = []
     for directory, names in names_by_directory.items():
         if mount.is_moosefs and len(names) >= MIN_LISTED_NAMES:
-            items.append((directory, names))
+            part_length = max(MIN_NAMES_PER_LISTING, -(-len(names) // MAX_LISTINGS_PER_DIRECTORY))
+            items += [(directory, part) for part in split_by_length(names, part_length)]
         else:
             items += [(directory, [name]) for name in names]
     return [stamp for stamps in map_on_threads(check_names, items) for stamp in stamps]

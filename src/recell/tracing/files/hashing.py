@@ -16,7 +16,7 @@ from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.tracing.files.signatures import get_file_size, get_signature, get_version_signature, is_verifiable
 from recell.tracing.files.status import StatusReader, fetch_status
 from recell.tracing.files.threads import map_file_operation, map_on_threads
-from recell.tracing.files.timestamps import get_settling_delay
+from recell.tracing.files.timestamps import wait_until_settled
 
 RANGE_SIZE = 64 * CHUNK_SIZE
 MAX_HASH_THREADS = 16
@@ -71,8 +71,7 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
                     status = fetch_status(descriptor)  # The cached attributes may be the older ones.
                 if not item.signature.startswith(get_signature(status)):
                     return None
-                if 0 < (delay := get_settling_delay(item.path, status, seen_time_ns)) <= max_delay:
-                    time.sleep(delay)
+                is_settled = wait_until_settled(item.path, status, max_delay, seen_time_ns)
                 digests = _hash_chunks(descriptor, item)
                 if get_signature(fetch_status(descriptor)) != get_signature(status):
                     return None
@@ -81,7 +80,7 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
         except (OSError, EOFError):
             return None
         signature = get_version_signature(item.path, status, reader)
-        return FileVersion(digests, signature, delay <= max_delay and is_verifiable(signature))
+        return FileVersion(digests, signature, is_settled and is_verifiable(signature))
 
     if sum(item.size for item in ranges) > RANGE_SIZE:
         return map_on_threads(hash_range, ranges, MAX_HASH_THREADS)

@@ -52,6 +52,10 @@ def get_file_size(signature: bytes) -> int:
     return int.from_bytes(signature[:8], "little")
 
 
+def get_change_time(signature: bytes) -> int:
+    return int.from_bytes(signature[16:24], "little")
+
+
 def is_verifiable(signature: bytes) -> bool:
     return signature[STATUS_SIGNATURE_SIZE:] != _UNVERIFIABLE_SUFFIX
 

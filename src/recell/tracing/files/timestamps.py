@@ -28,6 +28,7 @@ from recell.tracing.files.mounts import Mount, find_device_mount
 SECOND_NS = 1_000_000_000
 # The kernel's coarse clock lags by at most 10 ms.
 KERNEL_TICK_NS = 11_000_000
+MAX_FINE_TICK_NS = 2 * KERNEL_TICK_NS
 # Munge and Kerberos refuse a machine whose clock is further off.
 MAX_WRITER_SKEW_NS = 300 * SECOND_NS
 # With fine timestamps, each read of a file within this margin waits for one kernel tick.
@@ -63,7 +64,7 @@ def get_settling_delay(path: str, status: os.stat_result, seen_time_ns: int | No
     age = time.time_ns() - change_time
     if mount.is_local and age >= 0:
         return max(tick - age, 0) / SECOND_NS
-    max_skew = MAX_WRITER_SKEW_NS if tick > 2 * KERNEL_TICK_NS else MAX_FINE_WRITER_SKEW_NS
+    max_skew = MAX_WRITER_SKEW_NS if tick > MAX_FINE_TICK_NS else MAX_FINE_WRITER_SKEW_NS
     has_one_clock = mount.is_moosefs or mount.caches_names
     if (has_one_clock or age > max_skew) and _has_clock_passed(path, status, mount, change_time + tick):
         return 0.0
@@ -77,6 +78,18 @@ def get_settling_delay(path: str, status: os.stat_result, seen_time_ns: int | No
 def is_settled(path: str, status: os.stat_result) -> bool:
     """Return whether any write to `path` from now on changes `status`."""
     return not get_settling_delay(path, status)
+
+
+def wait_until_settled(
+    path: str, status: os.stat_result, max_delay: float, seen_time_ns: int | None = None
+) -> bool:
+    """Return False at once if that takes over `max_delay` seconds. A shared file is worth a kernel tick."""
+    if delay := get_settling_delay(path, status, seen_time_ns):
+        is_local = find_device_mount(status.st_dev).is_local
+        if delay > (max_delay if is_local else max(max_delay, MAX_FINE_TICK_NS / SECOND_NS)):
+            return False
+        time.sleep(delay)
+    return True
 
 
 def _has_clock_passed(path: str, status: os.stat_result, mount: Mount, time_ns: int) -> bool:

@@ -1,0 +1,89 @@
+"""A run checks each shared input once, and again after anything that it did may have changed that input."""
+
+import pytest
+
+from tests.support.notebooks import Project
+
+FILE_COUNT = 300
+READ_TASK = """\
+import os, pathlib, recell, subprocess
+
+@recell.task
+def read(path):
+    return pathlib.Path(path).read_text() if os.path.exists(path) else None
+
+PATHS = ["data/input", "data/absent", "latest/input", "link", "hard-link"]
+
+def read_all():
+    return read.map(PATHS).result()
+"""
+WRITE = "pathlib.Path('data/input').write_text('new')"
+CHANGES = {
+    "write": WRITE,
+    "write through a link": "pathlib.Path('link').write_text('new')",
+    "write to a hard link": "pathlib.Path('other').write_text('new')",
+    "creation": "pathlib.Path('data/absent').write_text('new')",
+    "removal": "os.unlink('data/input')",
+    "renamed directory": "os.rename('data', 'old'); os.rename('v2', 'data')",
+    "retargeted link": "os.unlink('latest'); os.symlink('v2', 'latest')",
+    "subprocess": "subprocess.run('echo new > data/input', shell=True)",
+    "open file": "with open('data/input', 'r+') as file:\n    read_all(); file.write('new')",
+    "task": f"recell.task(lambda: {WRITE}).submit().result()",
+    "appending task": "recell.task(lambda: open('data/input', 'ab', 0).write(b'new')).submit().result()",
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_own_change_is_noticed_within_a_run(create_mount, cluster, change):
+    project = Project(create_mount().path)
+    for name in ("data/input", "v2/input", "other"):
+        project.write_file(name, name)
+    (project.directory / "latest").symlink_to("data")
+    (project.directory / "link").symlink_to("data/input")
+    (project.directory / "hard-link").hardlink_to(project.directory / "other")
+    comparison = "assert read_all() == [read(path) for path in PATHS] != before"
+    project.run([READ_TASK, "before = read_all()", f"{CHANGES[change]}\n{comparison}", comparison])
+
+
+def test_task_sees_an_input_that_changed_after_the_run_checked_it(create_mount, cluster, tmp_path):
+    mount, project = create_mount(source="logs"), Project(tmp_path)  # Writes to "logs" are not traced.
+    (mount.source / "input").write_text("old")
+    cells = [
+        f"import recell; read = recell.task(lambda attempt: open('{mount.path}/input').read())",
+        "print(read.submit(1).result())",
+        f"open('{mount.source}/input', 'wb', 0).write(b'new'); print(read.submit(2).result())",
+    ]
+    assert project.run(cells).texts[1:] == ["old\n", "new\n"]
+
+
+def test_requests_per_input(create_mount, cluster, tmp_path):
+    """With no cache, the kernel itself asks for attributes at each lookup, `fstat` and read."""
+    mount, project = create_mount(latency=0.001), Project(tmp_path)
+    for index in range(FILE_COUNT):
+        (mount.source / f"{index}.nc").write_text(str(index))
+    (mount.path / "0.nc").read_bytes()
+    bare_count = mount.take_request_counts(".nc")["getattr"].total()
+    cells = [
+        f"import pathlib, recell; paths = [f'{mount.path}/{{index}}.nc' for index in range({FILE_COUNT})]",
+        "read = recell.task(lambda path: int(pathlib.Path(path).read_bytes()))",
+        "total = sum(read.map(paths).result())",
+        "largest = max(read.map(paths).result())",
+    ]
+    project.run(cells)
+    counts = mount.take_request_counts(".nc")
+    assert set(counts["open"].values()) == {2}  # The task's, and one to hash the file.
+    assert max(counts["getattr"].values()) <= bare_count + 9
+
+    result = project.copy_for_colleague().run([*cells, "print(min(read.map(paths).result()), largest)"])
+    counts = mount.take_request_counts(".nc")
+    assert (result.executed, result.texts[-1]) == ([5], f"0 {FILE_COUNT - 1}\n")
+    assert len(counts["getattr"]) == FILE_COUNT and not counts["open"]
+    assert max(counts["getattr"].values()) <= 3  # A lookup and a fetch, and a lookup for the ACL.
+
+
+def test_progress_line_names_a_slow_check(create_mount, cluster, tmp_path):
+    mount, project = create_mount(latency=0.6), Project(tmp_path)
+    (mount.source / "data").mkdir()
+    (mount.source / "data/input").write_text("1")
+    project.run([f"import os; os.path.exists('{mount.path}/data/input')"])
+    assert "checking 1 input file;" in project.run().process.stderr

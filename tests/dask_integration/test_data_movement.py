@@ -18,6 +18,7 @@ from recell.client.refs import Ref, RefList
 from recell.formats.content import get_size
 from tests.support.dask_workloads import run_script
 from tests.support.notebooks import Project
+from tests.support.zarr_arrays import create_array
 
 SHAPE = (256, 128, 256)
 
@@ -25,7 +26,7 @@ SHAPE = (256, 128, 256)
 @pytest.fixture
 def source(session):
     values = np.random.default_rng().random(SHAPE, dtype="f4")
-    return zarr.create_array("input.zarr", data=values, chunks=(4, *SHAPE[1:]), compressors=None)
+    return create_array("input.zarr", data=values, chunks=(4, *SHAPE[1:]), compressors=None)
 
 
 def measure_saved_size(session, collection):
@@ -54,7 +55,8 @@ def test_slice_reads_only_its_part_of_a_block(session, source):
     with session.record_tasks() as log:
         da.from_zarr(source, chunks=(64, -1, -1))[70].compute()
     subjects = {observation.subject for observation in log.summarize().observations}
-    assert {subject for subject in subjects if subject.endswith("/0/0")} == {"./input.zarr/c/17/0/0"}
+    name = "17.0.0" if zarr.__version__.startswith("2.") else "c/17/0/0"
+    assert {subject for subject in subjects if subject.endswith(name[-4:])} == {f"./input.zarr/{name}"}
 
 
 def test_block_that_changes_after_it_is_hashed_fails_its_task(session, source):

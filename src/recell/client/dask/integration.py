@@ -1,9 +1,14 @@
 """Routes a kernel's Dask work to recell. Nothing is imported until user code imports Dask."""
 
 import functools
+import re
+import sys
 from typing import Any
 
 from recell.tracing.import_hooks import call_after_import
+
+# With older releases a task's changes to its arguments would be lost, so Dask's own schedulers stay in use.
+MIN_DASK_VERSION = (2025, 5)
 
 
 @functools.cache
@@ -13,13 +18,36 @@ def install() -> None:
     call_after_import("dask.array.random", _expose_random_state)
     call_after_import("distributed", _hook_distributed)
     call_after_import("xarray.backends.writers", _guard_zarr_writes)
+    call_after_import("xarray.backends.api", _guard_zarr_writes)  # Older releases define `to_zarr` here.
+
+
+def _get_version(dask: Any) -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", dask.__version__)[:2]))
 
 
 def _configure_dask(dask: Any) -> None:
     from recell.client.dask.scheduler import dask_get
 
+    if _get_version(dask) < MIN_DASK_VERSION:
+        return
     # Defaults survive `dask.config.refresh()`. The other shuffle methods need one disk or Dask's own workers.
     dask.config.update_defaults({"scheduler": dask_get, "dataframe": {"shuffle": {"method": "tasks"}}})
+    if _get_version(dask) < (2027, 1):
+        dask.persist = dask.base.persist = _delegate_persist(dask.base, dask_get)
+
+
+def _delegate_persist(base: Any, delegate: Any) -> Any:
+    """Older releases ignore a scheduler's `persist` method, and would load every block into this process."""
+    original = base.persist
+
+    @functools.wraps(original)
+    def persist(*arguments: Any, traverse: bool = True, scheduler: Any = None, **options: Any) -> Any:
+        collections, repack = base.unpack_collections(*arguments, traverse=traverse)
+        if collections and base.get_scheduler(scheduler=scheduler, collections=collections) is delegate:
+            return repack(delegate.persist(collections))
+        return original(*arguments, traverse=traverse, scheduler=scheduler, **options)
+
+    return persist
 
 
 def _expose_random_state(random_module: Any) -> None:
@@ -31,12 +59,15 @@ def _expose_random_state(random_module: Any) -> None:
 
 
 def _hook_distributed(distributed: Any) -> None:
-    from recell.client.dask.hooks.distributed import hook_distributed
+    from recell.client.dask.hooks.distributed import hook_distributed, make_clients_volatile
 
-    hook_distributed(distributed)
+    make_clients_volatile(distributed)
+    if _get_version(sys.modules["dask"]) >= MIN_DASK_VERSION:
+        hook_distributed(distributed)
 
 
 def _guard_zarr_writes(writers: Any) -> None:
     from recell.client.dask.hooks.zarr_overwrite import guard_to_zarr
 
-    writers.to_zarr = guard_to_zarr(writers.to_zarr)
+    if "to_zarr" in vars(writers):
+        writers.to_zarr = guard_to_zarr(writers.to_zarr)

@@ -3,9 +3,8 @@
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
-from dask._expr import Expr
+import dask.base
 from dask._task_spec import Alias, DataNode, List, Task, TaskRef, Tuple
-from dask.base import collections_to_expr
 from dask.core import flatten
 
 from recell.client.dask.graph.portable_paths import make_dataset_portable
@@ -26,7 +25,9 @@ class PersistedTask(Task):
 
 def optimize_collection(collection: Any) -> tuple[Any, list[DaskKey]]:
     """Return the expression and the keys that a scheduler would receive for `collection`."""
-    expression = collections_to_expr(collection).optimize()
+    if not hasattr(dask.base, "collections_to_expr"):  # Before 2025.4
+        return vars(dask.base)["collections_to_dsk"]([collection]), list(flatten(collection.__dask_keys__()))
+    expression = dask.base.collections_to_expr(collection).optimize()
     return expression, list(flatten(expression.__dask_keys__()))
 
 
@@ -41,7 +42,7 @@ def get_layer_state(layer: Any) -> dict[str, Any]:
 def reduce_expression(expression: Any) -> tuple[Any, tuple[Any, ...]]:
     """Return the constructor and arguments of a dataframe expression, without its cached properties."""
     function, arguments = expression.__reduce__()
-    if function is not Expr._reconstruct:
+    if function is not getattr(expression.__class__, "_reconstruct", None):
         return function, arguments
     if type(expression).__name__ == "ReadParquetFSSpec":
         info = expression.operand("_dataset_info_cache")

@@ -113,7 +113,7 @@ def _creates_whole_chunks(write: Write) -> bool:
     if not is_local_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
         return False
     try:
-        chunk_shape = target.shards or target.chunks
+        chunk_shape = getattr(target, "shards", None) or target.chunks
     except NotImplementedError:  # The chunk grid is not regular.
         return False
     positions = []
@@ -122,5 +122,11 @@ def _creates_whole_chunks(write: Write) -> bool:
         if step != 1 or start >= stop or start % chunk_length or (stop < length and stop % chunk_length):
             return False
         positions.append(range(start // chunk_length, -(-stop // chunk_length)))
-    keys = map(target.metadata.encode_chunk_key, itertools.product(*positions))
+    keys = (_get_chunk_name(target, position) for position in itertools.product(*positions))
     return not any(os.path.lexists(f"{write.path}/{key}") for key in keys)
+
+
+def _get_chunk_name(array: Any, position: tuple[int, ...]) -> str:
+    if hasattr(array, "metadata"):
+        return str(array.metadata.encode_chunk_key(position))
+    return str(array._chunk_key(position).removeprefix(array._key_prefix))  # Zarr 2

@@ -8,7 +8,7 @@ import zarr.storage
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.input_binding import RecordedDirectory, get_binding
-from recell.fingerprint.registry import Reduction, Sharing, register_reducer
+from recell.fingerprint.registry import Reduction, Sharing, reduce_with_state, register_reducer
 from recell.formats.errors import InputChangedError
 
 DirectoryStore: Any = vars(zarr.storage)["DirectoryStore"]
@@ -72,3 +72,13 @@ def restore_directory_store(
     if recorded:
         store.recorded = recorded
     return store
+
+
+@register_reducer("zarr.core.Array", "zarr.hierarchy.Group")
+def _reduce_node(node: Any, encoder: Encoder) -> Reduction:
+    """Keep the metadata, as Zarr 3 does. Zarr 2's own pickles read it from the store again."""
+    return reduce_with_state(node, dict(vars(node)))._replace(state_setter=set_attributes)
+
+
+def set_attributes(node: Any, attributes: dict[str, Any]) -> None:
+    vars(node).update(attributes)

@@ -15,7 +15,7 @@ def locate_array(array: Any) -> Path | None:
     """Return the physical path of the local netCDF file or Zarr array that `array` is or wraps, if any."""
     array = _unwrap_array(array)
     if is_local_zarr_array(array):
-        path: object = os.path.join(array.store.root, array.path)
+        path: object = os.path.join(get_store_directory(_get_chunk_store(array)), array.path)
     elif get_defining_package(type(array)) == "xarray":
         path = getattr(getattr(array, "datastore", None), "_filename", None)
     else:
@@ -27,14 +27,27 @@ def locate_array(array: Any) -> Path | None:
 def is_local_zarr_array(value: Any) -> bool:
     if (get_defining_package(type(value)), type(value).__name__) != ("zarr", "Array"):
         return False
-    return (get_defining_package(type(value.store)), type(value.store).__name__) == ("zarr", "LocalStore")
+    return bool(get_store_directory(_get_chunk_store(value)))
+
+
+def get_store_directory(store: Any) -> str:
+    """Return the directory of a local store of Zarr 3 or Zarr 2, or else ""."""
+    attribute = {"LocalStore": "root", "DirectoryStore": "path"}.get(type(store).__name__)
+    return str(getattr(store, attribute)) if attribute and get_defining_package(type(store)) == "zarr" else ""
+
+
+def _get_chunk_store(array: Any) -> Any:
+    """With consolidated metadata, an array of Zarr 2 has a second store for its chunks."""
+    return getattr(array, "chunk_store", array.store)
 
 
 def is_fast_to_decode(array: Any) -> bool:
     """Return whether one thread reads the locatable `array` about as fast as it would receive the data."""
     array = _unwrap_array(array)
     if is_local_zarr_array(array):
-        return not _SLOW_CODECS.search(repr(array.compressors))
+        return not _SLOW_CODECS.search(
+            repr(array.compressors if hasattr(array, "compressors") else array.compressor)
+        )
     try:
         with suspend_tracing():
             variable = array.get_array()

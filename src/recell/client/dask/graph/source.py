@@ -11,7 +11,6 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Protocol, TypeAlias
 
 import msgspec
-from dask._expr import HLGExpr, _HLGExprSequence
 from dask._task_spec import (
     Alias,
     DataNode,
@@ -47,6 +46,11 @@ from recell.client.dask.layers.writer import get_key_name
 
 # An operation and the keys of its operands. An alias has no operation and one key.
 Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
+
+try:
+    from dask._expr import HLGExpr, _HLGExprSequence
+except ImportError:  # Before 2025.4, a scheduler receives the optimized graph. Nothing is an instance of ().
+    HLGExpr = _HLGExprSequence = ()  # type: ignore[assignment, misc]
 
 _ABSENT = object()
 _SLICING_MODULES = ("dask.array._shuffle", "dask.array.chunk")

@@ -62,6 +62,9 @@ def hook_distributed(distributed: Any) -> None:
         lambda o, client=None: futures_of(o, client) or find_futures(o),
         has_external_client,
     )
+
+
+def make_clients_volatile(distributed: Any) -> None:
     for name in _REQUEST_METHODS:
         setattr(distributed.Client, name, _make_volatile(getattr(distributed.Client, name)))
 

@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from recell.client.dask.graph.array_files import get_store_directory, locate_array
+
 
 def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
     """Wrap xarray's `to_zarr(dataset, store, mode, group, ...)` function."""
@@ -18,8 +20,8 @@ def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
     def write_dataset(dataset: Any, *arguments: Any, **options: Any) -> Any:
         bound = inspect.signature(to_zarr).bind(dataset, *arguments, **options).arguments
         store = bound.get("store")
-        root = store if isinstance(store, str | os.PathLike) else getattr(store, "root", None)
-        if bound.get("mode") == "w" and root is not None:
+        root = store if isinstance(store, str | os.PathLike) else get_store_directory(store)
+        if bound.get("mode") == "w" and root:
             _wait_for_dask_tasks()
             for source in _iterate_source_paths(dataset):
                 if source.is_relative_to(Path(root, (bound.get("group") or "").strip("/")).resolve()):
@@ -46,7 +48,6 @@ def _iterate_source_paths(dataset: Any) -> Iterator[Path]:
     """Yield the path of each local array that the Dask graph of `dataset` reads."""
     if not any(variable.chunks is not None for variable in dataset.variables.values()):
         return
-    from recell.client.dask.graph.array_files import locate_array
     from recell.client.dask.graph.translation import list_constants
 
     yield from filter(None, map(locate_array, list_constants(dataset)))

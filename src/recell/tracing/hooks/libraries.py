@@ -11,6 +11,7 @@ from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.file_states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.hooks.writers import install_writer_hooks
 from recell.tracing.path_origins import find_origin
 from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
@@ -41,6 +42,7 @@ _program_mode_lock = threading.RLock()
 
 
 def install_library_hooks() -> None:
+    install_writer_hooks()
     for module_name, qualified_name in _UNCONDITIONAL_WRITERS:
         wrap_function(module_name, qualified_name, _call_ignoring_probes)
     for name in ("copy", "copy2", "move"):

@@ -2,13 +2,16 @@
 
 import contextlib
 import os
+import posix
 import threading
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
+from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.file_states import get_signature, get_status
+from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.hooks.writers import install_writer_hooks
@@ -139,8 +142,23 @@ def _use_memory_file(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     return original(*args, **kwargs)
 
 
+def _find_free_descriptor() -> int:
+    """Return the descriptor that the next `open` will get."""
+    os.close(descriptor := posix.open("/", os.O_PATH, dir_fd=UNTRACED_DESCRIPTOR))
+    return descriptor
+
+
+def _get_open_status(path: str, descriptor: int) -> os.stat_result | None:
+    """If `descriptor` is open on `path`, it gives the status without a request to the file server."""
+    with contextlib.suppress(OSError):
+        if descriptor >= 0 and os.readlink(f"/proc/self/fd/{descriptor}") == path:
+            return os.fstat(descriptor)
+    return get_status(path)
+
+
 def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -> Any:
     """Report a read through xarray's cache of open files, which makes no system call on the path."""
+    next_descriptor = _find_free_descriptor() if get_mount_table().has_shared_mounts else -1
     file, is_cached = original(manager, *args, **kwargs)
     path = manager._args[0] if manager._args else None
     is_writable = manager._mode in ("w", "a", "r+")
@@ -154,7 +172,7 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
         elif is_cached:
             return file, is_cached
         with suspend_tracing():
-            status = get_status(os.fspath(path))
+            status = _get_open_status(os.fspath(path), -1 if is_cached else next_descriptor)
         signature = get_signature(status) if status else b""
         if not is_cached:
             if origin := find_origin(os.fspath(path)):

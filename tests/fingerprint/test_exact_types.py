@@ -235,13 +235,15 @@ def test_empty_array_makes_its_holders_aliases():
 )
 def test_bulk_encoding_of_instances_gives_the_same_payload(monkeypatch, expression):
     value = eval(expression, execute_cell(RECORD_CLASSES))
-    frames, object_ids = (
-        serialize(value).frames,
-        encode_value(value, EncodingContext()).findings.attribute_dict_ids,
-    )
+    frames = serialize(value).frames
     monkeypatch.setattr(encoder_module, "MIN_RECORD_COUNT", 10**9)
     assert frames == serialize(value).frames
-    assert object_ids == encode_value(value, EncodingContext()).findings.attribute_dict_ids
+
+
+@pytest.mark.parametrize("expression", ["items[70]", "vars(items[70])"])
+def test_part_of_a_long_list_of_instances_is_an_alias(expression):
+    part = eval(expression, namespace := execute_cell(RECORD_CLASSES))
+    assert id(part) in serialize_variables({"items": namespace["items"]}, namespace).objects
 
 
 def test_read_only_netcdf_handle_is_opened_again(netcdf_path):

@@ -8,6 +8,7 @@ import copy
 import itertools
 import operator
 import pickle
+import sys
 from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
@@ -177,13 +178,13 @@ class Encoder(PickleWriter):
         if encodings is None or (key_encodings := encode_atoms(keys) if keys else []) is None:
             return False
         if is_memoized:
-            record_ids, state_ids = list(iterate_ids(records)), list(iterate_ids(states))
-            objects = dict(zip(record_ids + state_ids, records + states, strict=True))
-            known_ids = (self._memo.keys(), findings.attribute_dict_ids, context.shared_dict_ids)
-            if len(objects) < 2 * len(records) or not all(map(objects.keys().isdisjoint, known_ids)):
+            objects = dict(zip(iterate_ids(records), records, strict=True))
+            # Only its instance and `states` may hold a dict, or it needs a record of its own for aliases.
+            # An instance that occurs twice fails this test too.
+            is_private = max(map(sys.getrefcount, states)) == max(map(sys.getrefcount, [{}])) + 1
+            if not is_private or not objects.keys().isdisjoint(self._memo.keys()):
                 return False
-            self._memo.update(zip(record_ids, enumerate(records, len(self._memo)), strict=True))
-            findings.attribute_dict_ids.update(state_ids)
+            self._memo.update(zip(objects, enumerate(records, len(self._memo)), strict=True))
             findings.objects |= objects
         elif states[0].keys() != cls.__dataclass_fields__.keys():
             return False

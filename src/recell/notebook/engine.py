@@ -14,7 +14,7 @@ from recell.fingerprint.environment import follow_installations
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
-from recell.formats.trace import Effects
+from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
@@ -55,6 +55,7 @@ class Engine:
         session.files.begin_period()
         self.on_notice = on_notice
         self.index = CellIndex(session)
+        self.files = CellFiles(session)
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
         head = find_previous_run(session, name, namespace)
@@ -75,6 +76,8 @@ class Engine:
         follow_installations()
         source_paths.add_source(source.text)
         outcome = self.index.find_cell(source.digest, self.state)
+        if self.files.apply_deletions_seen_by(outcome):
+            outcome = self.index.find_cell(source.digest, self.state)
         cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome
         if cell is not None and source.is_forced:
             invalidate_cell(self.session, cell)
@@ -90,16 +93,20 @@ class Engine:
 
             if not all(map(claim_directory, paths)):
                 return Miss(reason="its temporary directory is not available")
+        if not self.files.can_restore_logs(outcome):
+            return Miss(reason="its log file is not open")
         try:
-            return self.adopt_cell(index, source.text, outcome)
+            step = self.adopt_cell(index, source.text, outcome)
         except ContentMissingError:
             self.index.discard_cell(outcome)
             return Miss(reason=LOST_RESULTS)
+        self.files.restore_logs(outcome)
+        return step
 
     def adopt_cell(self, index: int, source: str, cell: SavedCell) -> Step:
         """Append `cell`, which executed elsewhere, and put back the files that it wrote."""
         messages = load_record(self.session.store, cell.record.outputs, list[Message])
-        self.install_effects([cell])
+        self.files.restore_files(cell)
         return self.append_step(index, source, cell, messages)
 
     def append_step(self, index: int, source: str, cell: SavedCell, messages: list[Message]) -> Step:
@@ -148,11 +155,7 @@ class Engine:
         self.process_settings.apply_settings(self.state.settings)
 
     def install_effects(self, cells: Iterable[SavedCell]) -> None:
-        store = self.session.store
-        if files := [
-            item for cell in cells for item in load_record(store, cell.entry.effects, Effects).files
-        ]:
-            self.session.install_effects(files)
+        self.files.install_effects(cells)
 
     def discard_lost_steps(self) -> int | None:
         """Discard the entries of the steps whose values are lost. Return the position of the first."""

@@ -44,6 +44,8 @@ from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.effects import BatchedFiles, save_effects
 from recell.tracing.nested_work import merge_effects, merge_observations
+from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
+from recell.tracing.paths import PathMapper
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
@@ -85,6 +87,7 @@ class Executor:
 
     def begin_cell(self, index: int, source: CellSource) -> RunningCell:
         """Prepare the process for `source`, and start observing it."""
+        self._engine.files.apply_deletions()
         self.runtime.synchronize_process(self._engine.state)
         history_names = provide_output_history(self.runtime, self._engine.steps, source)
         execution = CellExecution(self.runtime, self._engine.state, source)
@@ -124,7 +127,14 @@ class Executor:
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:
         """Describe the stopped `cell`, which raised `error` if one is given, and save its written files."""
         messages = self._shell.output_recorder.get_messages()
-        capture = cell.execution.capture_cell(messages, self._tracer.log, cell.view, self._session.digests)
+        log, earlier_cells = self._tracer.log, (step.cell for step in self._engine.steps)
+        updates = convert_updates(
+            log, lambda: self._engine.files.get_outputs(earlier_cells), self._session.digests
+        )
+        capture = cell.execution.capture_cell(messages, log, cell.view, self._session.digests)
+        add_updated_inputs(capture.trace, updates)
+        for path, text in log.logged_texts.items() if log else ():
+            capture.record.logged_texts[PathMapper(cell.view).to_subject(path)] = text
         capture.record.has_widgets = has_live_widgets(messages) or any(
             map(is_widget, capture.variables.values.values())
         )
@@ -244,7 +254,11 @@ class Executor:
     def rebase_cell(self, index: int, source: CellSource, miss: Miss) -> Step | Miss:
         """Restore the `rebase_candidate` of `miss`. Return `miss` if that is not possible."""
         candidate = miss.rebase_candidate
-        if candidate is None or not is_worth_rebasing(candidate.record, candidate.entry.duration):
+        if (
+            candidate is None
+            or candidate.record.logged_texts
+            or not is_worth_rebasing(candidate.record, candidate.entry.duration)
+        ):
             return miss
         try:
             self.runtime.synchronize_process(self._engine.state)

@@ -138,7 +138,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     of the change if one was seen (see replay/lineage.py). `callback_names` are the `global_names` of what it
     handed to libraries. A cell `is_setup` if any code may see its changes, so that it is replayed before any
     later cell executes. `used_libraries` are those outside the core whose code it ran. `has_result` says that
-    it displayed a value.
+    it displayed a value. `logged_texts` has what it logged to each file that an earlier cell opened.
     """
 
     code: Digest
@@ -158,6 +158,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     cached_arrays: list[tuple[IndexLink, Digest]] = []
     library_changes: dict[str, bytes] = {}
     used_libraries: list[str] = []
+    logged_texts: dict[str, str] = {}
     callback_names: list[str] = []
     is_cheap: bool = False
     is_setup: bool = False

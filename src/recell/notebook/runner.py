@@ -84,8 +84,10 @@ class NotebookRunner:
         engine = self._engine
         if not engine.index.prefetch_read_sets([item.digest for item in self._sources if not item.is_empty]):
             engine.index.on_wait = lambda: self._shell
+        engine.files.postpones_deletions = True
         try:
             self._run_remaining_cells()
+            engine.files.apply_deletions()
         finally:
             self._writer.stop_delaying()
             self._messages |= {

@@ -9,11 +9,12 @@ import contextlib
 from collections.abc import Iterator
 
 from recell.formats.records import load_record
-from recell.formats.trace import Effects, ObservationKind
+from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.engine import Engine, Step
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.state import Origin
 from recell.tracing.effects import discard_staged
+from recell.tracing.outputs.log_files import mute_log_files
 from recell.tracing.paths import format_subject, is_covered
 from recell.tracing.scope import resume_tracing, suspend_tracing
 from recell.tracing.scope import state as tracing_state
@@ -32,6 +33,10 @@ def isolate_files(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[No
         is_own_output = change.kind is ObservationKind.PROBE and change.subject in written_paths
         if change.kind in _FILE_KINDS and not is_own_output:
             raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
+    observations = step.cell.entry.observations if written_paths else b""
+    for item in load_record(engine.session.store, observations, list[Observation]):
+        if item.kind is ObservationKind.FILE and item.subject in written_paths:  # Updates are not staged.
+            raise ReplayError(f"it may update {format_subject(item.subject)} in place", [origin])
     # A reused task installs its saved files outside the staging area.
     has_task_outputs = bool(written_paths and origin.record.task_count)
     if has_task_outputs:
@@ -45,7 +50,7 @@ def isolate_files(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[No
         raise ReplayError("the files that it writes cannot be kept private", [origin])
     needs_staging = can_stage and (written_paths or origin.record.volatile_reasons)
     with _stage_writes(engine, tracer) if needs_staging else suspend_tracing():
-        with engine.session.record_tasks() as tasks:
+        with engine.session.record_tasks() as tasks, mute_log_files():
             yield
         tasks.wait()
         engine.session.print_task_output()

@@ -1,0 +1,125 @@
+"""Puts back the files of restored cells, one cell after another.
+
+`to_zarr(mode="w", compute=False)` empties a store, and a later cell fills it. Restoring the two in turn would
+delete and download terabytes that are already right. So a run from top to bottom only notes which existing
+paths a restored cell deletes. A later cell that writes such a path takes it off the list. The rest are
+deleted as soon as anything could see them: before a cell executes, before the run ends, and before a lookup
+counts that missed or that examined one of them.
+"""
+
+import contextlib
+import functools
+import os
+import stat
+from collections.abc import Iterable
+from typing import Any
+
+from recell.client.session import Session
+from recell.formats.errors import ContentMissingError
+from recell.formats.records import load_record
+from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
+from recell.notebook.cell_index import Miss, SavedCell
+from recell.tracing.outputs.log_files import get_handler, write_log_text
+from recell.tracing.paths import PathMapper, strip_selector
+
+
+class CellFiles:
+    """Deletions are postponed only if `postpones_deletions`, whose setter must call `apply_deletions`."""
+
+    def __init__(self, session: Session) -> None:
+        self.postpones_deletions = False
+        self._session = session
+        self._obsolete_paths: set[str] = set()
+
+    def install_effects(self, cells: Iterable[SavedCell]) -> None:
+        """Bring the files to the state after `cells`, with nothing postponed."""
+        self.apply_deletions()
+        if effects := self._load_effects(cells):
+            self._session.install_effects(effects)
+
+    def restore_files(self, cell: SavedCell) -> None:
+        if not cell.entry.effects:
+            return
+        from recell.tracing.effects import collapse_effects
+        from recell.tracing.outputs.publisher import list_kept_paths, list_removals
+
+        entries, deleted_trees = collapse_effects(self._load_effects([cell]), self._create_mapper())
+        kept_paths = list_kept_paths(entries)
+        removals = list_removals(list(deleted_trees), kept_paths)
+        # A later cell must not write through a link that should be gone.
+        has_links = any(stat.S_ISLNK(status.st_mode) for status in removals.values())
+        if removals and (has_links or not self.postpones_deletions):
+            self.install_effects([cell])
+            return
+        if entries:
+            self._session.install_effects(list(entries.values()))
+        if removals or self._obsolete_paths:
+            self._obsolete_paths |= _resolve_parents(removals)
+            self._obsolete_paths -= list_kept_paths(_resolve_parents(kept_paths))
+
+    def apply_deletions(self) -> None:
+        paths, self._obsolete_paths = self._obsolete_paths, set()
+        if paths:
+            self._session.install_effects(
+                [FileEffect(EffectKind.DELETE, path) for path in sorted(paths)[::-1]]
+            )
+            self._session.files.invalidate_all()
+
+    def apply_deletions_seen_by(self, outcome: SavedCell | Miss) -> bool:
+        """Return True, after `apply_deletions`, if the lookup that gave `outcome` must be repeated."""
+        if not self._obsolete_paths or (isinstance(outcome, SavedCell) and not self._has_examined(outcome)):
+            return False
+        self.apply_deletions()
+        return True
+
+    def get_outputs(self, cells: Iterable[SavedCell]) -> dict[str, FileEffect]:
+        """Return the entries that `cells` leave, by path."""
+        from recell.tracing.effects import collapse_effects
+
+        try:
+            return collapse_effects(self._load_effects(cells), self._create_mapper())[0]
+        except ContentMissingError:
+            return {}
+
+    def can_restore_logs(self, cell: SavedCell) -> bool:
+        return all(handler for handler, _ in self._pair_log_texts(cell))
+
+    def restore_logs(self, cell: SavedCell) -> None:
+        for handler, text in self._pair_log_texts(cell):
+            write_log_text(handler, text)
+            self._session.files.invalidate([handler.baseFilename])
+
+    def _pair_log_texts(self, cell: SavedCell) -> list[tuple[Any, str]]:
+        texts = cell.record.logged_texts.items()
+        return [(get_handler(self._create_mapper().to_path(subject) or ""), text) for subject, text in texts]
+
+    def _has_examined(self, cell: SavedCell) -> bool:
+        mapper, listed_paths, paths = self._create_mapper(), set[str](), set[str]()
+        for item in load_record(self._session.store, cell.entry.observations, list[Observation]):
+            if "/" in item.subject and (path := mapper.to_path(strip_selector(item.subject))):
+                (listed_paths if item.kind is ObservationKind.LISTING else paths).add(path)
+        parents = {os.path.dirname(path) for path in self._obsolete_paths}
+        return not parents.isdisjoint(
+            map(os.path.realpath, listed_paths)
+        ) or not self._obsolete_paths.isdisjoint(_resolve_links(paths | listed_paths))
+
+    def _load_effects(self, cells: Iterable[SavedCell]) -> list[FileEffect]:
+        store = self._session.store
+        return [item for cell in cells for item in load_record(store, cell.entry.effects, Effects).files]
+
+    def _create_mapper(self) -> PathMapper:
+        return PathMapper(self._session.get_view())
+
+
+def _resolve_parents(paths: Iterable[str]) -> set[str]:
+    resolve_directory = functools.cache(os.path.realpath)
+    return {os.path.join(resolve_directory(parent), name) for parent, name in map(os.path.split, paths)}
+
+
+def _resolve_links(paths: Iterable[str]) -> set[str]:
+    """As `realpath` of each path, with one listing per directory instead of one `lstat` per file."""
+    paths, links = _resolve_parents(paths), set[str]()
+    for directory in set(map(os.path.dirname, paths)):
+        with contextlib.suppress(OSError), os.scandir(directory) as entries:
+            links.update(entry.path for entry in entries if entry.is_symlink())
+    return {os.path.realpath(path) if path in links else path for path in paths}

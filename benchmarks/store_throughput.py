@@ -51,7 +51,9 @@ class CheckedOperations:
         check_equal("entries", entries, [[entry] for _, entry in items])
 
     async def lookup_miss(self, items):
-        check_equal("any entry", any(await self._client.lookup([key for key, _ in items])), False)
+        """A map's first lookup. The check of each miss is part of the publish phase."""
+        entries = await self._client.lookup([key for key, _ in items], is_provisional=True)
+        check_equal("any entry", any(entries), False)
 
     async def put_blobs(self, blobs):
         await self._client.put_blobs(blobs)

@@ -85,7 +85,7 @@ class SimulatedDisk:
     def get_free_bytes(self):
         return self.free_bytes
 
-    def get(self, keys: Sequence[bytes]):
+    def get(self, keys: Sequence[bytes], *, checks_misses=True):
         return list(map(self.rows.get, keys))
 
     def scan(self, start, stop, limit):

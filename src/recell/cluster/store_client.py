@@ -54,9 +54,14 @@ class StoreClient(StoreRouter):
             raise
         return client
 
-    async def lookup(self, keys: Sequence[Key]) -> list[list[Entry]]:
-        """Return the entries of each key, oldest first."""
-        return await self._call_primaries(messages.LOOKUP, messages.NamesRequest, keys, keys)
+    async def lookup(self, keys: Sequence[Key], *, is_provisional: bool = False) -> list[list[Entry]]:
+        """Return the entries of each key, oldest first.
+
+        Misses are checked for damage on every replica unless the lookup `is_provisional`, which suits tasks:
+        the queue looks each one up again before it runs.
+        """
+        method = messages.PROVISIONAL_LOOKUP if is_provisional else messages.LOOKUP
+        return await self._call_primaries(method, messages.NamesRequest, keys, keys)
 
     async def publish(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
         """Append each entry unless its key has one with that variant. Return the entries of each key.

@@ -64,6 +64,8 @@ class MemberRequest(msgspec.Struct, array_like=True):
 
 # Answers a non-empty prefix of the keys, of about LOOKUP_BATCH_BYTES.
 LOOKUP = Method("store.lookup", NamesRequest, list[list[Entry]])
+# As LOOKUP, but damage on the primary may cause a miss.
+PROVISIONAL_LOOKUP = Method("store.provisional_lookup", NamesRequest, list[list[Entry]])
 PUBLISH = Method("store.publish", PublishRequest, list[list[Entry]])
 SWAP = Method("store.swap", SwapRequest, list[list[Entry]])
 ARCHIVE = Method("store.archive", ArchiveRequest, None)

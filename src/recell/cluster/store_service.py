@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 from collections.abc import Callable, Mapping, Sequence
 from typing import cast
@@ -23,14 +24,14 @@ from recell.cluster.replication.maintenance import MaintenanceWindow
 from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.planner import plan_member_change
-from recell.cluster.replication.primary import SMALL_REQUEST_SIZE, Primary
+from recell.cluster.replication.primary import Primary
 from recell.cluster.replication.reconciler import Reconciler
 from recell.cluster.replication.records import decode_joined_records
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_client import MAX_BATCH_SIZE, StoreClient
 from recell.formats.digest import Digest
-from recell.formats.entry import Entry, EntryKind, Key
+from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
@@ -89,6 +90,9 @@ class StoreService:
     def register(self, server: HandlerTable) -> None:
         primary = self._primary
         server.register(messages.LOOKUP, self._serve_lookup)
+        server.register(
+            messages.PROVISIONAL_LOOKUP, functools.partial(self._serve_lookup, checks_misses=False)
+        )
         server.register(messages.PUBLISH, lambda request, _: self.publish(request.items, request.gc_epoch))
         server.register(
             messages.SWAP, lambda request, _: primary.swap_entries(request.swaps, request.gc_epoch)
@@ -203,14 +207,12 @@ class StoreService:
                 with contextlib.suppress(RecellError):
                     await self.repair_blobs(corrupt_digests[:MAX_BATCH_SIZE])
 
-    async def _serve_lookup(self, request: messages.NamesRequest, peer: Connection) -> list[list[Entry]]:
+    async def _serve_lookup(
+        self, request: messages.NamesRequest, peer: Connection, *, checks_misses: bool = True
+    ) -> list[list[Entry]]:
         self._lookup_count += len(request.names)
-        # The queue looks a task up again before it runs, so a storm's first lookups need not ask the backups.
-        is_task_batch = len(request.names) > SMALL_REQUEST_SIZE and request.names[0][:1] == bytes(
-            [EntryKind.TASK]
-        )
         response = await self._primary.lookup(
-            request.names, request.gc_epoch, messages.LOOKUP_BATCH_BYTES, checks_misses=not is_task_batch
+            request.names, request.gc_epoch, messages.LOOKUP_BATCH_BYTES, checks_misses=checks_misses
         )
         return cast(list[list[Entry]], msgspec.Raw(response))
 

@@ -88,8 +88,9 @@ class StorageEngine:
             self._write_disk_id()
             self.commit()
 
-    def get_records(self, keys: Sequence[Key]) -> list[bytes | None]:
-        return [value and value[:-USE_TIME_SIZE] for value in self.table.get(keys)]
+    def get_records(self, keys: Sequence[Key], *, checks_misses: bool = True) -> list[bytes | None]:
+        values = self.table.get(keys, checks_misses=checks_misses)
+        return [value and value[:-USE_TIME_SIZE] for value in values]
 
     def put_records(self, records: Iterable[tuple[Key, bytes]]) -> None:
         """Insert or overwrite `records`, and set their last-use time."""

@@ -33,7 +33,8 @@ Steps: TypeAlias = Generator[Callable[[], object] | None, None, None]
 class Index(Protocol):
     """Reads raise CorruptDataError on damage. Only `commit` may run on another thread."""
 
-    def get(self, keys: Sequence[bytes]) -> list[bytes | None]: ...
+    def get(self, keys: Sequence[bytes], *, checks_misses: bool = True) -> list[bytes | None]:
+        """Without `checks_misses`, damage may hide a row."""
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         """Return the first `limit` rows with start <= key < stop."""
@@ -67,10 +68,10 @@ class LmdbIndex:
         self._environment: lmdb.Environment | None = None
         self._transaction: lmdb.Transaction | None = None
 
-    def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
+    def get(self, keys: Sequence[bytes], *, checks_misses: bool = True) -> list[bytes | None]:
         with self._open_environment() as environment, environment.begin() as transaction:
             values = list(map(transaction.get, keys))
-            if None in values:
+            if checks_misses and None in values:
                 cursor = transaction.cursor()
                 for key in itertools.compress(keys, map(operator.not_, values)):
                     _verify_gap(cursor, key, key + b"\0")

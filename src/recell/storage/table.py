@@ -41,16 +41,17 @@ class Table:
     def unflushed_row_count(self) -> int:
         return len(self._durable[-1].changes)
 
-    def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
+    def get(self, keys: Sequence[bytes], *, checks_misses: bool = True) -> list[bytes | None]:
         values = self._get_from_memory(keys, itertools.repeat(_UNCHANGED, len(keys)))
         stored_keys = [key for key, value in zip(keys, values, strict=True) if value is _UNCHANGED]
         if not stored_keys:
             return values
         with self._detect_corruption():
-            stored_values = self._index.get(stored_keys)
+            stored_values = self._index.get(stored_keys, checks_misses=checks_misses)
         if len(self._cached_rows) > MAX_CACHED_ROWS:
             self._cached_rows = {}
-        self._cached_rows.update(zip(stored_keys, stored_values, strict=True))
+        if checks_misses:
+            self._cached_rows.update(zip(stored_keys, stored_values, strict=True))
         if len(stored_keys) == len(keys):
             return stored_values
         stored = iter(stored_values)

@@ -75,7 +75,7 @@ class Primary:
         lost with a stale or misdirected page.
         """
         operation = await self._reconcile_names(StreamKind.RECORDS, keys, gc_epoch)
-        records = self._engine.get_records(keys)
+        records = self._engine.get_records(keys, checks_misses=checks_misses)
         missed_keys = list(itertools.compress(keys, map(operator.not_, records))) if checks_misses else []
         checks = self._replicator.attach_missed_keys(missed_keys)
         found_keys = list(itertools.compress(keys, records))

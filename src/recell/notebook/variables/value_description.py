@@ -117,7 +117,9 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
     )
     objects = serialized.objects
     if serialized.has_code or serialized.local_modules:
-        objects = {key: item for key, item in objects.items() if not _is_stateless_definition(item)}
+        definition_types = (type, types.FunctionType, types.ModuleType)
+        if any(issubclass(cls, definition_types) for cls in set(map(type, objects.values()))):
+            objects = {key: item for key, item in objects.items() if not _is_stateless_definition(item)}
         if variable.is_definition:
             # Loading a variable that is the definition itself resets its attributes.
             objects[id(values[0])] = values[0]

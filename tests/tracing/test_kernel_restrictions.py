@@ -8,6 +8,7 @@ import textwrap
 import psutil
 import pytest
 
+from recell.tracing.seccomp.kernel import supports_notification
 from tests.support.cluster import wait_until
 from tests.support.kernel_restrictions import get_command_prefix
 from tests.support.traced_process import TracedProcess, read_tree
@@ -19,6 +20,8 @@ PRINT_TRANSPORT = "from recell.tracing.tracer import start_tracer; print(start_t
 
 @pytest.fixture(params=["none", "linux-4.18", "linux-5.14", "docker", "other-listener"])
 def restricted_process(directory, request):
+    if request.param == "other-listener" and not supports_notification():
+        pytest.skip("this kernel uses ptrace whether or not there is another listener")
     with TracedProcess(directory, *get_command_prefix(request.param)) as process:
         yield process
 

@@ -3,6 +3,8 @@
 import os
 import sys
 
+from recell.formats.command_start import record_command_start
+
 
 def main() -> None:
     # Restored and executed cells must iterate over a set of strings in the same order.
@@ -10,6 +12,7 @@ def main() -> None:
     if subcommand in ("run", "plan") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
     if subcommand == "run":
+        record_command_start()
         # By default, each idle thread of OpenBLAS spins for 2**28 cycles (journal/edit-latency.md).
         os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "22")
 

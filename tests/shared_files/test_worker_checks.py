@@ -98,6 +98,18 @@ def test_changes_are_noticed_when_workers_fail(create_cluster, mount, own_checks
     assert len(own_checks) > FILE_COUNT if fault == "all paused" else len(own_checks) < 10
 
 
+def test_late_shard_goes_to_a_second_worker():
+    async def route_items(names, requests, call_store):
+        indexes.append(requests[0].index)
+        await asyncio.sleep(600 if requests[0].index == 1 else 0)
+        return [requests[0].body]
+
+    indexes, bodies = [], [b"a", b"b", b"c"]
+    store = types.SimpleNamespace(run=asyncio.run, client=types.SimpleNamespace(route_items=route_items))
+    assert ClusterFileWorkers(store).send_checks(bodies, 0.0) == bodies
+    assert indexes == [0, 1, 2, 5]
+
+
 def test_client_checks_alone_without_workers(create_cluster, mount):
     with connect_snapshot(create_cluster(stores=2, workers=0), 0) as files:
         assert_stamps_are_fresh(files, mount)

@@ -8,13 +8,17 @@ from recell.rpc.method import Method
 class FileRequest(msgspec.Struct, array_like=True):
     """Work on `body` that began less than `max_age` seconds before this request arrives may answer it.
 
-    After `expected_duration` seconds, another worker is asked too. `node_id` is the worker to ask first.
+    After `expected_duration` seconds, another worker is asked too. The first to be asked is `node_id`.
+    Without one, `group` orders the workers, and the request goes to the one at `index`. Requests that differ
+    in `index` are not merged.
     """
 
     body: bytes
     max_age: float
     expected_duration: float
     node_id: str = ""
+    group: bytes = b""
+    index: int = 0
 
 
 ROUTE_FILE_REQUEST: Method[FileRequest, bytes | None] = Method("files.route", FileRequest, bytes | None)

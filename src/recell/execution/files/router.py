@@ -1,8 +1,10 @@
 """A store node's part: merging equal requests, choosing workers, and replacing those that do not answer."""
 
 import asyncio
+import bisect
 import contextlib
-import heapq
+import functools
+import time
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
 from typing import NamedTuple, cast
@@ -40,15 +42,14 @@ class FileRequestRouter:
         self._executions: dict[Digest, _Execution] = {}
         self._kept_sizes = OrderedDict[Digest, int]()
         self._kept_size = 0
-        self._active_counts = Counter[str]()
 
     def register(self, server: HandlerTable) -> None:
         server.register(ROUTE_FILE_REQUEST, self._route_request)
 
     async def _route_request(self, request: FileRequest, peer: Connection) -> bytes | None:
         """Requests that the running execution is too old for share the next one."""
-        key, get_time = hash_parts(request.body), asyncio.get_running_loop().time
-        min_start_time = get_time() - request.max_age
+        key = hash_parts(request.body, b"%d" % request.index)
+        min_start_time = time.monotonic() - request.max_age
         while execution := self._executions.get(key):
             if execution.start_time > min_start_time:
                 self._counters["merged_file_requests_total"] += 1
@@ -59,7 +60,7 @@ class FileRequestRouter:
         self._counters["file_requests_total"] += 1
         self._kept_size -= self._kept_sizes.pop(key, 0)
         response = asyncio.create_task(self._execute_request(key, request, peer.identity.user))
-        self._executions[key] = _Execution(get_time(), response)
+        self._executions[key] = _Execution(time.monotonic(), response)
         return await asyncio.shield(response)
 
     async def _execute_request(self, key: Digest, request: FileRequest, user: str) -> bytes | None:
@@ -76,27 +77,29 @@ class FileRequestRouter:
         return response
 
     def _choose_workers(self, key: Digest, request: FileRequest, user: str) -> list[WorkerRecord]:
-        """A request goes to the same few workers each time, because they have its files' inodes cached."""
-        workers = heapq.nlargest(
-            MAX_ATTEMPT_COUNT,
-            (
-                item
-                for item in self._workers
-                if item.info.owner in (None, user) or item.info.node_id == request.node_id
-            ),
-            lambda item: (item.info.node_id == request.node_id, hash((key, item.info.node_id))),
-        )
-        return sorted(
-            workers,
-            key=lambda item: (item.info.node_id != request.node_id, self._active_counts[item.info.node_id]),
-        )
+        """Every store node computes the same order, so the shards of a set go to different workers.
+
+        Each goes to the same worker every time, which has the inodes and the ACLs of its files cached.
+        """
+        workers = {
+            item.info.node_id: item
+            for item in self._workers
+            if item.info.owner in (None, user) or item.info.node_id == request.node_id
+        }
+        if request.node_id in workers:
+            return [workers[request.node_id]]
+        ring = sorted(workers, key=_hash_node_id)
+        start = bisect.bisect(ring, request.group or key, key=_hash_node_id) + request.index
+        attempt_count = min(MAX_ATTEMPT_COUNT, len(ring))
+        offsets = (attempt * len(ring) // attempt_count for attempt in range(attempt_count))
+        return [workers[ring[(start + offset) % len(ring)]] for offset in offsets]
 
     async def _ask_workers(self, workers: list[WorkerRecord], request: FileRequest) -> bytes | None:
         """Ask each next worker when the previous one has failed, stopped or taken too long."""
         calls: set[asyncio.Task[bytes | None]] = set()
         with contextlib.ExitStack() as cleanup:
             for worker in workers:
-                call = asyncio.create_task(self._call_worker(worker, request.body))
+                call = asyncio.create_task(_call_worker(worker, request.body))
                 stall = asyncio.create_task(_wait_for_stall(worker, request.expected_duration))
                 cleanup.callback(call.cancel)
                 cleanup.callback(stall.cancel)
@@ -109,17 +112,16 @@ class FileRequestRouter:
                         calls.remove(finished)
         return None
 
-    async def _call_worker(self, worker: WorkerRecord, body: bytes) -> bytes | None:
-        node_id = worker.info.node_id
-        self._active_counts[node_id] += 1
-        try:
-            return await cast(Connection, worker.peer).call(SERVE_FILE_REQUEST, body, timeout=None)
-        except RecellError:
-            return None
-        finally:
-            self._active_counts[node_id] -= 1
-            if not self._active_counts[node_id]:
-                del self._active_counts[node_id]
+
+@functools.lru_cache(maxsize=2**14)
+def _hash_node_id(node_id: str) -> Digest:
+    return hash_parts(node_id.encode())
+
+
+async def _call_worker(worker: WorkerRecord, body: bytes) -> bytes | None:
+    with contextlib.suppress(RecellError):
+        return await cast(Connection, worker.peer).call(SERVE_FILE_REQUEST, body, timeout=None)
+    return None
 
 
 async def _wait_for_stall(worker: WorkerRecord, max_duration: float) -> None:

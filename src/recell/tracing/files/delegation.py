@@ -23,8 +23,11 @@ from recell.tracing.files.threads import map_on_threads
 # The client checks fewer paths than this in less time than it takes to ask.
 MIN_SHARD_LENGTH = 200
 MAX_SHARD_LENGTH = 10_000
-SHARD_COUNT = 24
+SHARD_COUNT = 64
+# Each shard of a MooseFS directory fetches the whole listing from the one metadata server.
+MOOSEFS_SHARD_COUNT = 16
 MIN_LARGE_FILE_SIZE = 16 * 2**20
+MIN_LOCAL_BATCH_SIZE = 2**30
 
 
 class CheckRequest(msgspec.Struct, array_like=True, tag=0):
@@ -71,7 +74,9 @@ def check_on_workers(
 ) -> dict[str, bytes]:
     """Return the stamps that the workers found and that hold here too, and add to `link_components`."""
     nested_paths = get_mount_table().list_nested_paths(mount)
-    shards = list(_split_into_shards(names_by_directory))
+    shards = list(
+        _split_into_shards(names_by_directory, MOOSEFS_SHARD_COUNT if mount.is_moosefs else SHARD_COUNT)
+    )
     try:
         requests = [msgspec.msgpack.encode(CheckRequest(mount, nested_paths, shard)) for shard in shards]
     except UnicodeEncodeError:
@@ -103,7 +108,11 @@ def hash_on_workers(workers: FileWorkers, ranges: Sequence[FileRange]) -> dict[F
     ranges = [item for item in ranges if is_verifiable(item.signature)]
     batches = [[item] for item in ranges if get_file_size(item.signature) >= MIN_LARGE_FILE_SIZE]
     small_files = [item for item in ranges if get_file_size(item.signature) < MIN_LARGE_FILE_SIZE]
-    if not workers.is_worker and estimate_cost(item.signature for item in small_files) >= RANGE_SIZE:
+    is_worth_asking = sum(item.size for item in small_files) >= MIN_LOCAL_BATCH_SIZE or (
+        get_mount_table().has_shared_mounts
+        and estimate_cost(item.signature for item in small_files) >= RANGE_SIZE
+    )
+    if is_worth_asking and not workers.is_worker:
         batches += split_by_size(small_files, lambda item: item.size + OPEN_COST, RANGE_SIZE // 2)
     try:
         requests = [msgspec.msgpack.encode(HashRequest(batch)) for batch in batches]
@@ -118,10 +127,12 @@ def hash_on_workers(workers: FileWorkers, ranges: Sequence[FileRange]) -> dict[F
     }
 
 
-def _split_into_shards(names_by_directory: Mapping[str, Sequence[str]]) -> Iterator[dict[str, list[str]]]:
+def _split_into_shards(
+    names_by_directory: Mapping[str, Sequence[str]], shard_count: int
+) -> Iterator[dict[str, list[str]]]:
     """The shards depend only on the set of paths, so the checks of different users can be merged."""
     path_count = sum(map(len, names_by_directory.values()))
-    shard_length = min(max(-(-path_count // SHARD_COUNT), MIN_SHARD_LENGTH), MAX_SHARD_LENGTH)
+    shard_length = min(max(-(-path_count // shard_count), MIN_SHARD_LENGTH), MAX_SHARD_LENGTH)
     parts = itertools.chain.from_iterable(
         zip(itertools.repeat(directory), split_by_length(sorted(set(names)), shard_length))
         for directory, names in sorted(names_by_directory.items())

@@ -4,6 +4,7 @@ import errno
 import math
 import os
 import stat
+import threading
 import time
 
 import msgspec
@@ -29,13 +30,16 @@ _ACL_ATTRIBUTES = {
     "nfs4": ("system.nfs4_acl",),
     "smb3": ("system.cifs_acl",),
 }
+# Each request has threads of its own.
+_limits = {CheckRequest: threading.Semaphore(4), HashRequest: threading.Semaphore(8)}
 _cached_acls: dict[tuple[int, int, int], bytes] = {}
 
 
 def serve_request(data: bytes) -> bytes | None:
     """Return the encoded response, or None if this machine does not have the files. This blocks."""
     request = msgspec.msgpack.decode(data, type=CheckRequest | HashRequest)
-    response = _hash_ranges(request) if isinstance(request, HashRequest) else _check_paths(request)
+    with _limits[type(request)]:
+        response = _hash_ranges(request) if isinstance(request, HashRequest) else _check_paths(request)
     return None if response is None else msgspec.msgpack.encode(response)
 
 

@@ -17,6 +17,7 @@ import threading
 import time
 from collections.abc import Iterable, Sequence
 
+from recell.formats.command_start import take_command_start
 from recell.formats.trace import Observation
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.files.activity import report_activity
@@ -62,7 +63,11 @@ class FileSnapshot:
             self._cache = self._cache or StampCache(_open_change_feed())
             self._cache.reset()
             self._requested_counts, self._listings, self._disagreements = collections.Counter(), {}, set()
-            self._get_generation()
+            self._generation = (
+                self._cache.generation,
+                take_command_start(),
+                StatusReader(refreshes_fuse_names=True),
+            )
 
     def invalidate(self, changed_paths: Iterable[str]) -> None:
         """Report paths that were created, replaced or removed other than by a traced call of this process."""

@@ -20,17 +20,17 @@ object with its own pickling methods, and stops at any part that was loaded from
 inside a model are not compared, and an exact value is not loaded at all. The check runs inline, because the object may change
 once the next cell starts. It is not off the wait, but it is short.
 
-Of 67 expressions over about 25 libraries, most took under 10 ms of CPU for encoding, loading and comparing together. The slowest were a
+Of 68 expressions over about 25 libraries, most took under 10 ms of CPU for encoding, loading and comparing together. The slowest were a
 seaborn grid (51 ms), a forest of 100 trees (27 ms) and gradient boosting (26 ms). One run each, at a load average of 15.
 
 ## Repairs, and what each one gained
 
 | Step | What it made restorable |
 | --- | --- |
-| Save the class by attributes after a difference | An intake-esm search result, scikit-learn's `Bunch`, astropy's `Table`, a DOK array |
+| Save the class by attributes after a difference | scikit-learn's `Bunch`, astropy's `Table`, a DOK array |
 | Do the same after a failed load | xeofs, whose dict subclass needs an attribute before it takes items |
 | Keep the pickle and add the attributes that differ | An image in memory as a task's result. Its pixels are native, so attributes alone fail, and rejecting it for a lost empty dict would have broken working programs. |
-| Trust a listed native leaf without comparing its pickles | The forest's check fell from 482 to 31 ms. |
+| Trust a listed native leaf without comparing its pickles | The forest's check fell from 482 to 31 ms (one run each). |
 
 A first interface returned a payload with a `defect`. But a digest that misses state cannot show that a reader changed the object,
 so such a variable now has no content. Tasks cannot fall back on replay. They accept native state and dropped connections, as

@@ -8,13 +8,13 @@ from recell.libraries.generators import NUMBA_GENERATORS as NUMBA_GENERATORS
 from recell.libraries.native_settings import SETTINGS_READERS
 from recell.libraries.setters import SETTERS
 from recell.tracing.library_state.containers import Accessor, Items
-from recell.tracing.library_state.setter_calls import call_counts
+from recell.tracing.library_state.setter_calls import call_descriptions
 
 
 def create_settings_accessor(module_name: str) -> Accessor | None:
     """Return the accessor for the native settings of a module, if it has any."""
     if module_name in SETTERS and get_package(module_name) not in sys.stdlib_module_names:
-        return Accessor(lambda _: {"call count": call_counts[module_name]}, is_computed=True)
+        return Accessor(lambda _: {"calls": tuple(call_descriptions[module_name])}, is_computed=True)
     if module_name not in SETTINGS_READERS:
         return None
 

@@ -26,8 +26,8 @@ _PROCESS_TOKEN = os.urandom(16).hex()
 
 # By module, the calls that the notebook or an unaudited package has made.
 call_counts = collections.Counter[str]()
-# What those calls did to the standard library.
-_call_descriptions: list[str] = []
+# By module, a description of each of those calls. The standard library's are together, under "".
+call_descriptions = collections.defaultdict[str, list[str]](list)
 _configured_loggers: set[logging.Logger] = set()
 
 
@@ -45,7 +45,7 @@ def read_standard_library_settings() -> Items:
     Equal descriptions in two processes stand for equal settings.
     """
     return {
-        "calls": tuple(_call_descriptions),
+        "calls": tuple(call_descriptions[""]),
         "loggers": tuple(sorted(map(_describe_logger, filter(_is_user_logger, read_logger_settings())))),
     }
 
@@ -53,7 +53,7 @@ def read_standard_library_settings() -> Items:
 def record_generator_use(packages: set[str]) -> None:
     """Count the use of `packages` as a change if one has a native random generator that was seeded."""
     if "polars" in packages and call_counts["polars"]:
-        call_counts["polars"] += 1
+        call_descriptions["polars"].append(_PROCESS_TOKEN)
 
 
 def _call_setter(module_name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
@@ -71,9 +71,10 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
     call_counts[module_name] += 1
     if module_name == "logging" and original.__name__ != "captureWarnings":
         _configured_loggers.add(arguments[0] if is_method else logging.root)
-    elif get_package(module_name) in sys.stdlib_module_names:
+    else:
+        key = "" if get_package(module_name) in sys.stdlib_module_names else module_name
         is_literal = is_flat((*arguments, *keywords.values()))
-        _call_descriptions.append(
+        call_descriptions[key].append(
             f"{original.__name__}{arguments}{keywords}" if is_literal else _PROCESS_TOKEN
         )
     return result

@@ -100,7 +100,9 @@ def compare_notebook(path: Path, root: Path, scratch: Path, edit_count: int) -> 
                     )
                 has_failed = any("ename" in item for item in executed_cells[index].outputs)
                 is_required = phase == "cold" or index in edited or has_failed
-                if cell_reports[index]["status"] != "restored" and not is_required:
+                if cell_reports[index]["status"] == "replayed":
+                    counts[f"{phase}_replays"] += 1
+                elif cell_reports[index]["status"] != "restored" and not is_required:
                     counts[f"{phase}_other_executions"] += 1
                     print(f"EXECUTED {location}: {cell_reports[index]['reason']}", file=sys.stderr)
     print_record("existing_notebook", name=path.name, **counts)

@@ -133,6 +133,13 @@ def test_two_executions_are_never_mixed(project, holder, reader):
     project.check(executed=[])
 
 
+def test_printed_text_shows_that_a_replay_differs(project):
+    start = ["import time\nvalues = (x for x in [time.time_ns()] * 2)", "print(next(values))"]
+    project.run(start)
+    texts = project.run([*start, "print(next(values) + 0)"]).texts
+    assert texts[1] == texts[2]
+
+
 def test_saved_execution_stands_if_all_of_its_objects_can_be_loaded(project):
     start = ["import os, sensors", "token = os.urandom(8)\nsensors.store(1)\nprint(token)"]
     first_text = project.run(start).texts[1]

@@ -1,12 +1,13 @@
 """Finding and reading committed checkpoints. Nothing here loads a value."""
 
+import collections
 import functools
 import os
 import re
 
 from recell.client.session import Session
 from recell.cluster.catalog_messages import NotebookNotFoundError, Run
-from recell.formats.checkpoint import Checkpoint
+from recell.formats.checkpoint import Checkpoint, IndexedEntry
 from recell.formats.content import ContentStore, get_digest
 from recell.formats.entry import EntryKind
 from recell.formats.errors import InvalidInputError
@@ -34,20 +35,11 @@ class StoredCheckpoint:
     def cells(self) -> list[SavedCell]:
         entries = self.manifest.cells
         records = load_records(self._store, [entry.result for entry in entries], CellRecord)
+        items: dict[object, list[IndexedEntry]] = collections.defaultdict(list)
+        for item in self.manifest.index_entries:
+            items[item.entry if item.kind is EntryKind.CELL else item.fingerprint].append(item)
         return [
-            SavedCell(
-                record,
-                entry,
-                [
-                    item
-                    for item in self.manifest.index_entries
-                    if (
-                        item.entry == entry
-                        if item.kind is EntryKind.CELL
-                        else item.fingerprint == record.code
-                    )
-                ],
-            )
+            SavedCell(record, entry, items[record.code] + items[entry])
             for record, entry in zip(records, entries, strict=True)
         ]
 

@@ -6,6 +6,7 @@ from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
 from recell.notebook.process.settings import use_search_path
 from recell.notebook.records import Dependency, Read, ReadKind
+from recell.notebook.replay.lineage import get_setting_library, is_state_setting
 from recell.notebook.state import State
 
 MAX_LISTED_CHANGES = 3
@@ -24,7 +25,10 @@ def describe_changes(state: State, dependencies: Iterable[Dependency]) -> list[s
         present = _resolve_read(state, previous.read)
         if present.state != previous.state:
             phrases.setdefault(previous.read.name, _describe_change(previous, present))
-    return list(phrases.values())
+    uses = [name for name in phrases if get_setting_library(name) and not is_state_setting(name)]
+    if len(uses) > 1:  # One use of a library is also a use of all that it requires.
+        phrases |= dict.fromkeys(uses, "an earlier use of its libraries changed")
+    return list(dict.fromkeys(phrases.values()))
 
 
 def describe_value_change(name: str, previous_preview: str, present_preview: str) -> str:

@@ -3,6 +3,7 @@
 Nothing here imports IPython, the serializer or a user's library. executor.py adds execution.
 """
 
+import functools
 import itertools
 import os
 import sys
@@ -58,6 +59,8 @@ class Engine:
         self.files = CellFiles(session)
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
+        self._has_temporary_directories = False
+        self._latest_records: dict[bytes, CellRecord] = {}
         head = find_previous_run(session, name, namespace)
         self._previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := namespace or (head.namespace if head else ""):
@@ -113,7 +116,9 @@ class Engine:
         origin = Origin(index, source, self.state)
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
-        if any(step.cell.record.temporary_directories for step in self.steps):
+        self._latest_records[cell.record.code] = cell.record
+        self._has_temporary_directories |= bool(cell.record.temporary_directories)
+        if self._has_temporary_directories:
             from recell.notebook.temporary_directories import remove_unused_directories
 
             remove_unused_directories(self.state)
@@ -179,12 +184,15 @@ class Engine:
     def list_earlier_records(self) -> list[CellRecord]:
         return [cell.record for cell in (*self.list_previous_cells(), *(step.cell for step in self.steps))]
 
+    @functools.cached_property
+    def _previous_records(self) -> dict[bytes, CellRecord]:
+        return {cell.record.code: cell.record for cell in self.list_previous_cells()}
+
     def explain_miss(self, source: CellSource, miss: Miss) -> str:
         """Return what changed since the most relevant earlier execution of `source`."""
         if miss.reason:
             return miss.reason
-        records = self.list_earlier_records()
-        previous = next((record for record in reversed(records) if record.code == source.digest), None)
+        previous = self._latest_records.get(source.digest) or self._previous_records.get(source.digest)
         if previous and not miss.changed_inputs:
             if phrases := describe_changes(self.state, previous.dependencies):
                 return join_phrases(phrases)

@@ -29,12 +29,13 @@ from recell.notebook.engine import Engine, Step
 from recell.notebook.ipython.output_history import provide_output_history
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.local_modules import adopt_edited_sources
-from recell.notebook.outputs import has_live_widgets
+from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
-from recell.notebook.records import RAISED_EXCEPTION
+from recell.notebook.records import RAISED_EXCEPTION, compute_cell_fingerprint
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.files import isolate_files
+from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.runtime import Runtime
@@ -140,6 +141,12 @@ class Executor:
         )
         if error is not None or any(message.type == "error" for message in messages):
             capture.record.volatile_reasons.insert(0, RAISED_EXCEPTION)
+        if (
+            capture.record.volatile_reasons == [RAISED_EXCEPTION]
+            and not cell.tasks.batches
+            and isinstance(error, Exception)
+        ):
+            _identify_changes_by_inputs(capture)
         self.runtime.replayer.add_execution(capture.initial_state, capture.record)
         if failure := self.runtime.replayer.failure:
             capture.record.volatile_reasons.append(failure.reason)
@@ -170,6 +177,9 @@ class Executor:
                 summary.groups, self._engine.list_earlier_records(), describe_change
             )
             record.task_components = {group.name: group.components for group in summary.groups}
+        # Timings vary, and so does the order in which tasks print.
+        if record.has_values_without_content() and not (record.task_count or has_timings(capture.messages)):
+            record.text_digest = hash_printed_text(capture.messages)
         if capture.messages:
             record.outputs = _add_tree(trees, encode_record(capture.messages))
         entry = Entry(
@@ -299,6 +309,15 @@ class Executor:
 
     def _isolate_files(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
         return isolate_files(self._engine, self._tracer, origin)
+
+
+def _identify_changes_by_inputs(capture: CellCapture) -> None:
+    """Keep a cell that raises in every run from invalidating the later users of its libraries each time."""
+    record = capture.record
+    identity = compute_cell_fingerprint(record.code, record.dependencies) + compute_variant(
+        capture.trace.observations
+    )
+    record.settings |= extend_lineages(capture.initial_state.settings, record.library_changes, identity)
 
 
 def _add_tree(trees: list[ContentTree], payload: Payload) -> Content:

@@ -3,14 +3,16 @@
 import json
 import re
 from base64 import b64encode
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
+from recell.formats.digest import hash_parts
 from recell.notebook.records import Message
 
 WIDGET_MIME_TYPE = "application/vnd.jupyter.widget-view+json"
 
 _PROGRESS_BAR = re.compile(r"\[\d\d:\d\d.*/\w+\]")
+_ADDRESS = re.compile(r"0x[0-9a-f]{6,}")
 _TIMING_OUTPUT = re.compile(r"^Wall time: |per loop \(mean ", re.MULTILINE)
 
 
@@ -100,6 +102,13 @@ def has_mime_type(messages: Iterable[Message], prefix: str) -> bool:
 def has_timings(messages: Iterable[Message]) -> bool:
     """Return whether `messages` include the output of `%time` or `%timeit`."""
     return any(_TIMING_OUTPUT.search(message.content.get("text", "")) for message in messages)
+
+
+def hash_printed_text(messages: Sequence[Message]) -> bytes:
+    """Return a digest of the standard output and the displayed value, without memory addresses."""
+    printed = [message.content["text"] for message in messages if message.content.get("name") == "stdout"]
+    results = [get_plain_text(message) for message in messages if message.type == "execute_result"]
+    return hash_parts(_ADDRESS.sub("", "".join(printed + results[-1:])).encode(errors="replace"))
 
 
 def get_plain_text(message: Message) -> str:

@@ -139,6 +139,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     handed to libraries. A cell `is_setup` if any code may see its changes, so that it is replayed before any
     later cell executes. `used_libraries` are those outside the core whose code it ran. `has_result` says that
     it displayed a value. `logged_texts` has what it logged to each file that an earlier cell opened.
+    If it has a value without content, a replay must reproduce `text_digest`.
     """
 
     code: Digest
@@ -162,6 +163,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     callback_names: list[str] = []
     is_cheap: bool = False
     is_setup: bool = False
+    text_digest: bytes = b""
     has_result: bool = False
     has_unseeded_draws: bool = False
 
@@ -179,8 +181,11 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
 
     def has_unverifiable_values(self) -> bool:
         """Return whether a value without content may hold random numbers, which no replay can reproduce."""
+        return self.has_unseeded_draws and self.has_values_without_content()
+
+    def has_values_without_content(self) -> bool:
         variables = (variable for group in self.groups for variable in group.variables.values())
-        return self.has_unseeded_draws and not all(map(Variable.get_content_digest, variables))
+        return not all(map(Variable.get_content_digest, variables))
 
 
 class NotebookSource(msgspec.Struct, omit_defaults=True):

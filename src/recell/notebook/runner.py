@@ -36,6 +36,9 @@ if TYPE_CHECKING:
 
 # How often the run may go back to one cell because a value is lost or cannot be replayed.
 MAX_RESTARTS = 3
+# A commit takes time in proportion to the number of cells. Beyond this many, so does their interval.
+MAX_EAGERLY_COMMITTED_CELLS = 200
+COMMIT_INTERVAL_PER_CELL = 0.0005
 
 
 class RunObserver(Protocol):
@@ -72,6 +75,7 @@ class NotebookRunner:
         self._observer = observer
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
         self._messages: dict[int, list[Message]] = {}
+        self._commit_time = 0.0
         self._lost_indexes: set[int] = set()
         session.on_notice = self._handle_notice
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
@@ -144,7 +148,7 @@ class NotebookRunner:
                 step = executor.rebase_cell(index, source, step)
         if isinstance(step, Miss):
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
-            if not self.report.count_cells("executed"):
+            if not any(cell.status == "executed" for cell in self.report.cells):
                 self._engine.suggest_import(source)
             report.status, report.reason = "failed", self._engine.explain_miss(source, step)
             self._execute_cell(source, report)
@@ -198,7 +202,8 @@ class NotebookRunner:
             cell.report_tasks(report)
         self._messages[report.index], report.status = step.messages, "executed"
         step.reason = report.reason = describe_volatility(step.cell.record.volatile_reasons) or report.reason
-        if report.index < len(self._sources):
+        is_due = time.monotonic() - self._commit_time > report.index * COMMIT_INTERVAL_PER_CELL
+        if report.index < len(self._sources) and (is_due or report.index <= MAX_EAGERLY_COMMITTED_CELLS):
             self._commit_steps()
 
     def _save_cell(self, cell: "RunningCell", capture: "CellCapture") -> Step:
@@ -292,6 +297,7 @@ class NotebookRunner:
             self._observer.handle_message(Message(message_type, content))
 
     def _commit_steps(self, is_final: bool = False) -> None:
+        self._commit_time = time.monotonic()
         if (steps := self._engine.list_saved_steps()) or is_final:
             commit = self._writer.commit_steps(steps, self._file_name, self._notebook)
             if is_final:

@@ -13,16 +13,18 @@ from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
+from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.accessors import find_accessor_modules, find_pending_accessor_modules
 from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.libraries.frozen_libraries import LibraryFreezer
 from recell.notebook.libraries.imports import repeat_imports
 from recell.notebook.libraries.module_state import ModuleState
-from recell.notebook.libraries.shell_settings import read_shell_settings
+from recell.notebook.libraries.shell_settings import read_interpreter_settings, read_shell_settings
 from recell.notebook.libraries.tracker import LibraryTracker, RepeatedImports
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.process.library_options import LibraryOptions
+from recell.notebook.process.plot_backend import PlotBackend
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.process.warning_filters import WarningFilters
 from recell.notebook.random_state import create_random_states
@@ -42,7 +44,6 @@ from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.library_caches import LibraryCaches
-from recell.tracing.library_state.packages import ENGINE_PACKAGES
 from recell.tracing.scope import is_recording, mark_volatile, suspend_tracing
 
 _FORWARDING_MODULES = frozenset(
@@ -100,6 +101,8 @@ class Runtime:
         self.background_work = BackgroundWork()
         self.libraries = LibraryTracker(self.modules.record_initial_data)
         self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))
+        self.libraries.watch.add_probe("IPython", read_interpreter_settings)
+        self.accumulated_states.append(PlotBackend(self.libraries.watch))
         self.library_caches = LibraryCaches(self.libraries.watch)
         self._prepared_origins: set[Origin] = set()
         self._exit_handler_names: set[str] = set()
@@ -182,8 +185,7 @@ class Runtime:
         listener = RepeatedImports(self.libraries.objects)
         with self.shell.mute_outputs(), self.libraries.use_listener(listener):
             for origin in origins:
-                if origin.record.is_setup:
-                    self.replayer.replay_setup(origin)
+                self.replayer.replay_setup(origin)
                 repeat_imports(origin, self.imports, self.process_settings)
                 self._prepared_origins.add(origin)
 

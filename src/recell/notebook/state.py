@@ -81,6 +81,7 @@ class State:
     library_origins: tuple[Origin, ...] = ()
     callback_names: frozenset[str] = frozenset()
     cell_count: int = 0
+    last_origin: Origin | None = None
     cached_arrays: dict[IndexToken, tuple[Origin, bytes]] = field(default_factory=dict)
 
     def apply_record(self, record: CellRecord, origin: Origin) -> "State":
@@ -102,8 +103,17 @@ class State:
             self.library_origins + ((origin,) if record.imports or record.library_changes else ()),
             self.callback_names.union(record.callback_names),
             self.cell_count + 1,
+            origin,
             cached_arrays | self.cached_arrays,
         )
+
+    def list_origins_since(self, earlier: "State") -> list[Origin] | None:
+        """Return the cells that lead from `earlier` to this state, the last first, or None if none do."""
+        state, origins = self, []
+        while state.last_origin and state.cell_count > earlier.cell_count:
+            origins.append(state.last_origin)
+            state = state.last_origin.state
+        return origins if state is earlier else None
 
     def wait_until_saved(self, names: Iterable[str]) -> None:
         """Wait for the uploads of the variables `names`, and for the tasks whose Refs they hold."""

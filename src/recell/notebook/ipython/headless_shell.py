@@ -53,13 +53,12 @@ class HeadlessShell(TrackedShell):
         self.execution_count = len(sources) + 1
 
     def record_message(self, message_type: str, content: dict[str, Any]) -> None:
-        if self.is_muted:
-            return
         if message_type != "stream":
             self.flush_outputs()
             content = convert_to_json(content)
         super().record_message(message_type, content)
-        self.on_message(message_type, content)
+        if self.muted_recorder is None:
+            self.on_message(message_type, content)
 
     def flush_outputs(self) -> None:
         for stream in self._streams:

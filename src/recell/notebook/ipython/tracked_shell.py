@@ -51,7 +51,7 @@ class TrackedShell(InteractiveShell):
         self.namespace = self.passive_listener.namespace = Namespace(self.passive_listener)
         self.begin_cell: Callable[[], StatementObserver | None] | None = None
         self.output_recorder = OutputRecorder()
-        self.is_muted = False
+        self.muted_recorder: OutputRecorder | None = None
         self.cell_error: BaseException | None = None
         self.is_bound: Callable[[str], bool] = lambda name: False
         self._observer: StatementObserver | None = None
@@ -74,8 +74,7 @@ class TrackedShell(InteractiveShell):
         """Keep `sys.path` as it is, whatever VIRTUAL_ENV says."""
 
     def record_message(self, message_type: str, content: dict[str, Any]) -> None:
-        if not self.is_muted:
-            self.output_recorder.add_message(message_type, content)
+        (self.muted_recorder or self.output_recorder).add_message(message_type, content)
 
     @contextlib.contextmanager
     def use_listener(self, listener: NamespaceListener) -> Iterator[None]:
@@ -95,14 +94,15 @@ class TrackedShell(InteractiveShell):
             self.execution_count = execution_count
 
     @contextlib.contextmanager
-    def mute_outputs(self) -> Iterator[None]:
+    def mute_outputs(self) -> Iterator[OutputRecorder]:
+        """Send all output only to the recorder that this yields."""
         self.flush_outputs()
-        was_muted, self.is_muted = self.is_muted, True
+        outer_recorder, self.muted_recorder = self.muted_recorder, OutputRecorder()
         try:
-            yield
+            yield self.muted_recorder
         finally:
             self.flush_outputs()
-            self.is_muted = was_muted
+            self.muted_recorder = outer_recorder
 
     def flush_outputs(self) -> None:
         """Deliver all buffered output to `record_message`."""
@@ -128,9 +128,10 @@ class TrackedShell(InteractiveShell):
         """Format `result` and draw the open figures, as after a cell, because that changes some values."""
         with self._hide_accesses(), self.builtin_trap:
             if result is not None and self.display_formatter is not None:
-                self.display_formatter.format(result)
+                self.record_message("execute_result", {"data": self.display_formatter.format(result)[0]})
             if inline := sys.modules.get("matplotlib_inline.backend_inline"):
                 inline.flush_figures()
+        self.flush_outputs()
 
     @property
     def is_tracking_cell(self) -> bool:

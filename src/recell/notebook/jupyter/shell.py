@@ -73,6 +73,6 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
             and request.get("header", request).get("msg_id", "") == self.recorded_request_id
         ):
             self.record_message(message_type, convert_to_json(message_content))
-            if self.is_muted or (self._hides_outputs and message_type != "error"):
+            if self.muted_recorder or (self._hides_outputs and message_type != "error"):
                 return None
         return self._send_message(stream, msg_or_type, content, parent, *arguments, **options)

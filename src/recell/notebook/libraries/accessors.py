@@ -8,7 +8,7 @@ from typing import Any
 
 from recell.fingerprint.accessors import ACCESSOR_OWNERS, find_accessors
 from recell.formats.module_names import get_package
-from recell.tracing.import_hooks import call_after_import
+from recell.libraries.import_hooks import call_after_import
 from recell.tracing.library_state.nodes import Placeholder
 from recell.tracing.library_state.sections import Change
 

@@ -7,6 +7,7 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.libraries.packages import is_audited
 from recell.notebook.libraries.accessors import find_accessor_modules
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
@@ -34,7 +35,6 @@ from recell.notebook.variables.live_variables import is_tracked_name
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
 from recell.tracing.library_inputs import LibraryInputs
-from recell.tracing.library_state.packages import is_audited
 
 # Methods through which pandas and xarray use matplotlib without a variable that references it.
 _PLOT_ATTRIBUTES = frozenset({"plot", "hist", "boxplot", "savefig"})

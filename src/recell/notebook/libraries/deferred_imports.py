@@ -22,6 +22,7 @@ _DEFERRED_PACKAGES = frozenset(
     {
         "cftime",
         "dask",
+        "distributed",
         "h5py",
         "matplotlib",
         "netCDF4",
@@ -48,14 +49,17 @@ class DeferredImports:
         wrap_function("importlib.machinery", "SourceFileLoader.exec_module", self._execute_module)
 
     def add_import(self, module_name: str) -> None:
-        package = get_package(module_name)
+        package = _get_import_group(module_name)
         self._pending.setdefault(package, []).append(module_name)
         if package not in _DEFERRED_PACKAGES or package in self._used_packages:
             self.complete_imports([package])
 
     def complete_imports(self, module_names: Iterable[str]) -> None:
         """Perform the pending imports of the packages that `module_names` belong to."""
-        for package in {get_package(name) for name in module_names}:
+        names = set(module_names)
+        if "dask" in names:  # Code with the package itself can reach `dask.distributed` as an attribute.
+            names.add("distributed")
+        for package in set(map(_get_import_group, names)):
             self._used_packages.add(package)
             for module_name in self._pending.pop(package, ()):
                 # The import may have needed a `sys.path` entry that is gone. Loading a value reports that.
@@ -85,3 +89,7 @@ class DeferredImports:
                 yield
         finally:
             self._is_importing, self.duration = was_importing, time.monotonic() - start_time
+
+
+def _get_import_group(module_name: str) -> str:
+    return "distributed" if module_name.startswith("dask.distributed") else get_package(module_name)

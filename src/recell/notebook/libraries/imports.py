@@ -4,6 +4,7 @@ import sys
 from collections.abc import Iterable
 
 from recell.formats.module_names import get_package
+from recell.libraries.packages import is_audited
 from recell.notebook.libraries.accessors import import_on_access
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.deferred_imports import DeferredImports
@@ -14,7 +15,6 @@ from recell.notebook.process.settings import ProcessSettings, encode_variables
 from recell.notebook.records import Import
 from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
 from recell.notebook.state import Origin, State
-from recell.tracing.library_state.packages import is_audited
 
 
 class CellImports:

@@ -15,11 +15,11 @@ from recell.fingerprint.accessors import ACCESSOR_OWNERS
 from recell.fingerprint.library_objects import Address
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
+from recell.libraries.generators import NUMBA_GENERATORS
+from recell.libraries.packages import is_audited
 from recell.tracing.library_state.containers import Items
-from recell.tracing.library_state.native_settings import NUMBA_GENERATORS
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_singleton_name
-from recell.tracing.library_state.packages import is_audited
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH, INITIAL_EPOCH, LibraryWatch
 

@@ -1,12 +1,17 @@
-"""The settings of the IPython shell that a cell, or a library that it calls, can change."""
+"""The settings of the shell and the interpreter that a cell, or a library that it calls, can change."""
 
+import copyreg
 import functools
+import gc
+import sys
+import tempfile
 from typing import Any
 
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
+from recell.libraries.packages import ENGINE_PACKAGES
 from recell.tracing.library_state.containers import Items
-from recell.tracing.library_state.packages import ENGINE_PACKAGES
+from recell.tracing.library_state.owners import find_defining_package
 
 # These register their callbacks by themselves, when they are first used.
 _AUTOMATIC_PACKAGES = (ENGINE_PACKAGES - {"__main__"}) | {"matplotlib"}
@@ -34,6 +39,17 @@ def read_shell_settings(shell: Any) -> Items:
             for name, value in values.items()
         },
         **_describe_callbacks(shell),
+    }
+
+
+def read_interpreter_settings() -> Items:
+    """Describe the settings among the data of the standard library that the watch leaves out."""
+    hooks = [*copyreg.dispatch_table.values(), *sys.meta_path, *sys.path_hooks]
+    return {
+        "arguments": tuple(sys.argv),
+        "temporary directory": tempfile.tempdir,
+        "collection thresholds": gc.get_threshold(),
+        "hooks": tuple(hook for hook in hooks if find_defining_package(hook) == "__main__"),
     }
 
 

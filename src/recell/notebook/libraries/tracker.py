@@ -11,6 +11,12 @@ from typing import Protocol
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
+from recell.libraries.packages import (
+    AUDITED_PACKAGES,
+    ENGINE_PACKAGES,
+    SELF_CONTAINED_PACKAGES,
+    is_audited,
+)
 from recell.notebook.libraries.accessors import list_registered_accessors
 from recell.notebook.libraries.local_modules import expand_local_imports, list_imported_modules
 from recell.notebook.libraries.names import get_library, is_trusted
@@ -20,12 +26,6 @@ from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.import_contexts import observe_imports
 from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.nodes import Node
-from recell.tracing.library_state.packages import (
-    AUDITED_PACKAGES,
-    ENGINE_PACKAGES,
-    SELF_CONTAINED_PACKAGES,
-    is_audited,
-)
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import (
     install_setter_hooks,

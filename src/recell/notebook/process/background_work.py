@@ -14,13 +14,13 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.content import NO_CONTENT
 from recell.formats.digest import DIGEST_SIZE
 from recell.formats.module_names import get_package
+from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.notebook.records import Variable
 from recell.notebook.state import State
 from recell.notebook.variables.capture import VariableChanges
 from recell.notebook.variables.live_variables import is_tracked_name
 from recell.notebook.variables.value_description import search_references
 from recell.tracing.hooks.patching import Function, wrap_function
-from recell.tracing.library_state.packages import ENGINE_PACKAGES, is_audited
 
 # Every cell depends on this setting. No cell that started while it was set is reused.
 BACKGROUND_WORK = "background work"

@@ -11,15 +11,15 @@ from typing import Any
 
 from recell.formats.errors import SerializationError
 from recell.formats.trace import Observation, ObservationKind
+from recell.libraries.import_hooks import call_after_import
+from recell.libraries.option_stores import OPTION_STORES, Options, copy_containers, is_equal, subtract_options
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.process.settings import may_contain_secret
 from recell.notebook.records import CellRecord, Read, ReadKind
 from recell.notebook.state import State
 from recell.notebook.variables.packed_values import pack_values, unpack_values
 from recell.tracing.hooks.patching import Function, wrap_function
-from recell.tracing.import_hooks import call_after_import
 from recell.tracing.options import monitor
-from recell.tracing.options.stores import OPTION_STORES, Options, copy_containers, is_equal, subtract_options
 from recell.tracing.scope import suspend_tracing
 
 # Ignoring an error only hides a warning, so most cells depend on the other modes alone.

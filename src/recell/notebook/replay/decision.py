@@ -103,6 +103,7 @@ def is_reproduction(saved: CellRecord, record: CellRecord) -> bool:
     variables = {name: variable for group in record.groups for name, variable in group.variables.items()}
     return (
         not saved.has_unverifiable_values()
+        and saved.text_digest == record.text_digest
         and has_same_values(saved.groups, variables)
         and has_same_library_changes(saved.library_changes, record.library_changes)
     )

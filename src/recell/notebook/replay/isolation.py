@@ -14,6 +14,7 @@ from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.module_state import ModuleState
 from recell.notebook.libraries.tracker import LibraryTracker
+from recell.notebook.outputs import hash_printed_text
 from recell.notebook.records import ReadKind, get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.lineage import get_state_setting
@@ -70,7 +71,11 @@ def execute_in_isolation(
             name for name in origin.state.bindings if get_owner_module(name) in owner_modules
         )
         with isolate_files(origin), process.libraries.use_listener(changes):
-            with shell.use_listener(AccessTracker(variables)), _convert_failure(origin):
+            with (
+                shell.mute_outputs() as recorder,
+                shell.use_listener(AccessTracker(variables)),
+                _convert_failure(origin),
+            ):
                 outcome.result = shell.evaluate_source(origin.source)
                 if describes_values:
                     shell.imitate_display(outcome.result if record.has_result else None)
@@ -79,6 +84,7 @@ def execute_in_isolation(
             get_state_setting(key): item for key, item in changes.hash_changes().items()
         }
         if describes_values:
+            outcome.text_digest = hash_printed_text(recorder.get_messages())
             values = variables.get_loaded_values() | variables.collect_namespace_values()
             values |= collect_external_values(owner_modules & process.modules.import_digests.keys())
             values[OPEN_FIGURES] = get_open_figures()

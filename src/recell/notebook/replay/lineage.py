@@ -67,9 +67,11 @@ def classify_usage(usage: LibraryUsage, is_cheap: bool) -> tuple[set[str], dict[
     return {*map(get_state_setting, usage.reachable), *changes}, changes
 
 
-def extend_lineages(settings: Mapping[str, bytes], changes: Mapping[str, bytes]) -> dict[str, bytes]:
-    """Return the settings after `changes`. An unknown change equals no other execution's."""
+def extend_lineages(
+    settings: Mapping[str, bytes], changes: Mapping[str, bytes], identity: bytes = b""
+) -> dict[str, bytes]:
+    """Return the settings after `changes`. An unknown change gets `identity`, or else a random one."""
     return {
-        setting: hash_parts(settings.get(setting, b""), digest or os.urandom(DIGEST_SIZE))
+        setting: hash_parts(settings.get(setting, b""), digest or identity or os.urandom(DIGEST_SIZE))
         for setting, digest in changes.items()
     }

@@ -38,6 +38,7 @@ class ReplayOutcome:
     values: dict[str, Any] = field(default_factory=dict)
     variables: dict[str, Variable] = field(default_factory=dict)
     library_changes: dict[str, bytes] = field(default_factory=dict)
+    text_digest: bytes = b""
     result: Any = None
 
 
@@ -95,8 +96,12 @@ class Replayer:
         return result
 
     def replay_setup(self, origin: Origin) -> None:
-        """Replay `origin`, unless this process already has its changes to libraries."""
-        if not self._get_progress().has_library_changes(origin):
+        """Replay `origin` if any code may see its changes to libraries, and this process lacks them."""
+        # The first release recorded such changes among the imports, with no module.
+        has_unlisted_changes = not all(item.module for item in origin.record.imports)
+        if has_unlisted_changes or (
+            origin.record.is_setup and not self._get_progress().has_library_changes(origin)
+        ):
             self.replay_cells(origin.state, origins=[origin])
 
     def take_values(self, binding: Binding) -> dict[str, Any] | None:
@@ -155,6 +160,11 @@ class Replayer:
 
     def _replay_cell(self, origin: Origin, required: list[Binding]) -> Any:
         record, start_time = origin.record, time.monotonic()
+        if required and record.has_unverifiable_values():
+            raise ReplayError(
+                f"it drew unseeded random numbers, and {_describe_objects(required)} cannot be loaded",
+                [origin],
+            )
         if not self.is_interactive:
             self._check_process(origin, required)
         available = self._spare_values | self._variables.get_groups()
@@ -176,6 +186,7 @@ class Replayer:
         if (
             kept
             and has_same_values(record.groups, outcome.variables)
+            and record.text_digest in (b"", outcome.text_digest)
             and not record.has_unverifiable_values()
         ):
             for binding in kept:

@@ -62,7 +62,7 @@ class AccessTracker:
         self.attributes: set[str] = set()
         self.imports: set[str] = set()
         self.outer_imports: dict[str, None] = {}
-        self._variables = variables
+        self._variables, variables.is_accessed = variables, True
         self._namespace = variables.namespace
         self._accessed: set[str] = set()
         self._deferred_names = set(filter(str.isidentifier, variables.state.callback_names))

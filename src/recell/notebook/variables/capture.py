@@ -12,7 +12,7 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
 from recell.notebook.variables.group_values import serialize_group
-from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
+from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
 from recell.notebook.variables.value_description import (
     ValueDescription,
     describe_unserializable,
@@ -82,9 +82,7 @@ def capture_variables(
     """
     state, namespace = variables.state, variables.namespace.globals
     previous, present = variables.get_loaded_values(), variables.collect_namespace_values()
-    rebound = {
-        name for name in present if name in written_names or previous.get(name, _MISSING) is not present[name]
-    }
+    rebound = (present.keys() & written_names).union(list_rebound_names(previous, present))
     # A function unbound these while only the namespace held their arrays, which it may have mutated.
     lost_names = (read_names & state.bindings.keys()) - previous.keys()
     unbound = (previous.keys() | lost_names | set(filter(is_tracked_name, written_names))) - present.keys()

@@ -152,8 +152,10 @@ class CellVariables:
 
     def _find_definition_holders(self, changes: VariableChanges) -> set[str]:
         """Return the variables that may hold a class or function that the cell mutated."""
+        if not changes.mutated_names:
+            return set()
         variables, live = self._state.get_variables(), self._runtime.variables
-        class_keys = live.classes.find_mutated_classes() if changes.mutated_names else ()
+        class_keys = live.classes.find_mutated_classes()
         holders = {name for key in class_keys for name in self._list_holders(key)}
         for name in sorted(changes.mutated_names & variables.keys()):
             if variables[name].is_definition and not isinstance(live.get_loaded_values()[name], type):

@@ -11,8 +11,8 @@ from collections.abc import Callable, Container
 from typing import Any
 
 from recell.formats.errors import SerializationError
+from recell.libraries.import_hooks import call_after_import
 from recell.tracing.hooks.patching import Function, wrap_function
-from recell.tracing.import_hooks import call_after_import
 from recell.tracing.scope import suspend_tracing
 
 # Further reads of a cell are not hashed, so the cell depends on their caches.

@@ -7,7 +7,7 @@ holders again. See journal/shared-objects.md.
 
 import contextlib
 import os
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import Any
 
 from recell.fingerprint.definitions import has_token, list_saved_classes, mark_outdated, set_token
@@ -26,11 +26,11 @@ class LiveClasses:
         self._namespace = namespace
         self._digests: dict[tuple[str, type], bytes] = {}
 
-    def reset_classes(self, loaded_variables: Iterable[Variable]) -> None:
-        """Begin a new state. Restored cells may have mutated any class that is not in `loaded_variables`."""
+    def reset_classes(self, list_loaded: Callable[[], Iterable[Variable]]) -> None:
+        """Begin a new state. Restored cells may have mutated any class that no loaded variable holds."""
         self._digests.clear()
         if classes := list_saved_classes():
-            held_keys = _collect_keys(loaded_variables)
+            held_keys = _collect_keys(list_loaded())
             for key, cls in classes:
                 if key not in held_keys:
                     mark_outdated(cls)

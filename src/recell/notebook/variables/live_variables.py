@@ -1,6 +1,9 @@
 """The values of a state that exist in this process, loaded on first use."""
 
 import contextlib
+import functools
+import itertools
+import operator
 import re
 import threading
 from collections.abc import Iterable
@@ -36,9 +39,16 @@ _MISSING = object()
 GroupValues = dict[Binding, dict[str, Any]]
 
 
+@functools.cache
 def is_tracked_name(name: object) -> bool:
     """Return whether `name` can be a notebook variable. Python, IPython and pandas own the others."""
     return isinstance(name, str) and not (name.startswith("_") and _INTERPRETER_NAMES.fullmatch(name))
+
+
+def list_rebound_names(earlier: dict[str, Any], later: dict[str, Any]) -> list[str]:
+    """Return the names that `later` binds to other objects than `earlier` does, with no loop in Python."""
+    earlier_values = map(earlier.get, later, itertools.repeat(_MISSING))
+    return list(itertools.compress(later, map(operator.is_not, earlier_values, later.values())))
 
 
 class ValueRestorer(Protocol):
@@ -60,7 +70,8 @@ class ValueRestorer(Protocol):
 class LiveVariables:
     """Keeps `namespace` equal to the loaded part of `state`.
 
-    `shell_values` are the bindings that IPython adds to the namespace.
+    `shell_values` are the bindings that IPython adds to the namespace. `is_accessed` is set by whoever lets
+    code use the namespace. The variables of a replay are copies, and have `is_replay` set.
     """
 
     def __init__(
@@ -76,7 +87,7 @@ class LiveVariables:
         self.indexes = SharedIndexes()
         self.classes = LiveClasses(namespace.globals)
         self.state = State()
-        self.is_replay = False
+        self.is_replay = self.is_accessed = False
         self._shell_values = shell_values
         self._store = store
         self._restorer = restorer
@@ -84,34 +95,49 @@ class LiveVariables:
         self._digests: dict[Binding, dict[str, bytes]] = {}
         # The id of each array that only the namespace references.
         self._lent_ids: dict[str, int] = {}
+        self._incomplete_groups: set[Binding] = set()
         self._lock = threading.RLock()
 
     def activate_state(self, state: State, values: dict[Binding, dict[str, Any]] | None = None) -> None:
         """Switch to `state`. Loaded groups that it shares are kept, and `values` adds further ones."""
+        if state is self.state and not (values or self.is_accessed):
+            return
         with self._lock:
+            self.is_accessed = False
             self.reclaim_arrays()
-            candidates = self._values | (values or {})
-            self._values = {}
-            for binding, members in candidates.items():
-                names = state.list_members(binding)
+            self._values |= values or {}
+            for binding in self._list_affected_groups(state, values or {}):
+                names, members = state.list_members(binding), self._values[binding]
                 if names and all(name in members for name in names):
                     self._values[binding] = {name: members[name] for name in names}
-            self._digests = {key: value for key, value in self._digests.items() if key in self._values}
-            self.indexes.retain_variables(self._values)
+                    self.indexes.discard_variables(binding, binding.group.variables.keys() - names)
+                else:
+                    self.discard_values([binding])
             self.state = state
-            loaded = self.get_loaded_values()
-            self.classes.reset_classes(self._list_variables(self._values))
-            for name in self.collect_namespace_values().keys() - loaded.keys():
+            self.indexes.release_stand_ins()
+            self.classes.reset_classes(lambda: self._list_variables(self._values))
+            loaded, present = self.get_loaded_values(), self.collect_namespace_values()
+            for name in present.keys() - loaded.keys():
                 self.namespace.discard(name)
-            self.namespace.update(
-                {name: value for name, value in loaded.items() if not get_owner_module(name)}
-            )
+            rebound = itertools.filterfalse(get_owner_module, list_rebound_names(present, loaded))
+            self.namespace.update({name: loaded[name] for name in rebound})
+
+    def _list_affected_groups(self, state: State, new_groups: Iterable[Binding]) -> list[Binding]:
+        """Return the loaded groups that may have other members in `state`. It is rarely all of them."""
+        incomplete_groups, self._incomplete_groups = self._incomplete_groups, set()
+        if (origins := state.list_origins_since(self.state)) is None:
+            return list(self._values)
+        names = (name for origin in origins for name in origin.record.list_written_names())
+        replaced_groups = filter(None, map(self.state.bindings.get, names))
+        return list(filter(self.is_loaded, incomplete_groups.union(new_groups, replaced_groups)))
 
     def discard_values(self, bindings: Iterable[Binding]) -> None:
         """Drop the objects of `bindings`, which a cell may have mutated."""
         self.reclaim_arrays()
         for binding in bindings:
             self._values.pop(binding, None)
+            self._digests.pop(binding, None)
+            self.indexes.discard_variables(binding, binding.group.variables)
 
     def release_value(self, name: str) -> None:
         """Drop the earlier value of `name`, which a cell is replacing unread, so that it can be finalized."""
@@ -119,6 +145,7 @@ class LiveVariables:
             if issubclass(type(members[name]), type):
                 return
             del members[name]
+            self._incomplete_groups.add(binding)
             self.indexes.add_variable(binding, name, [])
 
     def lend_arrays(self, names: Iterable[str]) -> None:
@@ -130,6 +157,7 @@ class LiveVariables:
             members = self._values.get(self.state.bindings[name], {}) if name in self.state.bindings else {}
             if type(members.get(name)).__name__ == "ndarray" and self.namespace.get(name) is members[name]:
                 self._lent_ids[name] = id(members.pop(name))
+                self._incomplete_groups.add(self.state.bindings[name])
 
     def reclaim_arrays(self, names: Iterable[str] | None = None) -> None:
         """Undo `lend_arrays` for `names`, by default for all, unless they were rebound unobserved."""
@@ -150,7 +178,7 @@ class LiveVariables:
     def get_loaded_values(self) -> dict[str, Any]:
         """Return the loaded variables of `state`, whatever a running cell has rebound since."""
         self.reclaim_arrays()
-        return {name: value for members in list(self._values.values()) for name, value in members.items()}
+        return functools.reduce(operator.ior, list(self._values.values()), {})
 
     def get_live_digest(self, name: str) -> bytes:
         """Return the digest that the loaded variable `name` has while it is unmodified."""
@@ -159,11 +187,13 @@ class LiveVariables:
 
     def collect_namespace_values(self) -> dict[str, Any]:
         """Return the notebook variables that are in the namespace now."""
-        return {
-            name: value
-            for name, value in self.namespace.copy_values().items()
-            if is_tracked_name(name) and self._shell_values.get(name, _MISSING) is not value
-        }
+        values = self.namespace.copy_values()
+        for name, value in list(self._shell_values.items()):
+            if values.get(name, _MISSING) is value:
+                del values[name]
+        for name in list(itertools.filterfalse(is_tracked_name, values)):
+            del values[name]
+        return values
 
     def load_variables(self, names: Iterable[str], overwritten_names: Iterable[str] = ()) -> None:
         """Load the groups of `names` into the namespace, except the members in `overwritten_names`."""

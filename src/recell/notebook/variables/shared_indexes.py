@@ -42,11 +42,12 @@ class SharedIndexes:
     def has_array_caches(self) -> bool:
         return any(is_array_cache(item.value) for items in list(self._indexes.values()) for item in items)
 
-    def retain_variables(self, values: dict[Binding, dict[str, Any]]) -> None:
+    def discard_variables(self, binding: Binding, names: Iterable[str]) -> None:
+        for name in names:
+            self._indexes.pop((binding, name), None)
+
+    def release_stand_ins(self) -> None:
         self._stand_ins.clear()
-        self._indexes = {
-            key: items for key, items in self._indexes.items() if key[1] in values.get(key[0], ())
-        }
 
     def complete_block_references(self, state: State, names: Iterable[str]) -> None:
         """Give the frames in `names` the copy-on-write references of the variables that were loaded apart."""

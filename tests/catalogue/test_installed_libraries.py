@@ -168,7 +168,7 @@ def test_s14_library_call_that_searches_the_variables_reruns(tmp_path, site_dire
     project = Project(tmp_path)
     project.check(["import settings", "print(settings.copy())", "print(settings.find('region'))"])
     project.environment["REGION"] = "arctic"
-    project.check(executed=[3])
+    project.check(executed=[3], replayed=[2])
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="cc is not installed")

@@ -144,7 +144,9 @@ def test_open_figure_carries_over_with_a_file_backend(project):
         executed=[3],
         replayed=[1],
     )
-    project.check([start, "plt.plot([1]); plt.plot([2]);", "print(len(plt.gca().lines))"], executed=[2, 3])
+    project.check(
+        [start, "plt.plot([1]); plt.plot([2]);", "print(len(plt.gca().lines))"], [2, 3], replayed=[1]
+    )
 
 
 def test_output_history_is_available_after_restored_cells(project):

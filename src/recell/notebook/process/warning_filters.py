@@ -4,19 +4,22 @@ The filters that importing a library adds are left where they are, since the imp
 """
 
 import contextlib
+import sys
 import warnings
 from collections.abc import Iterator
 from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
+from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.variables.packed_values import pack_values, unpack_values
-from recell.tracing.hooks.callers import find_caller, is_library_import
+from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_permanently
 
 WARNING_FILTERS = "warning filters"
 # Equals WARNING_FILTERS if one of them makes a warning an exception, which can affect any cell.
 WARNING_ERRORS = "warnings that are errors"
+_SHELL_PACKAGES = ENGINE_PACKAGES - {"__main__"}
 
 # An item of `warnings.filters`: action, message, category, module and line number.
 Filter = tuple[Any, ...]
@@ -80,8 +83,8 @@ class WarningFilters:
 
     def _record_call(self, original: Function, /, *arguments: Any, **keywords: Any) -> None:
         original(*arguments, **keywords)
-        caller, is_library = find_caller()
-        if not is_library or not (is_core(get_package(caller)) or is_library_import()):
+        caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
+        if not (is_core(caller) or caller in _SHELL_PACKAGES or is_library_import()):
             self._has_new_calls = True
             if warnings.filters:
                 is_appended = bool(keywords.get("append"))

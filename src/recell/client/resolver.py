@@ -85,7 +85,7 @@ class Resolver:
                     imported_keys += [
                         make_key(EntryKind.TASK, item, batch.namespace) for item in fingerprints
                     ]
-        found = await self._store.client.lookup(keys + imported_keys)
+        found = await self._store.client.lookup(keys + imported_keys, is_provisional=not imported_keys)
         shared_entries, imported_entries = iter(found), iter(found[len(keys) :])
         for batch, indices in parts:
             if not batch.definition.group.cache:

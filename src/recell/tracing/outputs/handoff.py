@@ -27,7 +27,7 @@ from recell.tracing.files.mounts import find_device_mount, get_mount_table
 from recell.tracing.paths import iterate_ancestors
 
 # On a shared file system, a smaller file is not worth the extra round trips (journal/publishing-outputs.md).
-MIN_HANDOFF_SIZE = 256 * 1024
+MIN_HANDOFF_SIZE = 2**20
 # An entry that has not changed for this many seconds is abandoned, whatever its destination.
 MAX_ENTRY_AGE = 24 * 3600
 MAX_ATTEMPT_COUNT = 5

@@ -49,7 +49,7 @@ def iterate_instance_sites(cls: type) -> Iterator[Site]:
     for method_name, attribute in vars(cls).items():
         for function in (attribute.fget, attribute.fset) if type(attribute) is property else [attribute]:
             if type(function) is FunctionType and method_name not in INITIALIZERS:
-                with contextlib.suppress(OSError, SyntaxError):  # Its source is generated.
+                with contextlib.suppress(OSError, SyntaxError, TypeError):  # Its source is generated.
                     tree = ast.parse(f"if 1:\n{inspect.getsource(function)}")
                     for path, node in iterate_mutations(tree):
                         if path[0] == "self" and path[1]:

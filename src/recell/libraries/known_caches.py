@@ -38,21 +38,22 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         _CLOSE_FUTURES _DNSResolverManager._instance _cached_current_datetime _cached_formatted_datetime
         """,
     "astropy": """
-        .extern AiryDisk2D._j1 AiryDisk2D._rz BaseCoordinateFrame._frame_class_cache BaseRepresentation.*
-        BitFlagNameMeta._cache Distribution._generated_subclasses EarthLocation._site_registry IERS.iers_table
-        Masked._masked_classes Sersic1D._gammaincinv TimeBase.* TransformGraph._cached_frame_set
-        TransformGraph._composite_cache TransformGraph._shortestpaths UFUNC_HELPERS+ UnitBase.* WCS.*
-        _AngleParser._thread_local _Finders.cache _IndexModeContext._col_subclasses _LEAP_SECONDS_CHECK
-        _Tabular._id _cfgobjs _constellation_data _physical_unit_mapping _read_trace _tempfilestodel
-        _ucd_singleton _unit_physical_mapping galactocentric_frame_defaults._references
-        galactocentric_frame_defaults._state solar_system_ephemeris._kernel
+        .extern AiryDisk2D._j1 AiryDisk2D._rz BaseCoordinateFrame._frame_class_cache BaseCoordinateFrame.cache
+        BaseCoordinateFrame.info BaseRepresentation.* BitFlagNameMeta._cache
+        Distribution._generated_subclasses EarthLocation._site_registry IERS.iers_table Masked._masked_classes
+        Sersic1D._gammaincinv TimeBase.* TransformGraph._cached_frame_set TransformGraph._composite_cache
+        TransformGraph._shortestpaths UFUNC_HELPERS+ UnitBase.* WCS.* _AngleParser._thread_local
+        _Finders.cache _IndexModeContext._col_subclasses _LEAP_SECONDS_CHECK _Tabular._id _cfgobjs
+        _constellation_data _physical_unit_mapping _read_trace _tempfilestodel _ucd_singleton
+        _unit_physical_mapping galactocentric_frame_defaults._references galactocentric_frame_defaults._state
+        solar_system_ephemeris._kernel
         """,
     "attr": "_CountingAttr.cls_counter _IS_GENERATOR_RESULTS repr_context",
     "base64": "_a85chars _a85chars2 _b32rev _b32tab2 _b85chars _b85chars2 _b85dec",
     "bokeh": """
-        .io.browser .io.webdriver .server .util.compiler Settings._secret_key_bytes State._document
-        Theme._by_class_cache _ALL_SRI_HASHES _STATE _default_resolver _empty_dict _simple_id extension_dirs
-        root_logger
+        .io.browser .io.webdriver .server .util.compiler Object._instance_type Settings._secret_key_bytes
+        State._document Theme._by_class_cache _ALL_SRI_HASHES _STATE _default_resolver _empty_dict _simple_id
+        extension_dirs root_logger
         """,
     "botocore": "HISTORY_RECORDER _xform_cache",
     "builtins": "_ exit get_ipython input quit",
@@ -123,17 +124,26 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "mailbox": "Maildir._count",
     "matplotlib": """
         ._api ._cm ._cm_bivar ._cm_listed ._cm_multivar ._docstring ._mathtext ._mathtext_data
-        BackendRegistry.* ColorConverter.cache Colormap._isinit Colormap._lut Colormap._segmentdata
-        Colormap.colors FigureCanvasBase._last_blit_background_id Gcf.figs Legend._default_handler_map+
+        Affine2DBase._invalid Affine2DBase._inverted BackendRegistry.* ColorConverter.cache Colormap._isinit
+        Colormap._lut Colormap._segmentdata Colormap.colors FigureCanvasBase._last_blit_background_id Gcf.figs
+        Grouper._mapping Grouper._next_order Grouper._ordering Legend._default_handler_map+
         LocationEvent._last_axes_ref MathTextParser._parser Path.* Path._unit_circle
-        Path._unit_circle_righthalf Path._unit_rectangle TexManager._grey_arrayd Text._charsize_cache
+        Path._unit_circle_righthalf Path._unit_rectangle SegmentedBivarColormap._isinit
+        SegmentedBivarColormap._lut TexManager._grey_arrayd Text._charsize_cache TransformNode._invalid
         _DEFINITION _REPL_DISPLAYHOOK _backend_mod _default_backends+ _epoch backend cmaps_listed datad
         draw_if_interactive rcParamsDefault rcParamsOrig registry+
         """,
     "metpy": "Exporter.*",
     "mpmath": """
-        .libmp FPContext._bernoulli_cache MPContext+ MPContext.hyp_summators RSCache._rs_cache
-        SpecialFunctions._misc_const_cache _zeta_zeros
+        .libmp Cohen.alpha Cohen.ctx Cohen.degree Cohen.dps_goal Cohen.dps_orig Cohen.p Cohen.t
+        FPContext._bernoulli_cache FixedTalbot.cot_theta FixedTalbot.ctx FixedTalbot.degree FixedTalbot.delta
+        FixedTalbot.dps_goal FixedTalbot.dps_orig FixedTalbot.p FixedTalbot.r FixedTalbot.t FixedTalbot.theta
+        FixedTalbot.tmax GaussLegendre.ctx MPContext+ MPContext.hyp_summators QuadratureRule.ctx
+        QuadratureRule.interval_count QuadratureRule.standard_cache QuadratureRule.transformed_cache
+        RSCache._rs_cache SpecialFunctions._misc_const_cache Stehfest.V Stehfest.ctx Stehfest.degree
+        Stehfest.dps_goal Stehfest.dps_orig Stehfest.p Stehfest.t TanhSinh.ctx _zeta_zeros deHoog.T
+        deHoog.alpha deHoog.ctx deHoog.degree deHoog.dps_goal deHoog.dps_orig deHoog.gamma deHoog.np deHoog.p
+        deHoog.scale deHoog.t deHoog.tmax deHoog.tol
         """,
     "multiprocessing": """
         .context .forkserver .heap .managers .process .reduction .resource_sharer .resource_tracker
@@ -162,13 +172,16 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         _table_file_open_policy_is_strict _table_mod _test_dir _time_formats _warned_blocked dst_cache
         """,
     "panel": """
-        .io .models .util Design._cache Reactive._bokeh_model Reactive._instantiated Reactive._refs_enabled
+        .io .models .util Design._cache MimeRenderMixin._comms ModelPane._models Pane._models Pane._plots
+        Panel._models Reactive._bokeh_model Reactive._instantiated Reactive._refs_enabled
         Reactive._widget_type ReactiveMetaBase._loaded_extensions ReactiveMetaBase._name_counter
+        Renderable._documents Syncable._comms Syncable._models Viewable._documents
         Viewable._preprocessing_hooks _BOKEH_DEFAULTS _ESM_SOURCES _SIZING_DEFAULTS _batch _tasks
         """,
     "param": """
-        _awaiting_epoch _awaiting_nodes _constant_edits _path_cache _ref_epoch _running_tasks _syncing_params
-        _thread_state _watch_states object_count warning_count
+        _InstancePrivate.async_refs _InstancePrivate.ref_generations _InstancePrivate.ref_watchers
+        _InstancePrivate.refs _awaiting_epoch _awaiting_nodes _constant_edits _path_cache _ref_epoch
+        _running_tasks _syncing_params _thread_state _watch_states object_count warning_count
         """,
     "partd": "cleanup_files",
     "pathlib": "PurePath.*",
@@ -213,7 +226,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "rasterio": "_ERROR_STACK _have_registered_drivers",
     "re": "_cache _cache2",
     "regex": "_locale_sensitive _named_args",
-    "regionmask": "OPTIONS",
+    "regionmask": "OPTIONS _OneRegion._bounds _OneRegion._centroid _OneRegion._coords",
     "rich": "Style.* _console",
     "rioxarray": "OPTIONS",
     "s3fs": "ParamKwargsHelper._kwarg_cache S3FileSystem._metadata_cache",
@@ -228,6 +241,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         .callback BaseEstimator._parameter_constraints REGRESSION_DATASET _IDCounter.* _threadlocal
         _threadpool_controller
         """,
+    "socketserver": "ThreadingMixIn._threads",
     "sqlite3": "adapters+ converters+",
     "statsmodels": "RegressionResults._cache _NormalizeTruncCov._cache _faa_di_bruno_cache",
     "subprocess": "_active",
@@ -251,8 +265,9 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "tempfile": "_O_TMPFILE_WORKS _name_sequence tempdir",
     "threadpoolctl": """
         ThreadpoolController._system_libraries _ALL_CONTROLLERS _ALL_INTERNAL_APIS _ALL_PREFIXES
-        _ALL_USER_APIS _CACHED_CONTROLLER _CACHED_SYS_MODULES_LEN _CDLLCache.* _CDLL_CACHE
-        _ControllingThreadOwnership.* _SHARED_STATE.controlling_thread
+        _ALL_USER_APIS _CACHED_CONTROLLER _CACHED_SYS_MODULES_LEN _CDLLCache.* _CDLLCache._cdll_cache
+        _CDLLCache._controller_cache _CDLLCache._method_result_cache _CDLL_CACHE _ControllingThreadOwnership.*
+        _SHARED_STATE.controlling_thread
         """,
     "tifffile": "OmeXml._schema",
     "tqdm": "TqdmDefaultWriteLock.mp_lock tqdm._lock tqdm.monitor",
@@ -270,6 +285,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         """,
     "xclim": "OPTIONS _builtin_indicator_classes",
     "xml": "_cache",
+    "yarl": "URL._cache",
     "zarr": """
         .core.codec_pipeline .core.sync BloscCodec._tunable_attrs DataTypeRegistry._lazy_load_list
         DataTypeRegistry.contents+ _ManagedStoreDictRegistry.* __codec_registries _codec_registries

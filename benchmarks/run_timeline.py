@@ -13,7 +13,7 @@ import threading
 import time
 
 from recell.__main__ import main
-from recell.tracing.import_hooks import call_after_import
+from recell.libraries.import_hooks import call_after_import
 
 STAGES = {
     "cli.notebook_options:open_notebook": "connect",

@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterable
 
 from recell.fingerprint import environment
-from recell.tracing.library_state.packages import is_audited
+from recell.libraries.packages import is_audited
 
 # The variables that the compiled code of common packages reads. The files of others are searched.
 NATIVE_VARIABLES = {

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from recell.formats.module_names import get_package
-from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES
+from recell.libraries.packages import SELF_CONTAINED_PACKAGES
 
 _FILE_NAME = "preloaded-modules.txt"
 

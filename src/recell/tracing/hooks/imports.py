@@ -20,7 +20,7 @@ from recell.tracing.scope import add_note, is_recording, resume_tracing, state
 _IMPORT_MODULES = frozenset(
     {
         *("importlib", "importlib.util", "importlib._bootstrap", "importlib._bootstrap_external"),
-        *("_frozen_importlib", "_frozen_importlib_external", "recell.tracing.import_hooks"),
+        *("_frozen_importlib", "_frozen_importlib_external", "recell.libraries.import_hooks"),
     }
 )
 

@@ -10,6 +10,7 @@ import warnings
 from collections.abc import Callable
 from typing import Any
 
+from recell.formats.module_names import get_package
 from recell.formats.trace import ErrorModes
 
 
@@ -25,6 +26,9 @@ def capture_error_modes() -> ErrorModes | None:
     error_categories: list[type] = []
     category: Any
     for action, message, category, module, _ in reversed(warnings.filters):
+        # IPython adds an "error" filter when it loads its completer, which only some shells and versions do.
+        if get_package(category.__module__) == "IPython":
+            continue
         overlaps = any(
             issubclass(category, other) or issubclass(other, category) for other in error_categories
         )

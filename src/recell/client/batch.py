@@ -58,6 +58,7 @@ class Batch(ResultColumn):
         self.fingerprints = [b""] * task_count
         self.variants = [b""] * task_count
         self.samples: SampleRanks | None = None
+        self.affinities: Sequence[tuple[int, int] | None] = ()
         self.is_logged = False
         self.written_files: WrittenFiles | None = None
         self.executed_count = 0

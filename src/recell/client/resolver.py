@@ -124,6 +124,8 @@ class Resolver:
                     Call(_TASK_PREFIX + batch.fingerprints[index], arguments, rejected_variants[index])
                     for index, arguments in zip(indices, batch.get_arguments(indices), strict=True)
                 ]
+                for index, call in zip(indices, calls, strict=True) if batch.affinities else ():
+                    call.affinity = batch.affinities[index]
                 batch.first_missed_fingerprint = (
                     batch.first_missed_fingerprint or batch.fingerprints[indices[0]]
                 )

@@ -40,12 +40,16 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     The call is answered from the index if `key` has an entry that is not DIGEST_ONLY and whose
     variant is not in `rejected_variants`. `QueueClient.submit` sets `id`, which no other call has.
+
+    `affinity` is a hash that identifies some input data, and its size in bytes. Calls with one hash prefer
+    the same worker, whose page cache then has the data.
     """
 
     key: Key
     arguments: Sequence[Argument]
     rejected_variants: Sequence[bytes] = ()
     id: int = 0
+    affinity: tuple[int, int] | None = None
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

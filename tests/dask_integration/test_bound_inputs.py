@@ -81,9 +81,11 @@ def test_checkpoint_refuses_a_chunk_that_it_never_read_once_that_is_purged(proje
     path = write_zarr_store(project.directory)
     project.run([IMPORTS, OPEN_ZARR, "import recell\nref = recell.put(dataset)"])
     assert evaluate_in_checkpoint(project, "int(state['dataset'].tas.count())") == str(48 * 64 * 96)
-    (path / "tas/c/1/0/0").unlink()
+    # Zarr 2 keeps all chunks in one directory, so the removal of one makes each of them suspect.
+    chunk_name, reported_name = ("tas/c/1/0/0",) * 2 if (path / "tas/c").exists() else ("tas/1.0.0", "tas/")
+    (path / chunk_name).unlink()
     for expression in ("state['dataset'].load()", "state['ref'].result().load()"):
-        assert "data.zarr/tas/c/1/0/0" in evaluate_in_checkpoint(project, expression, exit_code=1)
+        assert f"data.zarr/{reported_name}" in evaluate_in_checkpoint(project, expression, exit_code=1)
 
 
 def test_partner_without_a_zarr_store_gets_an_error_instead_of_fill_values(project, create_cluster):

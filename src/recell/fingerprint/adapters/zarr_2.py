@@ -3,6 +3,7 @@
 import os
 from typing import Any
 
+import numpy
 import zarr.storage
 
 from recell.fingerprint.encoder import Encoder
@@ -77,7 +78,9 @@ def restore_directory_store(
 @register_reducer("zarr.core.Array", "zarr.hierarchy.Group")
 def _reduce_node(node: Any, encoder: Encoder) -> Reduction:
     """Keep the metadata, as Zarr 3 does. Zarr 2's own pickles read it from the store again."""
-    return reduce_with_state(node, dict(vars(node)))._replace(state_setter=set_attributes)
+    # `_meta_array` only selects the type of array, and its content is uninitialized.
+    state = vars(node) | {"_meta_array": numpy.zeros_like(node._meta_array)}
+    return reduce_with_state(node, state)._replace(state_setter=set_attributes)
 
 
 def set_attributes(node: Any, attributes: dict[str, Any]) -> None:

@@ -203,6 +203,10 @@ def _copy_with_replacements(value: Any, pairs: list[tuple[Any, Any]]) -> Any:
     substitutes: dict[int, tuple[Any, Any]] = {}
 
     class Pickler(pickle.Pickler):
+        def reducer_override(self, item: Any) -> Any:
+            """The ordinary pickle of a saved Dask layer would load it, for use in another process."""
+            return item.reduce_in_process() if hasattr(type(item), "reduce_in_process") else NotImplemented
+
         def persistent_id(self, item: Any) -> int | None:
             if id(item) in replacements:
                 substitute = replacements[id(item)]

@@ -67,6 +67,24 @@ def test_random_array_graph_under_random_task_boundaries(seed, monkeypatch):
     np.testing.assert_equal(dask.compute(arrays[3::3]), dask.compute(arrays[3::3], scheduler="sync"))
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_random_reductions_that_start_during_translation(seed, monkeypatch):
+    generator = np.random.default_rng(seed)
+    for name, values in {
+        "WINDOW_LENGTH": [1, 7, 40],
+        "MIN_TASK_COST": [0, 10**5],
+        "MIN_ROUTED_SIZE": [0, 10**6],
+    }.items():
+        monkeypatch.setattr(costs, name, int(generator.choice(values)))
+    monkeypatch.setattr(costs, "MIN_REDUCTION_RATIO", 2)
+    array = da.from_array(generator.integers(9, size=(24, 24)), chunks=(4, 12))
+    array = array.persist() if seed % 2 else array
+    anomaly = array - array.sum(axis=0)
+    other = ARRAY_STEPS[generator.integers(len(ARRAY_STEPS))](anomaly, array)
+    results = [anomaly.max(axis=0), other.max(axis=0), anomaly]
+    np.testing.assert_equal(dask.compute(results), dask.compute(results, scheduler="sync"))
+
+
 @pytest.mark.parametrize(
     "index",
     [

@@ -8,7 +8,7 @@ from typing import Any, Generic, ParamSpec, TypeVar, overload
 
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
-from recell.client.definitions import capture_definition
+from recell.client.definitions import CapturedDefinition, capture_definition
 from recell.client.local_calls import run_calls_locally
 from recell.client.refs import Ref, RefList
 from recell.client.samples import SampleRanks
@@ -105,7 +105,17 @@ class Task(Generic[P, R]):
             return self._run_uncached(
                 capture, list(zip(*columns, strict=True)) if columns else [()] * length, keywords
             )
-        trees = captured.trees + capture.trees
+        return self._add_batch(captured, length, columns, keywords, capture)
+
+    def _add_batch(
+        self,
+        captured: CapturedDefinition,
+        length: int,
+        columns: list[Sequence[CapturedArgument]],
+        keywords: dict[str, CapturedArgument],
+        capture: Capture,
+    ) -> RefList:
+        session, trees = get_session(), captured.trees + capture.trees
         batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
         if self.separates_samples:
             batch.samples = SampleRanks(batch.fingerprints, batch.results)

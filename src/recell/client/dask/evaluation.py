@@ -19,9 +19,10 @@ from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.submission import Submission
 from recell.client.dask.summaries.index import load_summaries
-from recell.client.dask.summaries.reuse import SavedBlocks
+from recell.client.dask.summaries.reuse import SavedBlocks, withdraw_batches
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
 
 T = TypeVar("T")
@@ -31,7 +32,7 @@ def submit_keys(dask_graph: Any, keys: Sequence[DaskKey], should_wait: bool = Fa
     """Return a Ref for each of `keys` that a task computes, and the value of each of the others."""
 
     def submit_graph(graph: Graph, submission: Submission) -> list[Ref | Any]:
-        results = submission.run_tasks(should_wait)
+        results = submission.run_tasks(graph, should_wait)
         values = evaluate_nodes(graph, results, [node for node in graph.outputs if node not in results])
         return [results[node] if node in results else values[node] for node in graph.outputs]
 
@@ -55,7 +56,7 @@ def compute_keys(dask_graph: Any, keys: Any) -> Any:
         for node in graph.outputs:
             if is_finalize_key(node.key):
                 node.kind = Kind.LOCAL  # A task would store every block a second time.
-        values = evaluate_nodes(graph, submission.run_tasks(should_wait=True), graph.outputs)
+        values = evaluate_nodes(graph, submission.run_tasks(graph, should_wait=True), graph.outputs)
         return _nest_values(keys, map(values.__getitem__, graph.outputs))
 
     return _evaluate_graph(GraphSource(dask_graph), list(flatten([keys])), compute_graph)
@@ -79,22 +80,40 @@ def _evaluate_graph(
     summaries = load_summaries(segments, emulates_threads) if segments else []
     saved_blocks = SavedBlocks(summaries, shared)
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
-    graph = translate_source(source, keys)
-    while not saved_blocks.confirm_nodes(graph):
-        graph = translate_source(source, keys)
-    submission = Submission(graph, summaries, shared)
-    contents = RefList(graph.saved_results.values()).get_contents() if should_find_blocks else []
-    if not (contents and get_session().store.find_missing(contents)):
+    while True:
+        submission = Submission(summaries, shared)
         try:
-            return evaluate(graph, submission)
-        except ContentMissingError:
-            if not graph.saved_results:
+            if graph := _translate_confirmed(source, keys, saved_blocks, submission):
+                if not (should_find_blocks and _has_lost_blocks(graph)):
+                    return evaluate(graph, submission)
+                source.saved_blocks = None
+        except BaseException as error:
+            submission.cancel_tasks()
+            if not (isinstance(error, ContentMissingError) and saved_blocks.batches):
                 raise
-    for batch in (*saved_blocks.batches, *submission.list_batches()):
-        batch.withdrawn_indices.update(range(len(batch.results)))
-    source.saved_blocks = None
-    graph = translate_source(source, keys)
-    return evaluate(graph, Submission(graph, summaries, shared))
+            source.saved_blocks = None
+        saved_blocks.forget_nodes()
+        withdraw_batches(submission.list_batches())
+
+
+def _translate_confirmed(
+    source: GraphSource, keys: Sequence[DaskKey], saved_blocks: SavedBlocks, submission: Submission
+) -> Graph | None:
+    """Return the graph, with its first tasks started, or None if it stopped at a block that is outdated."""
+    confirmations = []
+
+    def submit_window(window: Graph) -> bool:
+        confirmations.append(saved_blocks.confirm_nodes(window))
+        return confirmations[-1] and submission.submit_window(window)
+
+    with pause_cyclic_gc():
+        graph = translate_source(source, keys, submit_window)
+        return graph if saved_blocks.confirm_nodes(graph) and all(confirmations) else None
+
+
+def _has_lost_blocks(graph: Graph) -> bool:
+    contents = RefList(graph.saved_results.values()).get_contents()
+    return bool(contents and get_session().store.find_missing(contents))
 
 
 def _nest_values(keys: Any, values: Iterator[Any]) -> Any:

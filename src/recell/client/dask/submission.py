@@ -1,23 +1,30 @@
 """Submits the stages of a graph as batches of ordinary tasks."""
 
+import dataclasses
 import importlib
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Any
 
 from dask.utils import key_split
 
 from recell.client.batch import Batch
-from recell.client.capture import Unhashed
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.graph.nodes import Graph, Node, collect_unsaved_nodes
 from recell.client.dask.hooks.progress import report_progress
+from recell.client.dask.internals import is_finalize_key
 from recell.client.dask.local.fallback import report_local_fallback, wait_for_failure, withdraw_tasks
 from recell.client.dask.local.process_use import SharedProcess
 from recell.client.dask.planning.constants import CapturedConstant, ConstantTable
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.local_blocks import replace_cheap_blocks
-from recell.client.dask.planning.saved_nodes import plan_graph, propagate_local_nodes
+from recell.client.dask.planning.program_task import ProgramTask
+from recell.client.dask.planning.saved_nodes import (
+    is_tree_level,
+    mark_saved,
+    plan_graph,
+    propagate_local_nodes,
+)
 from recell.client.dask.planning.stages import Part, Source, Stage, StageBuilder, identify_functions
 from recell.client.dask.program import CallOptions, ProgramRunner, ResultMode
 from recell.client.dask.sample_counts import sample_counts
@@ -26,49 +33,75 @@ from recell.client.dask.summaries.index import Summary, retain_summaries
 from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
-from recell.client.task import Task
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.digest import Digest
 
 
-class _GraphTask(Task[..., Any]):
-    separates_samples = True
-
-
 class Submission:
-    """Plans `graph` and runs its tasks. The blocks that they save are added to `summaries`.
+    """Plans a graph and runs its tasks. The blocks that they save are added to `summaries`.
 
     With `shared`, the calls behave as under Dask's threaded scheduler.
     """
 
-    def __init__(self, graph: Graph, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
-        self._graph, self._summaries = graph, summaries
+    _graph: Graph
+
+    def __init__(self, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
+        self._summaries = summaries
         self._shared = shared
         self._constants = ConstantTable()
         self._builder = StageBuilder(self._constants.captured, forbids_mutation=shared is not None)
-        self._builder.sources.update(
-            (node, CapturedConstant(ref)) for node, ref in graph.saved_results.items()
-        )
+        self._submitted_count = 0
         self._refs: dict[Source, Ref] = {}
 
     def list_batches(self) -> set[Batch]:
         return {ref.column for ref in self._refs.values() if isinstance(ref.column, Batch)}
 
-    def run_tasks(self, should_wait: bool) -> dict[Node, Ref]:
+    def submit_window(self, window: Graph) -> bool:
+        """Start the tasks of the newest nodes of an unfinished graph. Return False if that could mislead.
+
+        How an opaque call gets its operands, and how a block with many slices is cut, depend on later nodes.
+        """
+        self._add_saved_results(window)
+        if not any(map(is_tree_level, window.nodes)):
+            return True
+        nodes = [node for node in window.nodes if not is_finalize_key(node.key)]
+        window.nodes = _list_unsubmitted_nodes(nodes, self._builder.sources)
+        sliced = [
+            node.operands[0]
+            for node in window.nodes
+            if node.kind is Kind.SLICE and not node.operands[0].is_saved
+        ]
+        if len(set(sliced)) < len(sliced) or any(node.kind >= Kind.OPAQUE for node in window.nodes):
+            return False
+        if errors := self._constants.capture_graph(window):
+            report_local_fallback(errors[0])
+            return False
+        plan_graph(window)
+        self._builder.add_tasks([[node] for node in window.nodes if node.is_saved])
+        self._submit_stages()
+        return True
+
+    def _add_saved_results(self, graph: Graph) -> None:
+        for node, ref in graph.saved_results.items():
+            if node not in self._builder.sources:
+                self._builder.sources[node] = CapturedConstant(ref)
+                mark_saved(node)
+
+    def cancel_tasks(self) -> None:
+        RefList(self._refs.values()).cancel()
+
+    def run_tasks(self, graph: Graph, should_wait: bool) -> dict[Node, Ref]:
         """Return a Ref for each node that the client needs from a task.
 
         If `should_wait`, the Refs are saved, and the nodes that turned out to need this process are LOCAL.
         """
-        try:
-            results = self._plan_tasks()
-            if should_wait:
-                report_progress([self._refs[stage] for stage in self._builder.stages])
-                while self._withdraw_tasks(wait_for_failure(results.values())):
-                    results = self._submit_nodes(self._list_local_operands())
-                RefList(results.values()).get_contents()
-        except BaseException:
-            RefList(self._refs.values()).cancel()
-            raise
+        self._graph = graph
+        results = self._plan_tasks()
+        if should_wait:
+            report_progress([self._refs[stage] for stage in self._builder.stages])
+            while self._withdraw_tasks(wait_for_failure(results.values())):
+                results = self._submit_nodes(self._list_local_operands())
+            RefList(results.values()).get_contents()
         self._count_samples()
         if should_wait:
             extend_summaries(self._summaries, self._builder.sources, self._refs)
@@ -86,7 +119,10 @@ class Submission:
         if errors := self._constants.capture_graph(graph):
             report_local_fallback(errors[0])
             propagate_local_nodes(graph)
-        self._builder.add_tasks(group_saved_nodes(graph, plan_graph(graph)))
+        self._add_saved_results(graph)
+        if self._builder.stages:
+            graph = dataclasses.replace(graph, nodes=_list_remaining_nodes(graph, self._builder.sources))
+        self._builder.add_tasks(group_saved_nodes(graph, plan_graph(graph), set(self._builder.sources)))
         needed = self._list_local_operands()
         if writes is not None:
             needed = replace_cheap_blocks(needed, is_streamed=bool(writes))
@@ -125,18 +161,21 @@ class Submission:
 
     def _submit_stages(self) -> None:
         batches: defaultdict[tuple[Any, ...], list[Stage]] = defaultdict(list)
-        for stage in sorted(self._builder.stages, key=lambda stage: stage.depth):
-            if stage not in self._refs:
-                batches[stage.depth, stage.functions, stage.packages].append(stage)
+        new_stages, self._submitted_count = (
+            self._builder.stages[self._submitted_count :],
+            len(self._builder.stages),
+        )
+        for stage in sorted(new_stages, key=lambda stage: stage.depth):
+            batches[stage.depth, stage.functions, stage.packages].append(stage)
         for (_, functions, packages), stages in batches.items():
             runner = ProgramRunner(
                 tuple(function.argument for function in functions),
                 tuple(map(importlib.import_module, sorted(packages))),
             )
-            refs = _GraphTask(runner, name=f"dask:{key_split(stages[0].root.key)}").map(
+            refs = ProgramTask(runner, name=f"dask:{key_split(stages[0].root.key)}").map_programs(
                 [stage.code for stage in stages],
-                [self._collect_inputs(stage) for stage in stages],
-                [Unhashed(self._collect_options(stage)) for stage in stages],
+                [list(map(self._get_argument, stage.inputs)) for stage in stages],
+                [self._collect_options(stage) for stage in stages],
             )
             for stage, ref in zip(stages, refs, strict=True):
                 self._refs[stage] = ref
@@ -147,10 +186,6 @@ class Submission:
     def _get_argument(self, source: Source) -> Any:
         return source.argument if isinstance(source, CapturedConstant) else self._refs[source]
 
-    def _collect_inputs(self, stage: Stage) -> RefList | list[Any]:
-        arguments = list(map(self._get_argument, stage.inputs))
-        return RefList(arguments) if set(map(type, arguments)) == {Ref} else arguments
-
     def _collect_options(self, stage: Stage) -> CallOptions | None:
         if stage.root.kind is not Kind.OPAQUE:
             return None
@@ -160,6 +195,28 @@ class Submission:
             if isinstance(source, Stage) and source.mode is ResultMode.DIGEST
         }
         return recipes, tuple(self._shared) if self._shared else None
+
+
+def _list_unsubmitted_nodes(nodes: list[Node], submitted: Container[Node]) -> list[Node]:
+    """Return `nodes`, which are in postorder, after the unsaved earlier nodes that they use."""
+    members = set(nodes)
+    earlier = {
+        operand: None
+        for node in nodes
+        for operand in node.operands
+        if operand not in members and not operand.is_saved
+    }
+    root = Node(None, nodes[0].operation, tuple(earlier), Kind.LOCAL, 0, is_block=False)
+    return [*collect_unsaved_nodes([root], ())[0][:-1], *(node for node in nodes if node not in submitted)]
+
+
+def _list_remaining_nodes(graph: Graph, submitted: Container[Node]) -> list[Node]:
+    """Return the nodes of `graph` without those that only `submitted` nodes use."""
+    needed = set(graph.outputs)
+    for node in reversed(graph.nodes):
+        if node in needed and node not in submitted:
+            needed.update(node.operands)
+    return [node for node in graph.nodes if node in needed]
 
 
 def _is_task_step(node: Node) -> bool:

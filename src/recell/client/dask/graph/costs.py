@@ -37,6 +37,12 @@ PEER_TASK_COUNT = 8
 # MIN_REDUCTION_RATIO times smaller than the data behind them, or to stay under MAX_SERIAL_COST.
 MIN_TREE_WIDTH = 4
 MIN_REDUCTION_RATIO = 16
+# A partial result that fetches this much of one saved block is a task of its own, which runs on the worker
+# that caches the block. One that fetches this many saved results is a task too.
+MIN_ROUTED_SIZE = 2**20
+MAX_FETCH_COUNT = 64
+# The reductions of a larger graph are submitted while the rest of it is translated.
+WINDOW_LENGTH = 8192
 # A smaller input of an opaque function is saved, because that is cheaper than reading it twice.
 MIN_DIGEST_ONLY_SIZE = FILE_OPEN_COST // SAVE_COST_PER_BYTE
 # A smaller block is always read whole.

@@ -44,7 +44,8 @@ class Node(msgspec.Struct, eq=False):
     `is_block` says that the value is part of an array or dataframe. `size` is its size in bytes, or 0.
     `container` is the value of a data node whose operation would build copies of its lists and dicts.
 
-    planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`.
+    planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`,
+    which is in `fetch_count` saved results, or 0 if any of it is read from a file.
     `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store,
     at the price of `task_cost`. Tasks whose roots have one `level` (grouping.py) are independent.
     `is_always_saved` says that the choice did not depend on how many steps of this graph use the node.
@@ -58,6 +59,7 @@ class Node(msgspec.Struct, eq=False):
     is_block: bool
     cost: int = 0
     loaded_size: int = 0
+    fetch_count: int = 0
     is_exact: bool = True
     is_saved: bool = False
     is_always_saved: bool = False

@@ -151,6 +151,7 @@ class GraphSource:
         self._tasks: dict[DaskKey, Any] = {}
         self._blockwise_layers: dict[str, Blockwise] = {}
         self._blockwise_definers: dict[str, Callable[[DaskKey], Definition]] = {}
+        self._index_ranges: dict[str, list[range]] = {}
         self._block_sizes: dict[str, int] = {}
         self._default_size = 0
         self._constants: dict[int, Constant] = {}
@@ -236,10 +237,12 @@ class GraphSource:
                 return True
             self._read_layer(name)
             return key in self
-        layer = self._blockwise_layers.get(key[0]) if type(key) is tuple and key else None
-        if layer is None or not isinstance(key, tuple) or len(key) != len(layer.output_indices) + 1:
+        if name not in self._blockwise_layers or type(key) is not tuple:
             return False
-        return all(map(range.__contains__, map(range, map(layer.dims.get, layer.output_indices)), key[1:]))
+        if (ranges := self._index_ranges.get(name)) is None:
+            layer = self._blockwise_layers[name]
+            ranges = self._index_ranges[name] = [range(layer.dims[index]) for index in layer.output_indices]
+        return len(key) == len(ranges) + 1 and all(map(range.__contains__, ranges, key[1:]))
 
     def define_key(self, key: DaskKey) -> Definition:
         task = self._tasks.get(key, _ABSENT)

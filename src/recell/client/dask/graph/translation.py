@@ -1,6 +1,6 @@
 """Translates the part of a Dask graph that some keys need into a `graph.Graph`."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from recell.client.dask.graph import costs
@@ -16,12 +16,18 @@ _UNFINISHED: Any = object()
 
 def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
     """Return the part of `dask_graph`, an expression or a mapping, that the flat list `keys` needs."""
-    return translate_source(GraphSource(dask_graph), keys)
+    return translate_source(GraphSource(dask_graph), keys, lambda window: False)
 
 
 @pause_cyclic_gc()
-def translate_source(source: GraphSource, keys: Sequence[DaskKey]) -> Graph:
-    """Return the part of `source` that `keys` need. It stops at the blocks in `source.saved_blocks`."""
+def translate_source(
+    source: GraphSource, keys: Sequence[DaskKey], on_window: Callable[[Graph], bool]
+) -> Graph:
+    """Return the part of `source` that `keys` need. It stops at the blocks in `source.saved_blocks`.
+
+    `on_window` receives each WINDOW_LENGTH new nodes, without outputs, until it returns False.
+    """
+    window_start: int | None = 0
     saved_blocks = source.saved_blocks
     translated: dict[DaskKey, Node] = {}
     nodes: list[Node] = []
@@ -57,6 +63,9 @@ def translate_source(source: GraphSource, keys: Sequence[DaskKey]) -> Graph:
             translated[key] = node
             key, operation, operand_keys, operands = stack.pop()
             operands.append(node)
+            if window_start is not None and len(nodes) >= window_start + costs.WINDOW_LENGTH:
+                should_continue = on_window(Graph(nodes[window_start:], [], source.is_threaded))
+                window_start = len(nodes) if should_continue else None
 
 
 def list_constants(collection: Any) -> list[Any]:

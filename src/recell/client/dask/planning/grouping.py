@@ -7,6 +7,7 @@ climatology, are saved many to a task. See journal/dask-grouping.md.
 
 import operator
 from collections import Counter, defaultdict
+from collections.abc import Set
 from dataclasses import dataclass
 
 from recell.client.dask.graph import costs
@@ -15,9 +16,14 @@ from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.planning.saved_nodes import estimate_save_cost, mark_saved
 
 
-def group_saved_nodes(graph: Graph, slices: dict[Node, list[Node]]) -> list[list[Node]]:
-    """Return the nodes that each task of the planned `graph` saves. A task follows those that it needs."""
-    grouping = _Grouping(graph, slices)
+def group_saved_nodes(
+    graph: Graph, slices: dict[Node, list[Node]], submitted: Set[Node] = frozenset()
+) -> list[list[Node]]:
+    """Return the nodes that each task of the planned `graph` saves. A task follows those that it needs.
+
+    The `submitted` nodes already have a task or a result.
+    """
+    grouping = _Grouping(graph, slices, submitted)
     # The roots of the tasks that need each node. Consumers come first, so a set is complete when it is read.
     task_roots = {node: frozenset([node]) for node in graph.outputs}
     slicing_roots: defaultdict[Node, set[Node]] = defaultdict(set)
@@ -52,14 +58,14 @@ class _Task:
 
 
 class _Grouping:
-    def __init__(self, graph: Graph, slices: dict[Node, list[Node]]) -> None:
+    def __init__(self, graph: Graph, slices: dict[Node, list[Node]], submitted: Set[Node]) -> None:
         # Broadcasting takes many slices that each equal the block.
         self._broadcast_nodes = {
             node
             for node, parts in slices.items()
             if not node.is_saved and len(parts) > 1 and parts[0].size >= node.size <= parts[-1].size
         }
-        self.mergeable_roots = {*graph.outputs, *(node for node in graph.nodes if node.is_saved)}
+        self.mergeable_roots = {*graph.outputs, *(node for node in graph.nodes if node.is_saved)} - submitted
         self._peer_counts = Counter(node.operation.code for node in self._broadcast_nodes)
         local_kind, opaque_kind = Kind.LOCAL, Kind.OPAQUE
         local_nodes = (node for node in graph.nodes if node.kind is local_kind)
@@ -67,7 +73,7 @@ class _Grouping:
         self._tasks: dict[Node, _Task] = {}
         self._open_tasks: dict[tuple[int, bytes], _Task] = {}
         self._split_parts: set[Node] = set()
-        roots = self.mergeable_roots | self._broadcast_nodes
+        roots = self.mergeable_roots | self._broadcast_nodes | submitted
         for node in graph.nodes:
             for operand in node.operands:
                 if (level := operand.level + (node.kind is opaque_kind or operand in roots)) > node.level:

@@ -31,7 +31,7 @@ def propagate_local_nodes(graph: Graph) -> None:
 def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
     """Set the planning fields of each node. Return the slices that tasks take of each node."""
     slice_kind, persisted_kind, local_kind = Kind.SLICE, Kind.PERSISTED, Kind.LOCAL
-    nodes = [node for node in graph.nodes if node.kind and node.kind is not local_kind]
+    nodes = [node for node in graph.nodes if node.kind and node.kind is not local_kind and not node.is_saved]
     slices: defaultdict[Node, list[Node]] = defaultdict(list)
     whole_operands: list[Node] = []
     partial_results: set[Node] = set()
@@ -40,7 +40,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
             slices[node.operands[0]].append(node)
         else:
             whole_operands += node.operands
-            if len(node.operands) >= costs.MIN_TREE_WIDTH and node.kind is Kind.INEXACT:
+            if is_tree_level(node):
                 partial_results.update(node.operands)
     use_counts = Counter(whole_operands)
     for node in nodes:
@@ -54,6 +54,9 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
             _plan_step(node)
         if node in partial_results and node.size * costs.MIN_REDUCTION_RATIO > node.loaded_size:
             continue
+        if node in partial_results and _reduces_saved_results(node):
+            mark_saved(node)
+            continue
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
         if gain_per_use * use_counts.get(node, 1) > estimate_save_cost(node.size):
             mark_saved(node)
@@ -61,7 +64,20 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
     return slices
 
 
+def is_tree_level(node: Node) -> bool:
+    """Return whether `node` combines the partial results of a reduction."""
+    return len(node.operands) >= costs.MIN_TREE_WIDTH and node.kind is Kind.INEXACT
+
+
+def _reduces_saved_results(node: Node) -> bool:
+    """Return whether `node` reads no file, and fetches one large result or many results."""
+    return node.fetch_count >= costs.MAX_FETCH_COUNT or (
+        node.fetch_count > 0 and node.loaded_size >= costs.MIN_ROUTED_SIZE
+    )
+
+
 def mark_saved(node: Node) -> None:
+    node.fetch_count = 1
     node.task_cost = node.task_cost or node.cost
     node.is_saved = node.is_exact = True
     node.loaded_size = node.size
@@ -77,6 +93,7 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
     node.size = node.size or source.size // sibling_count + 1
     node.cost = source.cost // sibling_count + costs.STEP_COST
     node.is_exact = source.is_exact
+    node.fetch_count = source.fetch_count
     node.loaded_size = source.loaded_size // sibling_count
 
 
@@ -96,6 +113,8 @@ def _plan_step(node: Node) -> None:
                 mark_saved(operand)
         input_cost = sum(operand.cost for operand in operands)
     profile = node.operation.profile
+    counts = [operand.fetch_count for operand in operands if operand.kind]
+    node.fetch_count = sum(counts) if all(counts) else 0
     if node.size == costs.UNKNOWN_SIZE:
         node.size = min(input_size or costs.DEFAULT_BLOCK_SIZE, costs.DEFAULT_BLOCK_SIZE)
     node.size = math.ceil((node.size or input_size) * profile.size_factor)

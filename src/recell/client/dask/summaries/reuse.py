@@ -15,14 +15,15 @@ from recell.client.dask.local.process_use import SharedProcess
 from recell.client.dask.summaries.index import Summary, look_up_tasks
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
 from recell.client.recorded_inputs import CheckpointInputs
-from recell.client.refs import RefList
+from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.execution.messages import TaskGroup
 from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.digest import Digest
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_records
-from recell.formats.trace import Effects, observe_versions
+from recell.formats.trace import Effects, Observation, observe_versions
 
 _LOAD_RESULT = Operation(b"", (), Profile(Kind.PERSISTED), is_data=False)
 _NO_ENTRY = Entry(b"", NO_CONTENT)
@@ -76,6 +77,9 @@ class SavedBlocks:
         self.batches: list[Batch] = []
         self._shared = shared
         self._readers: list[_TableReader] = []
+        self._results: dict[Node, Ref] = {}
+        self._recorded_fingerprints: set[Digest] = set()
+        self._unchanged: set[Observation] = set()
         self._rejected_keys: set[Any] = set()
         for summary in summaries:
             self._add_summary(summary)
@@ -124,7 +128,17 @@ class SavedBlocks:
         self._rejected_keys.update(node.key for node in rejected)
         for reader in readers:
             reader.used_rows.clear()
+        graph.saved_results = (
+            dict(self._results)
+            if graph.outputs
+            else {node: self._results[node] for node in nodes if not rejected}
+        )
         return not rejected
+
+    def forget_nodes(self) -> None:
+        """Prepare for another translation. The tasks that were recorded for this one count as withdrawn."""
+        withdraw_batches(self.batches)
+        self.batches, self._results, self._recorded_fingerprints = [], {}, set()
 
     def _confirm_tasks(self, graph: Graph, readers: list[_TableReader]) -> list[Node]:
         """Return the nodes that cannot be used. If there are none, record the tasks as reused."""
@@ -136,7 +150,7 @@ class SavedBlocks:
             node_tasks.update((node, loaded[number]) for node, number in reader.used_rows.items())
         if self._shared and (watched := _list_watched_operands(graph, node_tasks)):
             return watched
-        invalid = _find_invalid_tasks(tasks)
+        invalid = _find_invalid_tasks(tasks, self._unchanged)
         contents = list({task.entry.effects for task in tasks} - {NO_CONTENT})
         effects = dict(zip(contents, load_records(get_session().store, contents, Effects), strict=True))
         if shared := self._shared:
@@ -161,9 +175,15 @@ class SavedBlocks:
                 if not invalid.isdisjoint(task.inputs):
                     invalid.add(task)
             return [node for node, task in node_tasks.items() if task in invalid]
-        self._record_tasks({task.row.fingerprint: task for task in tasks}.values(), effects)
+        new_tasks = {
+            task.row.fingerprint: task
+            for task in tasks
+            if task.row.fingerprint not in self._recorded_fingerprints
+        }
+        self._record_tasks(new_tasks.values(), effects)
+        self._recorded_fingerprints.update(new_tasks)
         refs = RefList.from_contents([task.entry.result for task in node_tasks.values()])
-        graph.saved_results = dict(zip(node_tasks, refs, strict=True))
+        self._results.update(zip(node_tasks, refs, strict=True))
         return []
 
     def _record_tasks(self, tasks: Iterable[_Task], effects: dict[Content, Effects]) -> None:
@@ -198,7 +218,13 @@ class SavedBlocks:
                 )
             for index in batch.effects:
                 session.add_task_output(batch, index)
-        self.batches = batches
+        self.batches += batches
+
+
+def withdraw_batches(batches: Iterable[Batch]) -> None:
+    """Discard the output and the failures of `batches`, whose tasks will be submitted again."""
+    for batch in batches:
+        batch.withdrawn_indices.update(range(len(batch.results)))
 
 
 def split_key(key: Any) -> tuple[Any, tuple[Any, ...]]:
@@ -222,10 +248,11 @@ def _group_tasks(tasks: Iterable[_Task]) -> Iterable[list[_Task]]:
     return groups.values()
 
 
-def _find_invalid_tasks(tasks: list[_Task]) -> set[_Task]:
+def _find_invalid_tasks(tasks: list[_Task], unchanged: set[Observation]) -> set[_Task]:
     """Set the entry of each of `tasks`. Return those that have none, or whose inputs have changed.
 
     The variable of a checkpoint uses exactly the tasks of that checkpoint, whatever has changed since.
+    `unchanged` collects the observations that hold, which are not checked again.
     """
     session = get_session()
     names = [(task.row.fingerprint, task.row.variant) for task in tasks]
@@ -251,7 +278,8 @@ def _find_invalid_tasks(tasks: list[_Task]) -> set[_Task]:
     for members in groups:
         indices = {index for task in members for index in task.row.observations}
         observations.update(map(members[0].page.observations.__getitem__, indices))
-    changed = set(session.create_validator().find_changes(observations))
+    changed = set(session.create_validator().find_changes(observations - unchanged))
+    unchanged |= observations - changed
     for members in groups if changed else ():
         page = members[0].page
         indices = {index for index, item in enumerate(page.observations) if item in changed}

@@ -1,0 +1,47 @@
+"""Submits many Programs as one batch, serializing once what they have in common."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from recell.client.capture import Capture, CapturedArgument, PendingComposite, Unhashed
+from recell.client.dask.program import CallOptions
+from recell.client.definitions import capture_definition
+from recell.client.refs import Ref, RefList
+from recell.client.session import get_session
+from recell.client.task import Task
+
+
+class ProgramTask(Task[..., Any]):
+    """The task of a ProgramRunner."""
+
+    separates_samples = True
+
+    def map_programs(
+        self, codes: Sequence[bytes], inputs: Sequence[list[Any]], options: Sequence[CallOptions | None]
+    ) -> RefList:
+        """As `map`, with the same fingerprints. The blocks of a layer mostly share one code."""
+        session = get_session()
+        session.store.start_connections()
+        capture, definition = Capture(session.store), capture_definition(self, session)
+        distinct_codes = list(set(codes))
+        code_contents = dict(zip(distinct_codes, capture.capture_arguments(distinct_codes), strict=True))
+        templates: dict[int, Any] = {}
+
+        def capture_inputs(arguments: list[Any]) -> CapturedArgument:
+            if set(map(type, arguments)) != {Ref}:
+                return capture.capture_arguments([arguments])[0]
+            refs = RefList(arguments)
+            if len(arguments) not in templates:
+                (templates[len(arguments)],) = capture.capture_arguments([refs])
+            return PendingComposite(templates[len(arguments)].template, refs)
+
+        captured_options = iter(
+            capture.capture_arguments([Unhashed(None), *map(Unhashed, filter(None, options))])
+        )
+        no_options = next(captured_options)
+        columns: list[Sequence[CapturedArgument]] = [
+            list(map(code_contents.__getitem__, codes)),
+            list(map(capture_inputs, inputs)),
+            [next(captured_options) if item else no_options for item in options],
+        ]
+        return self._add_batch(definition, len(codes), columns, {}, capture)

@@ -37,8 +37,8 @@ PEER_TASK_COUNT = 8
 # MIN_REDUCTION_RATIO times smaller than the data behind them, or to stay under MAX_SERIAL_COST.
 MIN_TREE_WIDTH = 4
 MIN_REDUCTION_RATIO = 16
-# A partial result that fetches this much of one saved block is a task of its own, which runs on the worker
-# that caches the block. One that fetches this many saved results is a task too.
+# A partial result that fetches this many saved bytes or results is a task of its own. With a single input,
+# it can run on the worker that caches that.
 MIN_ROUTED_SIZE = 2**20
 MAX_FETCH_COUNT = 64
 # The reductions of a larger graph are submitted while the rest of it is translated.

@@ -19,6 +19,8 @@ from recell.client.dask.layers.segments import (
     list_closure,
 )
 from recell.client.dask.layers.writer import UnsupportedGraphError
+from recell.client.dask.summaries.other_schedulers import substitute_saved_blocks
+from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.session import Session, find_session, get_session
 from recell.fingerprint.atoms import MAX_REPEATED_SIZE, encode_bytes
 from recell.fingerprint.context import Findings, get_decoding_context
@@ -134,4 +136,6 @@ def restore_array(
         own_objects = {name: objects[name] for name in index.exposing_layers}
         parents = [segments[parent] for parent in index.parents]
         segment = segments[digest] = Segment(index, parents, own_objects, manifest.is_stored)
+        if isinstance(segment.binding, CheckpointInputs):
+            substitute_saved_blocks(segment)
     return array_type(build_graph(segment), segment.index.output, *arguments)

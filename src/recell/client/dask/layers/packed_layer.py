@@ -2,6 +2,7 @@
 
 import functools
 import io
+import operator
 import pickle
 from collections.abc import Sequence
 from typing import Any
@@ -15,6 +16,7 @@ from dask.layers import ArrayOverlapLayer, ArraySliceDep
 from recell.client.dask.futures import Future
 from recell.client.dask.internals import PersistedTask, rebuild_task
 from recell.client.refs import RefList
+from recell.fingerprint.input_binding import bind_inputs, get_binding
 from recell.fingerprint.values import deserialize
 from recell.formats.content import Content
 from recell.tracing.scope import suspend_tracing
@@ -80,15 +82,21 @@ class _Unpickler(pickle.Unpickler):
 
 
 class UnloadedArray:
-    """Stands for a lazily opened variable during translation. Tasks receive its frames as they are."""
+    """Stands for a lazily opened variable until it is read. Tasks receive its frames as they are."""
 
     def __init__(self, stored: StoredObject) -> None:
-        self.stored = stored
+        self.stored, self._binding = stored, get_binding()
 
     @functools.cached_property
     def array(self) -> Any:
-        with suspend_tracing():
+        with suspend_tracing(), bind_inputs(self._binding):
             return load_object(self.stored)
+
+    def __getitem__(self, index: Any) -> Any:
+        return self.array[index]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return operator.getitem, ((self.array,), 0)
 
 
 def unpack_layer(packed: PackedLayer, exposed_objects: Sequence[Any], loads_arrays: bool) -> Any:

@@ -72,7 +72,7 @@ def find_packed_layer(layer: Any) -> PackedLayer | None:
 def load_for_translation(layer: Any) -> Any:
     """Return the packed `layer` with UnloadedArrays, which need not be serialized again."""
     if type(layer) is SavedLayer:
-        return layer.load_layer(loads_arrays=False)
+        return layer.load_layer(loads_arrays=layer.segment.binding is not None)
     packing = _packings[id(layer)]
     if not any(item and item.is_lazy_array for item in packing.packed.objects):
         return layer

@@ -13,7 +13,8 @@ not cover the values of exposed objects (objects.py), or the content of the file
 """
 
 import functools
-from collections.abc import Iterable, Iterator, Sequence
+import operator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -98,6 +99,7 @@ class Segment:
 
     Unless `is_stored`, the packs are inline, as in a task's result. `trees` are blobs to upload.
     `binding` says which versions of its input files the segment may read, if only the recorded ones.
+    `substitute_tasks` then adapts each layer, given with its name, for schedulers that know no summaries.
     """
 
     def __init__(
@@ -111,6 +113,7 @@ class Segment:
         self.ancestors = list_closure(parents)
         self.trees: list[ContentTree] = []
         self.binding = get_binding()
+        self.substitute_tasks: Callable[[str, Any], Any] | None = None
 
     def load_packed_layer(self, record: LayerRecord) -> PackedLayer:
         if record.pack_index not in self.index.loaded_packs:
@@ -186,16 +189,21 @@ class DeferredLayer(Layer):
         return self.loaded_layer.layer_info_dict()
 
     def __reduce_ex__(self, protocol: Any) -> Any:
-        return next, (iter([self.loaded_layer]),)
+        return operator.getitem, ((self.loaded_layer,), 0)
 
 
 class SavedLayer(DeferredLayer):
     def __init__(self, segment: Segment, record: LayerRecord) -> None:
         self.segment, self.record, self.length = segment, record, record.length
 
+    @functools.cached_property
+    def loaded_layer(self) -> Any:
+        if self.segment.substitute_tasks is None:
+            return self.load_layer()
+        return self.segment.substitute_tasks(self.record.name, self.load_layer(loads_arrays=False))
+
     def load_layer(self, loads_arrays: bool = True) -> Any:
         segment = self.segment
-        loads_arrays |= segment.binding is not None
         with suspend_tracing(), bind_inputs(segment.binding):
             return unpack_layer(
                 segment.load_packed_layer(self.record),
@@ -217,7 +225,7 @@ class InnerLayers(DeferredLayer):
 
     def load_layer(self) -> Any:
         layers = self.list_layers().values()
-        return MaterializedLayer({key: task for layer in layers for key, task in layer.load_layer().items()})
+        return MaterializedLayer({key: task for layer in layers for key, task in layer.loaded_layer.items()})
 
 
 def get_inner_name(segment: Segment) -> str:

@@ -70,7 +70,7 @@ def is_tree_level(node: Node) -> bool:
 
 
 def _reduces_saved_results(node: Node) -> bool:
-    """Return whether `node` reads no file, and fetches one large result or many results."""
+    """Return whether `node` reads no file, and fetches many bytes or many results."""
     return node.fetch_count >= costs.MAX_FETCH_COUNT or (
         node.fetch_count > 0 and node.loaded_size >= costs.MIN_ROUTED_SIZE
     )

@@ -117,6 +117,18 @@ class SavedBlocks:
         reader.used_rows[node] = block.row
         return node
 
+    def find_results(self, keys: Iterable[Any]) -> dict[Any, Ref]:
+        """Return the confirmed results among `keys`, without replaying the effects of their tasks."""
+        for key in keys:
+            self.create_node(key)
+        results: dict[Any, Content] = {}
+        for reader in self._readers:
+            tasks = reader.load_tasks()
+            if not _find_invalid_tasks(list(tasks.values()), self._unchanged):
+                results |= {node.key: tasks[row].entry.result for node, row in reader.used_rows.items()}
+            reader.used_rows.clear()
+        return dict(zip(results, RefList.from_contents(list(results.values())), strict=True))
+
     def confirm_nodes(self, graph: Graph) -> bool:
         """Fill in `graph.saved_results`. Return False if the graph must be translated again instead."""
         readers = [reader for reader in self._readers if reader.used_rows]

@@ -1,9 +1,20 @@
 """A graph stops at saved blocks, and behaves as if it had looked up every task above them."""
 
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+
+from recell.client.dask.layers.packing import find_segments
+from recell.client.dask.submission import Submission
+from recell.client.dask.summaries.index import load_summaries
+from recell.fingerprint.variables import serialize_variables
+from recell.formats.entry import EntryKind, make_key
 from tests.support.dask_workloads import (
     IMPORTS,
     OPEN_NETCDF,
     build_analysis,
+    count_executed_tasks,
     write_netcdf_files,
 )
 
@@ -48,6 +59,26 @@ def test_summary_and_its_tasks_survive_gc_through_the_edit_alone(project, create
     assert count_translated_reads(project, build_analysis(OPEN_NETCDF, 0.7)) == {}
     project.check(executed=[])
     project.run_command("fsck")
+
+
+def test_slices_extend_one_summary_whose_key_keeps_few_entries(session, monkeypatch):
+    array = da.arange(6, chunks=1).map_blocks(np.unique, meta=np.zeros(0, int))
+    serialize_variables({"array": array}, {"__name__": "__main__"})
+    assert [array[index].compute() for index in range(6)] == list(range(6))
+    (summary,) = load_summaries(find_segments(array.dask, [array.name]), emulates_threads=True)
+    assert len(summary.tables) == 6
+    assert len(session.store.lookup([make_key(EntryKind.TASK, summary.fingerprint)])[0]) <= 2
+    monkeypatch.setattr(Submission, "_submit_stages", lambda self: self._builder.stages and pytest.fail())
+    assert dask.compute(array)[0].tolist() == list(range(6))
+
+
+def test_colleagues_copy_restores_files_that_were_opened_in_parallel(project):
+    write_netcdf_files(project.directory)
+    open_cell = 'dataset = xr.open_mfdataset("data/*.nc", parallel=True)'
+    project.run(build_analysis(open_cell))
+    cells = [*build_analysis(open_cell, 0.7)[:4], "print(int((smoothed[12:36] > threshold).sum()))"]
+    edited = project.copy_for_colleague().run(cells)
+    assert (edited.executed, edited.counts, count_executed_tasks(edited)) == ([4, 5], {}, 1)
 
 
 def test_slice_replays_and_depends_on_its_own_tasks_only(project):

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from recell.client.file import copy_saved_file
 from recell.cluster.catalog_messages import Run
 from recell.cluster.process_store import get_process_store
+from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.files import get_file_states, hash_file
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_digest
@@ -83,6 +84,8 @@ class _RecordedDirectory:
 class CheckpointInputs:
     """The files as they were after `cells`, which are the entries of the first cells of `run`."""
 
+    __recell_immutable__ = True
+
     def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
         self._store, self._mapper = session.store, PathMapper(session.get_view())
         self.namespace = run.namespace
@@ -106,7 +109,9 @@ class CheckpointInputs:
         if version is None or get_file_states([path]) == [version.state]:
             return path  # Only an ignored path can be open without having been observed.
         if not version.content:
-            raise InputChangedError(path)
+            # An error now would leave the holder of the path half built, and its `__del__` would fail.
+            get_decoding_context().finalizers.append(functools.partial(_refuse_file, path))
+            return path
         return copy_saved_file(os.path.basename(path), version.content)
 
     def find_directory(self, path: str) -> _RecordedDirectory | None:
@@ -168,6 +173,8 @@ class CheckpointInputs:
 class AssumedInputs:
     """Restricts a directory to its recorded files if the site lacks one that an import assumes."""
 
+    __recell_immutable__ = True
+
     def __init__(self, view: View, assumed: Sequence[Observation]) -> None:
         self._mapper, self._assumed = PathMapper(view), assumed
 
@@ -188,6 +195,10 @@ class AssumedInputs:
                 return None  # A store refuses an absent root, and its tasks keep their fingerprints.
         is_complete = all(os.path.join(path, name) in present for name in versions)
         return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
+
+
+def _refuse_file(path: str) -> None:
+    raise InputChangedError(path)
 
 
 def _list_versions(observations: Sequence[Observation], mapper: PathMapper) -> dict[str, _Version]:

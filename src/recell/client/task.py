@@ -8,10 +8,9 @@ from typing import Any, Generic, ParamSpec, TypeVar, overload
 
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
-from recell.client.definitions import CapturedDefinition, capture_definition
+from recell.client.definitions import capture_definition
 from recell.client.local_calls import run_calls_locally
 from recell.client.refs import Ref, RefList
-from recell.client.samples import SampleRanks
 from recell.client.session import get_session
 from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
@@ -26,8 +25,6 @@ R = TypeVar("R")
 
 class Task(Generic[P, R]):
     """A function whose calls can run on the cluster. Calling it directly is an ordinary local call."""
-
-    separates_samples = False
 
     def __init__(
         self,
@@ -105,20 +102,8 @@ class Task(Generic[P, R]):
             return self._run_uncached(
                 capture, list(zip(*columns, strict=True)) if columns else [()] * length, keywords
             )
-        return self._add_batch(captured, length, columns, keywords, capture)
-
-    def _add_batch(
-        self,
-        captured: CapturedDefinition,
-        length: int,
-        columns: list[Sequence[CapturedArgument]],
-        keywords: dict[str, CapturedArgument],
-        capture: Capture,
-    ) -> RefList:
-        session, trees = get_session(), captured.trees + capture.trees
+        trees = captured.trees + capture.trees
         batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
-        if self.separates_samples:
-            batch.samples = SampleRanks(batch.fingerprints, batch.results)
         session.add_batch(batch)
         return RefList.from_column(batch)
 

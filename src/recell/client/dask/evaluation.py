@@ -3,11 +3,13 @@
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar
 
+import msgspec
 from dask.core import flatten
 
 from recell.client.dask.futures import Future, load_persisted_block
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Graph
+from recell.client.dask.graph.expressions import CALL, CONSTANT, OPERAND
+from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
 from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key
@@ -26,6 +28,8 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
 
 T = TypeVar("T")
+
+_GET_CLOSER_CODE = msgspec.msgpack.encode([CALL, [CONSTANT, 0], [[OPERAND, 0], "_close"], {}])
 
 
 def submit_keys(dask_graph: Any, keys: Sequence[DaskKey], should_wait: bool = False) -> list[Ref | Any]:
@@ -53,8 +57,11 @@ def compute_keys(dask_graph: Any, keys: Any) -> Any:
     """Return the values of `keys`, a key or nested lists of keys, as nested tuples."""
 
     def compute_graph(graph: Graph, submission: Submission) -> Any:
-        for node in graph.outputs:
-            if is_finalize_key(node.key):
+        outputs = set(graph.outputs)
+        for node in outputs:
+            if _gets_closer(node) and node.operands[0] in outputs:
+                node.kind = Kind.LOCAL
+            elif is_finalize_key(node.key):
                 node.kind = Kind.LOCAL  # A task would store every block a second time.
         values = evaluate_nodes(graph, submission.run_tasks(graph, should_wait=True), graph.outputs)
         return _nest_values(keys, map(values.__getitem__, graph.outputs))
@@ -114,6 +121,12 @@ def _translate_confirmed(
 def _has_lost_blocks(graph: Graph) -> bool:
     contents = RefList(graph.saved_results.values()).get_contents()
     return bool(contents and get_session().store.find_missing(contents))
+
+
+def _gets_closer(node: Node) -> bool:
+    """`open_mfdataset(parallel=True)` asks for the `_close` attribute of each dataset that it receives."""
+    operation = node.operation
+    return operation.code == _GET_CLOSER_CODE and operation.constants[0].embedded is getattr
 
 
 def _nest_values(keys: Any, values: Iterator[Any]) -> Any:

@@ -1,7 +1,7 @@
 """The interface of `distributed.Future` over a Ref."""
 
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import CancelledError
 from types import TracebackType
 from typing import Any
@@ -71,6 +71,11 @@ class Future:
 
 def has_failed(ref: Ref) -> bool:
     return ref.index in ref.column.errors
+
+
+def wait_for_failure(refs: Iterable[Ref]) -> bool:
+    """Wait for `refs` in order. Return True at the first that fails."""
+    return any(RefList([ref]).wait() and has_failed(ref) for ref in refs)
 
 
 def parse_timeout(timeout: float | str | None) -> float | None:

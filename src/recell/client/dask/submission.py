@@ -9,12 +9,15 @@ from typing import Any
 from dask.utils import key_split
 
 from recell.client.batch import Batch
+from recell.client.dask.futures import wait_for_failure
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node, collect_unsaved_nodes
 from recell.client.dask.hooks.progress import report_progress
 from recell.client.dask.internals import is_finalize_key
-from recell.client.dask.local.fallback import report_local_fallback, wait_for_failure, withdraw_tasks
+from recell.client.dask.local.fallback import report_local_fallback, withdraw_tasks
 from recell.client.dask.local.process_use import SharedProcess
+from recell.client.dask.local.steps import load_finished_results
+from recell.client.dask.planning.affinity import assign_affinities
 from recell.client.dask.planning.constants import CapturedConstant, ConstantTable
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.local_blocks import replace_cheap_blocks
@@ -99,6 +102,7 @@ class Submission:
         results = self._plan_tasks()
         if should_wait:
             report_progress([self._refs[stage] for stage in self._builder.stages])
+            graph.loaded_values = load_finished_results(graph, results)
             while self._withdraw_tasks(wait_for_failure(results.values())):
                 results = self._submit_nodes(self._list_local_operands())
             RefList(results.values()).get_contents()
@@ -176,6 +180,7 @@ class Submission:
                 [stage.code for stage in stages],
                 [list(map(self._get_argument, stage.inputs)) for stage in stages],
                 [self._collect_options(stage) for stage in stages],
+                assign_affinities(stages),
             )
             for stage, ref in zip(stages, refs, strict=True):
                 self._refs[stage] = ref

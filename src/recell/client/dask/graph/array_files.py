@@ -2,10 +2,12 @@
 
 import os
 import re
+import zlib
 from pathlib import Path
 from typing import Any
 
 from recell.client.dask.graph.costs import get_defining_package
+from recell.fingerprint.files import PortablePath, get_logical_path
 from recell.tracing.scope import suspend_tracing
 
 _SLOW_CODECS = re.compile("bz2|bzip2|gzip|lzma|szip|zlib", re.IGNORECASE)
@@ -13,15 +15,25 @@ _SLOW_CODECS = re.compile("bz2|bzip2|gzip|lzma|szip|zlib", re.IGNORECASE)
 
 def locate_array(array: Any) -> Path | None:
     """Return the physical path of the local netCDF file or Zarr array that `array` is or wraps, if any."""
+    with suspend_tracing():
+        return Path(path).resolve() if (path := _get_array_path(array)) else None
+
+
+def hash_file_path(value: Any) -> int:
+    """Return a hash of the file that the lazy array or PortablePath `value` stands for, or 0."""
+    path = value if type(value) is PortablePath else _get_array_path(value)
+    return zlib.crc32(os.fsencode(get_logical_path(path))) if os.path.isabs(path) else 0
+
+
+def _get_array_path(array: Any) -> str:
     array = _unwrap_array(array)
     if is_local_zarr_array(array):
         path: object = os.path.join(get_store_directory(_get_chunk_store(array)), array.path)
     elif get_defining_package(type(array)) == "xarray":
         path = getattr(getattr(array, "datastore", None), "_filename", None)
     else:
-        return None
-    with suspend_tracing():
-        return Path(path).resolve() if isinstance(path, str) and "://" not in path else None
+        return ""
+    return path if isinstance(path, str) and "://" not in path else ""
 
 
 def is_local_zarr_array(value: Any) -> bool:

@@ -77,7 +77,7 @@ class Graph:
 
     `is_threaded` says that Dask would use threads by default, as it does for every collection but a bag.
     `local_values` has the nodes that this process has already evaluated. `saved_results` has the Ref of each
-    node that stands for a block of a summary.
+    node that stands for a block of a summary. `loaded_values` has task results that were fetched early.
     """
 
     nodes: list[Node]
@@ -85,6 +85,7 @@ class Graph:
     is_threaded: bool
     local_values: dict[Node, Any] = field(default_factory=dict)
     saved_results: dict[Node, Any] = field(default_factory=dict)
+    loaded_values: dict[Node, Any] = field(default_factory=dict)
 
 
 def list_read_constants(nodes: Iterable[Node]) -> list[Any]:

@@ -9,6 +9,7 @@ import types
 from typing import Any
 
 from recell.client.dask.futures import Future
+from recell.client.dask.graph.array_files import hash_file_path
 from recell.client.dask.graph.costs import is_library_array, is_opaque_function
 from recell.client.dask.layers.packed_layer import StoredObject
 from recell.client.refs import Ref, RefList
@@ -92,7 +93,13 @@ class ObjectPacker:
         has_paths = restore_path.__module__ in findings.modules
         is_constant = not (findings.objects or findings.borrowed or has_paths)
         is_lazy_array = has_paths and is_library_array(value)
-        stored = StoredObject(list(map(bytes, frames)), is_constant, is_lazy_array, sorted(findings.modules))
+        stored = StoredObject(
+            list(map(bytes, frames)),
+            is_constant,
+            is_lazy_array,
+            sorted(findings.modules),
+            hash_file_path(value) if is_lazy_array else 0,
+        )
         return stored, [part for part in mutable if part is not value] if is_mutable else None
 
     def _create_encoder(self, context: EncodingContext) -> Encoder:

@@ -26,13 +26,14 @@ class StoredObject(msgspec.Struct, array_like=True, gc=False):
     """The serialized `frames` of an object that only its layer holds, such as a lazily opened variable.
 
     If `is_constant`, it has no mutable part and no path, so every layer can use one copy of it.
-    If `is_lazy_array`, it is a variable in a file.
+    If `is_lazy_array`, it is a variable in a file, which `path_hash` may identify.
     """
 
     frames: list[bytes]
     is_constant: bool
     is_lazy_array: bool
     modules: list[str]
+    path_hash: int
 
 
 class PackedLayer(msgspec.Struct, array_like=True, gc=False):

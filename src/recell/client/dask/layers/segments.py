@@ -51,6 +51,8 @@ class SegmentIndex(msgspec.Struct, array_like=True, dict=True):
     layers with exposed objects. `is_opaque` says that some layer calls a function without a cost profile.
     """
 
+    __recell_immutable__ = True
+
     output: str
     parents: list[Digest]
     records: list[LayerRecord] = []
@@ -196,6 +198,9 @@ class SavedLayer(DeferredLayer):
     def __init__(self, segment: Segment, record: LayerRecord) -> None:
         self.segment, self.record, self.length = segment, record, record.length
 
+    def reduce_in_process(self) -> tuple[Any, ...]:
+        return SavedLayer, (self.segment, self.record)
+
     @functools.cached_property
     def loaded_layer(self) -> Any:
         if self.segment.substitute_tasks is None:
@@ -217,6 +222,9 @@ class InnerLayers(DeferredLayer):
 
     def __init__(self, segment: Segment) -> None:
         self.segment, self.length = segment, segment.index.inner_length
+
+    def reduce_in_process(self) -> tuple[Any, ...]:
+        return InnerLayers, (self.segment,)
 
     def list_layers(self) -> dict[str, SavedLayer]:
         index = self.segment.index

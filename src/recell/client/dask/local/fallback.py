@@ -1,10 +1,9 @@
 """Moves to the client the calls that, once they have run as tasks, turn out to need its process."""
 
 import contextlib
-from collections.abc import Iterable
 
 from recell.client.batch import Batch
-from recell.client.dask.futures import has_failed
+from recell.client.dask.futures import wait_for_failure
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.local.mutation import MUTATION_REASON, MutationError, read_report
@@ -15,7 +14,7 @@ from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.planning.saved_nodes import propagate_local_nodes
 from recell.client.dask.sample_counts import sample_counts
 from recell.client.failures import DeferredFailure, TaskError
-from recell.client.refs import Ref, RefList
+from recell.client.refs import Ref
 from recell.client.session import get_session
 from recell.client.task_logging import get_log_levels, has_lost_log_records
 from recell.fingerprint.values import deserialize
@@ -42,11 +41,6 @@ def explain_process_use(stderr: str, shared: SharedProcess) -> str:
 
 def report_local_fallback(reason: object) -> None:
     get_session().notify(f"part of a Dask graph runs in this process, without task reuse: {reason}")
-
-
-def wait_for_failure(refs: Iterable[Ref]) -> bool:
-    """Wait for `refs` in order. Return True at the first that fails."""
-    return any(RefList([ref]).wait() and has_failed(ref) for ref in refs)
 
 
 def withdraw_tasks(

@@ -7,18 +7,40 @@ unserializable object. Running them in one thread gives each file and each Zarr 
 from collections import Counter, deque
 from typing import Any
 
-from recell.client.dask.futures import gather_futures
+from recell.client.dask.futures import gather_futures, wait_for_failure
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.expressions import compile_code
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.summaries.records import LOCAL_READS_TABLE_NAME
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
-from recell.formats.batches import split_by_size
+from recell.fingerprint.input_binding import bind_inputs
+from recell.fingerprint.values import deserialize
+from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.content import get_size
+from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.task_tree import TaskTable
 
 MAX_PREFETCH_SIZE = 64 * 2**20
+EARLY_FETCH_LENGTH = 64
+
+
+def load_finished_results(graph: Graph, results: dict[Node, Ref]) -> dict[Node, Any]:
+    """Load the outputs among `results` while later tasks still run, until one fails."""
+    outputs = [node for node in dict.fromkeys(graph.outputs) if node in results]
+    values: dict[Node, Any] = {}
+    for nodes in split_by_length(outputs, EARLY_FETCH_LENGTH)[:-1]:
+        refs = RefList(map(results.__getitem__, nodes))
+        if wait_for_failure(refs):
+            break
+        try:
+            with bind_inputs(None):
+                values.update(
+                    zip(nodes, map(deserialize, get_session().store.get(refs.get_contents())), strict=True)
+                )
+        except (ContentMissingError, SerializationError):
+            break  # The usual way of fetching recomputes or reports it.
+    return values
 
 
 def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) -> dict[Node, Any]:
@@ -37,10 +59,15 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
     if any(node.operation.profile.kind is Kind.READ for node in steps):
         get_session().add_task_table(TaskTable(LOCAL_READS_TABLE_NAME, [], [], []))
     uses = [*(operand for node in steps for operand in node.operands), *outputs]
+    known = {
+        node: value for node, value in graph.loaded_values.items() if node in results
+    } | graph.local_values
     values = _PrefetchingValues(
-        {node: results[node] for node in uses if node in results and node not in graph.local_values}
+        {node: results[node] for node in uses if node in results and node not in known}
     )
-    values.update(graph.local_values)
+    values.update(known)
+    graph.loaded_values.clear()
+    known.clear()
     for node in steps:
         if node.container is not None:
             values[node] = gather_futures(node.container)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from recell.client.dask.futures import Future, replace_futures
+from recell.client.dask.graph.array_files import hash_file_path
 from recell.client.dask.graph.costs import Kind, is_opaque_function
 from recell.client.dask.graph.nodes import Constant, Graph, Operation
 from recell.client.dask.layers.packed_layer import UnloadedArray
@@ -12,6 +13,7 @@ from recell.client.dask.local.library_state import check_library_state, get_pack
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
+from recell.fingerprint.files import PortablePath
 from recell.fingerprint.verification import encode_verified
 from recell.formats.arguments import replace_leaves
 from recell.formats.content import Content, Payload
@@ -34,11 +36,18 @@ class CapturedConstant:
     is_mutable: bool = False
     is_function: bool = False
     digest: Digest = b""
+    path_hash: int = 0
 
 
 @functools.lru_cache(maxsize=64)
 def _get_stored_packages(*module_names: str) -> frozenset[str]:
     return get_packages(module_names)
+
+
+def _hash_path(value: Any) -> int:
+    if type(value) is UnloadedArray:
+        return value.stored.path_hash
+    return hash_file_path(value) if type(value) is PortablePath else 0
 
 
 class ConstantTable:
@@ -63,6 +72,7 @@ class ConstantTable:
                     if constant not in self.captured and constant not in errors:
                         try:
                             self.captured[constant] = self._capture_value(constant.embedded)
+                            self.captured[constant].path_hash = _hash_path(constant.embedded)
                         except SerializationError as error:
                             errors[constant] = error
                     if constant in errors:

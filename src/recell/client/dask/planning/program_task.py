@@ -3,10 +3,12 @@
 from collections.abc import Sequence
 from typing import Any
 
+from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument, PendingComposite, Unhashed
 from recell.client.dask.program import CallOptions
 from recell.client.definitions import capture_definition
 from recell.client.refs import Ref, RefList
+from recell.client.samples import SampleRanks
 from recell.client.session import get_session
 from recell.client.task import Task
 
@@ -14,10 +16,12 @@ from recell.client.task import Task
 class ProgramTask(Task[..., Any]):
     """The task of a ProgramRunner."""
 
-    separates_samples = True
-
     def map_programs(
-        self, codes: Sequence[bytes], inputs: Sequence[list[Any]], options: Sequence[CallOptions | None]
+        self,
+        codes: Sequence[bytes],
+        inputs: Sequence[list[Any]],
+        options: Sequence[CallOptions | None],
+        affinities: Sequence[tuple[int, int] | None],
     ) -> RefList:
         """As `map`, with the same fingerprints. The blocks of a layer mostly share one code."""
         session = get_session()
@@ -44,4 +48,8 @@ class ProgramTask(Task[..., Any]):
             list(map(capture_inputs, inputs)),
             [next(captured_options) if item else no_options for item in options],
         ]
-        return self._add_batch(definition, len(codes), columns, {}, capture)
+        trees = definition.trees + capture.trees
+        batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)
+        batch.samples, batch.affinities = SampleRanks(batch.fingerprints, batch.results), affinities
+        session.add_batch(batch)
+        return RefList.from_column(batch)

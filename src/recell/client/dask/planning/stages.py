@@ -33,6 +33,7 @@ class Stage:
     functions: tuple[CapturedConstant, ...]
     inputs: tuple["Source", ...]
     call_digest: Digest = b""
+    affinity: tuple[int, int] | None = None
     packages: frozenset[str] = field(init=False)
     depth: int = field(init=False)
 

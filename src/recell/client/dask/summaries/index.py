@@ -11,6 +11,7 @@ from recell.client.capture import record_locators
 from recell.client.dask.layers.segments import Segment
 from recell.client.dask.local.library_state import check_library_state, get_packages
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME, SummaryRecord, Table
+from recell.client.history import archive_histories
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.results import forbid_waiting
 from recell.client.session import Session, get_session
@@ -86,8 +87,8 @@ def publish_summaries(summaries: Sequence[Summary], trees: list[ContentTree]) ->
             summary.identity, list(summary.tables), get_digest(summary.segment.index.packs[-1])
         )
         root = build_tree(encode_record(record, summary.tables))
-        # The index moves the older entries of a key aside if they have observations, so lookups stay short.
-        # The previous variant counts, so that a summary that an earlier version had becomes the newest again.
+        # Only an entry with observations can be archived. The previous variant counts, so that a summary
+        # that the key had before becomes the newest again.
         version = [
             Observation(ObservationKind.SUMMARY, "", hash_parts(summary.variant, get_digest(root.content)))
         ]
@@ -102,7 +103,7 @@ def publish_summaries(summaries: Sequence[Summary], trees: list[ContentTree]) ->
         )
     store = get_session().store
     store.put_trees(trees)
-    store.publish(entries)
+    archive_histories(store, [key for key, _ in entries], store.publish(entries))
 
 
 def retain_summaries(summaries: Sequence[Summary]) -> None:

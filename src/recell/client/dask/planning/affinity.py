@@ -1,0 +1,42 @@
+"""Sends the tasks that read the same bytes of a file to one worker.
+
+A first run opens a file, reads a block to hash it, and reads it again for the function. On a shared file
+system each of those would cross the network, unless the page cache of one machine serves the later ones.
+"""
+
+import zlib
+from collections import Counter
+from collections.abc import Sequence
+
+from recell.client.dask.planning.constants import CapturedConstant
+from recell.client.dask.planning.stages import Stage
+from recell.client.dask.program import ResultMode
+
+# The blocks of a file with more are spread over the workers.
+MAX_BLOCKS_PER_WORKER = 4
+# The netCDF library reads this much to open a file.
+OPENED_SIZE = 4 * 2**20
+
+
+def assign_affinities(stages: Sequence[Stage]) -> list[tuple[int, int] | None]:
+    """Set and return the `Call.affinity` of each of `stages`, whose inputs already have theirs."""
+    path_hashes = list(map(_get_path_hash, stages))
+    counts = Counter(path_hashes)
+    for stage, path_hash in zip(stages, path_hashes, strict=True):
+        is_shared = counts[path_hash] > MAX_BLOCKS_PER_WORKER
+        if path_hash and stage.mode is ResultMode.DIGEST:
+            stage.affinity = zlib.crc32(stage.code, path_hash) if is_shared else path_hash, stage.root.size
+        elif path_hash and stage.functions and not is_shared:
+            stage.affinity = path_hash, OPENED_SIZE
+        else:
+            readers = (
+                item for item in stage.inputs if type(item) is Stage and item.mode is ResultMode.DIGEST
+            )
+            stage.affinity = next((reader.affinity for reader in readers), None)
+    return [stage.affinity for stage in stages]
+
+
+def _get_path_hash(stage: Stage) -> int:
+    return next(
+        (item.path_hash for item in stage.inputs if type(item) is CapturedConstant and item.path_hash), 0
+    )

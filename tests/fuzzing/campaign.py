@@ -1,6 +1,6 @@
 """Applies seeded edits to generated notebooks, and compares each run with plain execution.
 
-Usage: python -m tests.fuzzing.campaign FIRST_SEED SEED_COUNT [--edits N] [--processes N]
+Usage: python -m tests.fuzzing.campaign FIRST_SEED SEED_COUNT [--edits N] [--processes N] [--opaque]
 """
 
 import argparse
@@ -18,8 +18,8 @@ from pathlib import Path
 import numpy as np
 import xarray as xr
 
+from tests.fuzzing import library_statements, opaque_statements
 from tests.fuzzing.interfaces import run_with_command, run_with_kernel
-from tests.fuzzing.library_statements import LIBRARY_SOURCES
 from tests.fuzzing.oracle import call_in_new_process, execute_cells
 from tests.fuzzing.programs import Program
 from tests.support.notebooks import Project
@@ -30,7 +30,7 @@ EDITS_PER_USER = 5
 
 def create_project(root):
     project, site_directory = Project(root), root / "site-packages"
-    for name, source in LIBRARY_SOURCES.items():
+    for name, source in (library_statements.LIBRARY_SOURCES | opaque_statements.LIBRARY_SOURCES).items():
         install_library(site_directory, name, "1.0", source)
     search_path = [str(site_directory), *filter(None, [os.environ.get("PYTHONPATH")])]
     project.environment["PYTHONPATH"] = os.pathsep.join(search_path)
@@ -82,12 +82,12 @@ def check_run(program, cells, project, run_cells, seen_inputs):
     return outcome, needless
 
 
-def run_sequence(seed, edit_count):
+def run_sequence(seed, edit_count, is_opaque=False):
     """Return counts for one notebook. An execution is needless if the cell ran before with equal inputs.
 
     Every fifth seed uses the Jupyter kernel, and also executes three cells again out of order.
     """
-    program, counts, seen_inputs = Program(seed), collections.Counter(), set()
+    program, counts, seen_inputs = Program(seed, is_opaque), collections.Counter(), set()
     uses_kernel = seed % 5 == 4
     with tempfile.TemporaryDirectory() as root:
         project = create_project(Path(root))
@@ -124,11 +124,11 @@ if __name__ == "__main__":
     parser.add_argument("seed_count", type=int)
     parser.add_argument("--edits", type=int, default=20)
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--opaque", action="store_true", help="add opaque state and expensive cells")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     with ThreadPoolExecutor(options.processes) as pool:
-        totals = sum(
-            pool.map(functools.partial(run_sequence, edit_count=options.edits), seeds), collections.Counter()
-        )
+        run_seed = functools.partial(run_sequence, edit_count=options.edits, is_opaque=options.opaque)
+        totals = sum(pool.map(run_seed, seeds), collections.Counter())
     print(json.dumps({"failures": 0, "needless": 0, **totals}))
     sys.exit(bool(totals["failures"]))

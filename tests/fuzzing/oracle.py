@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
+from tests.fuzzing.opaque_statements import DELAY, OPAQUE_NAME
 from tests.fuzzing.variables import VARIABLE_NAME, describe_variable, describe_variables
 
 PRELOADED_LIBRARIES = ["dask.array", "dask.bag", "matplotlib.pyplot", "netCDF4", "pandas", "xarray"]
@@ -84,11 +85,14 @@ def describe_inputs(source, namespace):
 def execute_cells(cells):
     sys.modules["recell"] = types.SimpleNamespace(task=SerialTask)
     namespace, texts, inputs, errors = {"__name__": "__main__"}, [], [], {}
+    opaque_history = ""
     for index, source in enumerate(cells, 1):
         inputs.append(describe_inputs(source, namespace))
+        if OPAQUE_NAME.search(source):  # Such state has no description, except the cells that led to it.
+            opaque_history = inputs[-1] = opaque_history + inputs[-1]
         with contextlib.redirect_stdout(io.StringIO()) as output:
             try:
-                exec(source, namespace)
+                exec(source.replace(DELAY, ""), namespace)
             except Exception as error:
                 errors[index] = type(error).__name__
         texts.append(output.getvalue())

@@ -3,7 +3,8 @@
 import random
 import re
 
-from tests.fuzzing import library_statements
+from tests.fuzzing import library_statements, opaque_statements
+from tests.fuzzing.opaque_statements import DELAY
 
 # A placeholder such as `$n` becomes one of n0, n1 and n2. `#` becomes a small integer.
 # The `b` arrays are large enough to be saved while later cells run.
@@ -108,19 +109,29 @@ STATEMENTS = [
     "print($f(1), $o.total(), $p['x'].sum())",
 ]
 
+EXPENSIVE_FRACTION = 0.25
 HELPERS_TEMPLATE = "LIMIT = #\nCONFIG = {'offset': #}\n\ndef shift(x):\n    return x + CONFIG['offset'] + #\n"
 
 
 class Program:
-    """`files` maps relative paths to text, or to None for an absent file. Odd seeds also use libraries."""
+    """`files` maps relative paths to text, or to None for an absent file. Odd seeds also use libraries.
 
-    def __init__(self, seed):
+    A program that `is_opaque` also has the statements of opaque_statements.py, and expensive cells.
+    """
+
+    def __init__(self, seed, is_opaque=False):
+        self._is_opaque = is_opaque
         self._random = random.Random(seed)
         self.preamble, self._statements, self._suffixes = PREAMBLE, STATEMENTS, ["txt"]
         if seed % 2:
             self.preamble = PREAMBLE + library_statements.PREAMBLE
             self._statements = STATEMENTS + 3 * library_statements.STATEMENTS
             self._suffixes = ["txt", "nc"]
+        if is_opaque:
+            imports, *cells = opaque_statements.PREAMBLE
+            self.preamble = [*self.preamble, imports, *map(self._choose_cost, cells)]
+            repeat_count = len(self._statements) // len(opaque_statements.STATEMENTS)
+            self._statements = self._statements + repeat_count * opaque_statements.STATEMENTS
         self._body = [self._generate_cell() for _ in range(self._random.randint(6, 12))]
         self._earlier_bodies = []
         self.files = {
@@ -140,6 +151,7 @@ class Program:
         index = self._random.randrange(len(body))
         kind = choose(
             "replace replace insert insert remove move constant comment revert file module variable".split()
+            + ["cost"] * self._is_opaque
         )
         if kind == "replace":
             body[index] = self._generate_cell()
@@ -153,6 +165,8 @@ class Program:
             body[index] = re.sub(r"(?<=[=+] )\d\b", self._fill_template("#"), body[index], count=1)
         elif kind == "comment":
             body[index] = "# note\n\n" + body[index]
+        elif kind == "cost":
+            body[index] = body[index].replace(DELAY, "") if DELAY in body[index] else DELAY + body[index]
         elif kind == "revert":
             body[:] = choose(self._earlier_bodies)
         elif kind == "file":
@@ -166,9 +180,11 @@ class Program:
         return kind
 
     def _generate_cell(self):
-        return "\n".join(
-            map(self._fill_template, self._random.choices(self._statements, k=self._random.randint(1, 3)))
-        )
+        templates = self._random.choices(self._statements, k=self._random.randint(1, 3))
+        return self._choose_cost("\n".join(map(self._fill_template, templates)))
+
+    def _choose_cost(self, cell):
+        return DELAY + cell if self._is_opaque and self._random.random() < EXPENSIVE_FRACTION else cell
 
     def _fill_template(self, template):
         template = re.sub(r"\$(\w)", lambda match: f"{match[1]}{self._random.randrange(3)}", template)

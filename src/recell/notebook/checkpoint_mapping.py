@@ -91,9 +91,7 @@ class CheckpointMapping(Mapping[str, Any]):
         return len(self._variables)
 
     def __repr__(self) -> str:
-        return (
-            f"<checkpoint {self._checkpoint.run.name}@{self._checkpoint.hex_digest[:12]}: {', '.join(self)}>"
-        )
+        return f"<checkpoint {self._checkpoint.revision}: {', '.join(self)}>"
 
 
 def load_checkpoint(name: str, cell: int | None = None) -> Mapping[str, Any]:

@@ -25,6 +25,7 @@ class StoredCheckpoint:
     def __init__(self, store: ContentStore, run: Run) -> None:
         self.run = run
         self.hex_digest = get_digest(run.checkpoint).hex()
+        self.revision = f"{run.name}@{self.hex_digest[:12]}"
         self._store = store
 
     @functools.cached_property

@@ -7,7 +7,7 @@ import functools
 import itertools
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from recell.client.session import Session
@@ -15,13 +15,14 @@ from recell.fingerprint.environment import follow_installations
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
+from recell.formats.trace import Observation
 from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.process.settings import ProcessSettings
-from recell.notebook.records import CellRecord, Group, Message
+from recell.notebook.records import CellRecord, Group, GuardedFile, Message
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.saving.cell_publication import CellPublication
@@ -42,6 +43,8 @@ class Step:
     messages: list[Message]
     reason: str = ""
     cell_id: str = ""
+    guarded_files: Sequence[GuardedFile] = ()
+    is_unchecked: bool = False  # It was taken from a checkpoint, whatever had changed.
 
 
 class Engine:
@@ -57,12 +60,13 @@ class Engine:
         self.on_notice = on_notice
         self.index = CellIndex(session)
         self.files = CellFiles(session)
+        self.initial_state = State()
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
         self._has_temporary_directories = False
         self._latest_records: dict[bytes, CellRecord] = {}
         head = find_previous_run(session, name, namespace)
-        self._previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
+        self.previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := namespace or (head.namespace if head else ""):
             session.use_namespace(namespace)
         os.chdir(session.directory)
@@ -72,7 +76,7 @@ class Engine:
 
     @property
     def state(self) -> State:
-        return self.steps[-1].state if self.steps else State()
+        return self.steps[-1].state if self.steps else self.initial_state
 
     def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
@@ -157,6 +161,7 @@ class Engine:
     def truncate_steps(self, count: int) -> None:
         """Return to the state after the first `count` steps. Files stay as they are."""
         del self.steps[count:]
+        self._latest_records = {step.cell.record.code: step.cell.record for step in self.steps}
         self.process_settings.apply_settings(self.state.settings)
 
     def install_effects(self, cells: Iterable[SavedCell]) -> None:
@@ -177,7 +182,7 @@ class Engine:
     def list_previous_cells(self) -> list[SavedCell]:
         """Return the cells of the notebook's last checkpoint before this kernel started."""
         try:
-            return self._previous_checkpoint.cells if self._previous_checkpoint else []
+            return self.previous_checkpoint.cells if self.previous_checkpoint else []
         except ContentMissingError:
             return []
 
@@ -198,22 +203,23 @@ class Engine:
                 return join_phrases(phrases)
             return describe_volatility(previous.volatile_reasons) or "saved results were discarded"
         if miss.changed_inputs:
-            describe_change = self.session.create_validator().describe_change
-            changes = list({item.subject: item for item in reversed(miss.changed_inputs)}.values())[::-1]
-            return join_phrases(
-                [describe_change(item) for item in changes[:MAX_LISTED_CHANGES]], len(changes)
-            )
+            return self.describe_inputs(miss.changed_inputs)
         if miss.examples:
             phrases = min((describe_changes(self.state, example) for example in miss.examples), key=len)
             return join_phrases(phrases) or "saved results were discarded"
-        if not (self._previous_checkpoint and self.list_previous_cells()):
+        if not (self.previous_checkpoint and self.list_previous_cells()):
             return "first run of this source"
         # The digest of unchanged text differs only by the version of Python or of the records.
         return (
             "recell or Python version changed"
-            if source.text in self._previous_checkpoint.sources
+            if source.text in self.previous_checkpoint.sources
             else "new or edited source"
         )
+
+    def describe_inputs(self, changed_inputs: list[Observation]) -> str:
+        describe_change = self.session.create_validator().describe_change
+        changes = list({item.subject: item for item in reversed(changed_inputs)}.values())[::-1]
+        return join_phrases([describe_change(item) for item in changes[:MAX_LISTED_CHANGES]], len(changes))
 
     def suggest_import(self, source: CellSource) -> None:
         """Tell the user how this site differs from the import in use, or that an unused one has `source`."""

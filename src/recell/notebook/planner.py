@@ -6,21 +6,28 @@ from typing import Literal
 import msgspec
 
 from recell.formats.records import load_record
-from recell.formats.trace import Effects, Observation
+from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.engine import Engine
 from recell.notebook.records import CellRecord
+from recell.tracing.file_states import ABSENT
 from recell.tracing.paths import format_subject
 
 
 class PlannedCell(msgspec.Struct):
-    """A cell is `uncertain` if it executes only when an earlier cell produces a different value."""
+    """A cell is `uncertain` if it executes only when an earlier cell produces a different value.
+
+    `duration_s` is how long it took last time, if it has run. `missing_inputs` are the files that it then
+    read, if it may execute and they are absent.
+    """
 
     index: int
     status: Literal["restore", "execute", "uncertain"]
     reason: str = ""
+    duration_s: float | None = None
+    missing_inputs: list[str] = []
 
 
 def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
@@ -48,6 +55,10 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
             cell = outcome
             reason = _describe_uncertainty(_list_inputs(engine, cell, bool(writers)), writers)
             planned = PlannedCell(index, "uncertain" if reason else "restore", reason)
+        if cell.entry.duration:
+            planned.duration_s = cell.entry.duration
+        if planned.status != "restore":
+            planned.missing_inputs = _list_missing_inputs(engine, cell)
         paths = {item.path for item in load_record(engine.session.store, cell.entry.effects, Effects).files}
         engine.index.pending_paths |= paths
         settings = (name.partition("/")[0] for name in cell.record.settings)
@@ -59,7 +70,18 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
         with contextlib.suppress(FileNotFoundError):  # The cell may enter a directory that it creates.
             engine.append_step(index, source.text, cell, [])
         plan.append(planned)
+    engine.truncate_steps(0)
+    engine.index.pending_paths.clear()
     return plan
+
+
+def _list_missing_inputs(engine: Engine, cell: SavedCell) -> list[str]:
+    observations = load_record(engine.session.store, cell.entry.observations, list[Observation])
+    validator = engine.session.create_validator()
+    changes = validator.find_changes(item for item in observations if item.kind is ObservationKind.FILE)
+    absent = [item for item in validator.observe_again(changes) if item.state == ABSENT]
+    subjects = {item.subject for item in (*absent, *validator.used_assumptions)} - engine.index.pending_paths
+    return sorted(map(format_subject, subjects))
 
 
 def _drop_inherited_variables(cell: SavedCell) -> SavedCell:

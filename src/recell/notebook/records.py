@@ -9,8 +9,11 @@ import msgspec
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.records import encode_record
+from recell.formats.trace import Observation
 
 RAISED_EXCEPTION = "raised an exception"
+# The setting of a state whose first cells were taken from a checkpoint unchecked (see continuation.py).
+CONTINUED_CHECKPOINT = "the use of --from-cell"
 
 
 class IndexLink(NamedTuple):
@@ -85,6 +88,7 @@ class ReadKind(enum.IntEnum):
     ARRAY_CACHE = 11  # Whether a lazily opened array is in memory. `name` is as for INDEX_HOLDERS.
     EQUAL_CLASS = 12  # Whether a variable holds a class with the key `name`, equal to one that the cell made.
     FRAME_HISTORY = 13  # Occurs only in the records of the first release.
+    PART = 14  # One part of a variable. `name` is the variable and a selector, as in `config['years']`.
 
 
 class Read(NamedTuple):
@@ -112,6 +116,19 @@ class Import(msgspec.Struct, omit_defaults=True, frozen=True):
     accessors: tuple[str, ...] = ()
     environment: tuple[tuple[str, bytes], ...] = ()
     is_replayed: bool = False
+
+
+class GuardedFile(msgspec.Struct):
+    """An execution of `code` wrote `path`, because it was absent, from `dependencies` and `inputs`.
+
+    `content` holds for as long as the file is the one that it wrote.
+    """
+
+    code: Digest
+    path: str
+    content: Observation
+    dependencies: list[Dependency]
+    inputs: list[Observation]
 
 
 class Message(msgspec.Struct, array_like=True):
@@ -188,6 +205,14 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
         return not all(map(Variable.get_content_digest, variables))
 
 
+class ContinuationRecord(msgspec.Struct):
+    """The cells before `first_index` were taken from `checkpoint`, despite the `differences` by index."""
+
+    checkpoint: str
+    first_index: int
+    differences: dict[int, str] = {}
+
+
 class NotebookSource(msgspec.Struct, omit_defaults=True):
     """`Checkpoint.source`: the notebook and the local modules that it imported.
 
@@ -205,6 +230,8 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
     modules: dict[str, bytes] = {}
     cell_positions: list[int] | None = None
     location: bytes = b""
+    guarded_files: list[GuardedFile] = []
+    continuation: ContinuationRecord | None = None
 
 
 def compute_cell_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -> Digest:

@@ -44,7 +44,8 @@ class CellReport(msgspec.Struct):
     def describe(self) -> str:
         """Return one line such as "executed in 2.1 s: threshold: 30.0 -> 32.0"."""
         if self.status == "restored":
-            return f"restored, saving {format_duration(self.saved_s)}" if self.saved_s >= 0.1 else "restored"
+            saving = f", saving {format_duration(self.saved_s)}" if self.saved_s >= 0.1 else ""
+            return f"restored{saving}; {self.reason}" if self.reason else f"restored{saving}"
         parts = [
             f"{self.status} in {format_duration(self.wall_s)}: {self.error or self.reason}".splitlines()[0]
         ]

@@ -5,15 +5,16 @@ import functools
 import os
 import re
 import time
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from recell.client.session import Session, close_session
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
+from recell.notebook.continuation import Continuation, select_checkpoint
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.engine import Engine, Step, describe_volatility
@@ -22,6 +23,8 @@ from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_o
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.restart import ProcessRestarter, RunProgress
 from recell.notebook.report import CellReport, RunReport
+from recell.notebook.reporting.guarded_files import GuardedFiles
+from recell.notebook.reporting.reruns import UneditedReruns
 from recell.notebook.saving.background_saves import BackgroundSaves
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.state import State
@@ -52,11 +55,25 @@ class RunObserver(Protocol):
     def handle_finish(self, cell: CellReport) -> None: ...
 
 
+class RunOptions(NamedTuple):
+    """The options `--from-cell`, `--checkpoint` and `--max-rerun`, the last in seconds."""
+
+    first_index: int = 1
+    checkpoint: str | None = None
+    max_rerun: float | None = None
+
+
 class NotebookRunner:
     """One run of `document`. It fills in the document's outputs and `report`, also if it is interrupted."""
 
     def __init__(
-        self, session: Session, document: Document, path: str, name: str, observer: RunObserver
+        self,
+        session: Session,
+        document: Document,
+        path: str,
+        name: str,
+        observer: RunObserver,
+        options: RunOptions,
     ) -> None:
         check_plain_name(name)
         session.store.start_connections()
@@ -82,12 +99,17 @@ class NotebookRunner:
         self._engine.required_executions = self.progress.required_executions
         self._writer = CheckpointWriter(session, name)
         self._saves = BackgroundSaves(self._engine)
+        self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
+        self._guarded_files = GuardedFiles(self._engine)
+        self._reruns = UneditedReruns(self._engine, self._sources, path, options.max_rerun)
 
     def run_cells(self) -> None:
         """Run until the last cell or the first failure, and commit the cells before that."""
         engine = self._engine
         if not engine.index.prefetch_read_sets([item.digest for item in self._sources if not item.is_empty]):
             engine.index.on_wait = lambda: self._shell
+        if self._continuation is None:
+            self._reruns.check_plan()
         engine.files.postpones_deletions = True
         try:
             self._run_remaining_cells()
@@ -122,6 +144,22 @@ class NotebookRunner:
     def has_volatile_cells(self) -> bool:
         return any(step.cell.record.volatile_reasons for step in self._engine.steps)
 
+    def _continue_checkpoint(self, options: RunOptions) -> Continuation | None:
+        if options.first_index > len(self._sources) + 1:
+            raise InvalidInputError(
+                f"--from-cell is {options.first_index}, but the notebook has {len(self._sources)} code cells"
+            )
+        if options.first_index == 1:
+            return None
+        revision = self.progress.continued_checkpoint or options.checkpoint
+        checkpoint = select_checkpoint(self._engine, revision, options.first_index)
+        continuation = Continuation(self._engine, checkpoint, options.first_index - 1)
+        self._writer.continuation, self.progress.continued_checkpoint = (
+            continuation.record,
+            checkpoint.revision,
+        )
+        return continuation
+
     def _run_remaining_cells(self) -> None:
         steps, has_failed = self._engine.steps, False
         while True:
@@ -137,11 +175,16 @@ class NotebookRunner:
         source = self._sources[index - 1]
         earlier_report = self.report.cells[index - 1]
         report = self.report.cells[index - 1] = CellReport(index)
-        if source.is_empty:
+        step: Step | Miss
+        if self._continuation and index < self._first_index:
+            step, differences = self._continuation.take_next_cell(source)
+            report.reason = differences and f"taken from the checkpoint despite: {differences}"
+        elif source.is_empty:
             self._engine.append_step(index, source.text, create_unindexed_cell(CellRecord(source.digest)), [])
             report.status = "restored"
             return True
-        step = self._engine.restore_cell(index, source)
+        else:
+            step = self._engine.restore_cell(index, source)
         if isinstance(step, Miss) and step.rebase_candidate:
             executor = self._executor
             with self._shell.capture_streams():
@@ -150,7 +193,9 @@ class NotebookRunner:
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
             if not any(cell.status == "executed" for cell in self.report.cells):
                 self._engine.suggest_import(source)
-            report.status, report.reason = "failed", self._engine.explain_miss(source, step)
+            report.reason = self._engine.explain_miss(source, step)
+            self._reruns.check_execution(index, report.reason)
+            report.status = "failed"
             self._execute_cell(source, report)
         elif index <= self.progress.shown_count:
             self._messages[index], self.report.cells[index - 1] = step.messages, earlier_report
@@ -167,6 +212,9 @@ class NotebookRunner:
                 self._observer.handle_message(message)
         report.wall_s = time.monotonic() - start_time
         self._observer.handle_finish(report)
+        for last_step in self._engine.steps[index - 1 :]:
+            for notice in self._guarded_files.check_step(last_step):
+                self._handle_notice(notice)
         return report.status != "failed"
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
@@ -250,7 +298,9 @@ class NotebookRunner:
                 self._executor.discard_cell(cell)
             index, counts = self._find_restart_index(error), self.progress.restart_counts
             counts[index] = counts.get(index, 0) + 1
-            if counts[index] <= MAX_RESTARTS:
+            if index < self._first_index:
+                self._handle_notice(f"Cell {index} has to execute. To allow that, pass --from-cell {index}")
+            elif counts[index] <= MAX_RESTARTS:
                 report.status = "skipped"
                 self._handle_notice(f"{error}. The run continues from cell {index}")
                 self._return_to_cell(index)
@@ -326,6 +376,7 @@ class NotebookRunner:
         from recell.notebook.executor import Executor
 
         executor = Executor(self._engine, shell, self._supervisor)
+        executor.runtime.replayer.on_notice = self._handle_notice
         executor.runtime.replayer.on_replay = self._report_replay
         # Releasing the notebook's values flushes their files. The exit handlers of cells run before this one.
         atexit.register(lambda: executor.runtime.variables.activate_state(State()))

@@ -5,8 +5,10 @@ import click
 from recell.cli.notebook_options import name_option, open_notebook, parameters_option
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json
+from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine
 from recell.notebook.planner import plan_cells
+from recell.notebook.report import format_duration
 
 
 @click.command()
@@ -16,7 +18,7 @@ from recell.notebook.planner import plan_cells
 @json_option
 @cluster_option
 def command(notebook: str, name: str | None, parameters: tuple[tuple[str, str], ...], as_json: bool) -> None:
-    """Say which cells of NOTEBOOK would execute, and why. Executes nothing.
+    """Say which cells of NOTEBOOK would execute, why, and how long they took. Executes nothing.
 
     An uncertain cell executes only if an earlier cell produces a different value.
     """
@@ -26,4 +28,9 @@ def command(notebook: str, name: str | None, parameters: tuple[tuple[str, str], 
         print_json({"name": name, "cells": cells})
         return
     for cell in cells:
-        click.echo(f"{cell.index:>3}  {cell.status:<9}  {cell.reason}".rstrip())
+        details = [cell.reason] if cell.reason else []
+        if cell.status != "restore" and cell.duration_s is not None:
+            details.append(f"took {format_duration(cell.duration_s)}")
+        if cell.missing_inputs:
+            details.append(f"missing inputs: {join_phrases(cell.missing_inputs)}")
+        click.echo(f"{cell.index:>3}  {cell.status:<9}  {'; '.join(details)}".rstrip())

@@ -10,10 +10,11 @@ import msgspec
 from recell.cli.notebook_options import name_option, open_notebook, parameters_option
 from recell.cli.options import cluster_option
 from recell.cli.process_exit import close_writable_files, exit_without_finalizing
+from recell.cli.units import DURATION
 from recell.formats.errors import InvalidInputError
 from recell.notebook.document import write_file_atomically
 from recell.notebook.report import RunReport, format_duration
-from recell.notebook.runner import NotebookRunner
+from recell.notebook.runner import NotebookRunner, RunOptions
 from recell.notebook.terminal import TerminalObserver
 
 
@@ -50,6 +51,20 @@ def _is_same_file(first: str, second: str) -> bool:
     "--report", metavar="FILE", callback=_resolve_output_path, help="Write each cell's status as JSON."
 )
 @click.option("-q", "--quiet", is_flag=True, help="Do not print the outputs of cells.")
+@click.option(
+    "--from-cell",
+    type=click.IntRange(1),
+    metavar="N",
+    help="Take the code cells before N from a checkpoint, whatever has changed in them or their inputs.",
+)
+@click.option(
+    "--checkpoint", metavar="NAME", help="The checkpoint for --from-cell. Default: the notebook's last."
+)
+@click.option(
+    "--max-rerun",
+    type=DURATION,
+    help="Fail instead of executing cells above the first edited one that took longer than this in all.",
+)
 @cluster_option
 def command(
     notebook: str,
@@ -58,15 +73,22 @@ def command(
     parameters: tuple[tuple[str, str], ...],
     report: str | None,
     quiet: bool,
+    from_cell: int | None,
+    checkpoint: str | None,
+    max_rerun: float | None,
 ) -> None:
     """Bring every cell of NOTEBOOK up to date and commit a checkpoint."""
     start_time = time.monotonic()
     if report and any(_is_same_file(report, path) for path in (notebook, output) if path):
         raise InvalidInputError(f"--report {report} would overwrite a notebook; choose another file")
+    if checkpoint is not None and from_cell is None:
+        raise InvalidInputError("--checkpoint needs --from-cell")
     atexit.register(close_writable_files)
     session, document, name = open_notebook(notebook, name, parameters)
     observer = TerminalObserver(len(document.code_cells), shows_outputs=not quiet)
-    runner = NotebookRunner(session, document, notebook, name, observer)
+    runner = NotebookRunner(
+        session, document, notebook, name, observer, RunOptions(from_cell or 1, checkpoint, max_rerun)
+    )
     try:
         runner.run_cells()
     except KeyboardInterrupt:

@@ -35,9 +35,13 @@ def command(name: str, cell: int | None, as_json: bool) -> None:
     }
     (fields,) = describe_runs(session, [checkpoint.run])
     if as_json:
-        print_json({**fields, "variables": variables})
+        print_json({**fields, "variables": variables, "continuation": checkpoint.notebook.continuation})
         return
     click.echo(f"{checkpoint.run.name}@{format_checkpoint(fields)}, cell {cell or len(checkpoint.cells)}")
+    if origin := checkpoint.notebook.continuation:
+        click.echo(f"The cells before {origin.first_index} were taken from {origin.checkpoint} unchecked")
+        for index, differences in origin.differences.items():
+            click.echo(f"  cell {index} differed: {differences}")
     if cell is not None:
         click.echo("\n".join(describe_cell(session.store, checkpoint.list_cells(cell)[-1][1])))
     rows = [

@@ -10,6 +10,7 @@ from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
+from recell.notebook.continuation import Continuation
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.checkpoint_names import choose_name
@@ -24,6 +25,7 @@ from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.outputs import has_timings
 from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.report import CellReport
+from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.variables.live_classes import release_class_keys
 from recell.tracing.scope import mark_volatile, suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
@@ -63,12 +65,14 @@ class InteractiveEngine:
         self.engine = Engine(session, self.name, document.namespace if document else "", self._add_notice)
         self.executor = Executor(self.engine, shell, supervisor)
         replayer = self.executor.runtime.replayer
-        replayer.is_interactive = True
+        replayer.is_interactive, replayer.on_notice = True, self._add_notice
         replayer.on_replay = lambda replay: self._add_notice(
             f"Cell [{replay.cell_index}] {replay.describe()}"
         )
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
+        self.continuation: Continuation | None = None
         self.background_cells: list[RunningCell] = []
+        self._guarded_files = GuardedFiles(self.engine)
         self._races = LostRaces(self.engine)
         self._shell = shell
         self._request: CellRequest | None = None
@@ -127,6 +131,7 @@ class InteractiveEngine:
                 )
             if request.step is not None:
                 request.step.cell_id = request.cell_id
+                self._notices += self._guarded_files.check_step(request.step)
                 self._notices += describe_order_hazards(self.engine.steps, self.notebook.list_cell_ids())
                 cells = self.checkpoints.order.list_cells(self.engine.steps)
                 self._notices += describe_outdated_inputs(request.step, cells)
@@ -139,6 +144,13 @@ class InteractiveEngine:
             if request.running not in self.background_cells:
                 self._show_status(request)
             self.enter_idle_state()
+
+    def clear_steps(self) -> None:
+        """Return to the state before the first cell."""
+        if self.continuation is not None:
+            self.continuation.close()
+            self.continuation = None
+        self.engine.truncate_steps(0)
 
     def leave_idle_state(self) -> None:
         """Turn what changed since the last cell into a step."""

@@ -9,6 +9,7 @@ from IPython.core.error import UsageError
 from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.continuation import Continuation
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_document
 from recell.notebook.jupyter.interactive_engine import InteractiveEngine
@@ -79,7 +80,7 @@ class RecellMagic:
                 f"{notebook.path} has no cell that this kernel has run. Save the notebook first."
             )
         previous_names = interactive.engine.state.list_names()
-        interactive.engine.truncate_steps(0)
+        interactive.clear_steps()
         for index, cell in enumerate(cells, 1):
             source = CellSource(cell["source"])
             if source.is_empty or is_magic_cell(source.text):
@@ -100,14 +101,11 @@ def _restore_checkpoint(interactive: InteractiveEngine, name: str, last_index: i
     engine = interactive.engine
     checkpoint = find_checkpoint(engine.session, name)
     variable_count = len(checkpoint.build_state(last_index).list_names())
-    if checkpoint.run.namespace:
-        engine.session.use_namespace(checkpoint.run.namespace)
-    cells = checkpoint.list_cells(last_index)
-    # Confirming the contents protects them from GC if their owner deletes the notebook now.
-    engine.session.store.find_missing([checkpoint.run.checkpoint])
-    engine.truncate_steps(0)
-    for index, (source, cell) in enumerate(cells, 1):
-        engine.adopt_cell(index, source, cell)
+    interactive.clear_steps()
+    interactive.continuation = continuation = Continuation(engine, checkpoint, last_index)
+    for index, _ in enumerate(cells := continuation.cells, 1):
+        if differences := continuation.take_next_cell()[1]:
+            print(f"Cell {index} is taken despite: {differences}")
     print(f"Restored {len(cells)} cells and {variable_count} variables of {checkpoint.run.name}")
 
 

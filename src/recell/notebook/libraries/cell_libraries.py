@@ -20,7 +20,7 @@ from recell.notebook.process.background_work import BACKGROUND_WORK
 from recell.notebook.process.library_options import NUMPY_ERROR_OPTIONS
 from recell.notebook.process.settings import MODULE_PATH, UMASK, WORKING_DIRECTORY
 from recell.notebook.process.warning_filters import WARNING_FILTERS
-from recell.notebook.records import CellRecord, Message, Read, ReadKind
+from recell.notebook.records import CONTINUED_CHECKPOINT, CellRecord, Message, Read, ReadKind
 from recell.notebook.replay.lineage import (
     INTERPRETER,
     LibraryUsage,
@@ -186,6 +186,7 @@ class CellLibraries:
         runtime = self._runtime
         settings = runtime.process_settings.capture_changes(source, runtime.assigned_environment)
         read_settings = {BACKGROUND_WORK, UMASK, WORKING_DIRECTORY}
+        read_settings |= self._state.settings.keys() & {CONTINUED_CHECKPOINT}
         if (
             is_running := bool(runtime.background_work.descriptions)
         ) or BACKGROUND_WORK in self._state.settings:

@@ -20,3 +20,7 @@ class ReplayError(ContentMissingError):
         )
         super().__init__(f"{subject}, because {reason}")
         self.reason, self.origins = reason, list(origins)
+
+
+class UnavailableInputError(ReplayError):
+    """This site lacks an input of the cell, so executing it would not help either."""

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.engine import Engine, Step
-from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.state import Origin
 from recell.tracing.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
@@ -32,9 +32,12 @@ def isolate_files(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[No
     for change in engine.index.find_changed_inputs(step.cell.entry):
         is_own_output = change.kind is ObservationKind.PROBE and change.subject in written_paths
         if change.kind in _FILE_KINDS and not is_own_output:
-            raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
-    observations = step.cell.entry.observations if written_paths else b""
+            error_type = UnavailableInputError if step.is_unchecked else ReplayError
+            raise error_type(f"{format_subject(change.subject)} has changed since it ran", [origin])
+    observations = step.cell.entry.observations if written_paths or engine.index.used_assumptions else b""
     for item in load_record(engine.session.store, observations, list[Observation]):
+        if item in engine.index.used_assumptions:
+            raise UnavailableInputError(f"{format_subject(item.subject)} is absent", [origin])
         if item.kind is ObservationKind.FILE and item.subject in written_paths:  # Updates are not staged.
             raise ReplayError(f"it may update {format_subject(item.subject)} in place", [origin])
     # A reused task installs its saved files outside the staging area.

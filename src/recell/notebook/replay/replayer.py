@@ -24,8 +24,8 @@ from recell.notebook.replay.decision import (
     list_versions,
     plan_replay,
 )
-from recell.notebook.replay.errors import ReplayError
-from recell.notebook.replay.lineage import get_setting_library
+from recell.notebook.replay.errors import ReplayError, UnavailableInputError
+from recell.notebook.replay.lineage import get_setting_library, is_state_setting
 from recell.notebook.report import format_duration
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
@@ -69,6 +69,7 @@ class Replayer:
         self.failure: ReplayError | None = None
         self.is_interactive = False
         self.on_replay: Callable[[Replay], None] = lambda replay: None
+        self.on_notice: Callable[[str], None] = lambda text: None
         self._variables, self._execute_cell = variables, execute_cell
         self._versions: set[LibraryVersion] = set()
         # Objects that are not in the namespace: those that replays made, and the inputs of pending replays.
@@ -180,7 +181,13 @@ class Replayer:
         # A library may now hold a function or class of the cell, which a loaded copy would not be.
         kept = [item for item in origin.bindings if item in required or _has_identity(item)]
         self._versions |= list_versions(record)
-        outcome = self._execute_cell(origin, inputs, describes_values=bool(kept))
+        try:
+            outcome = self._execute_cell(origin, inputs, describes_values=bool(kept))
+        except UnavailableInputError as error:
+            if required or any(map(is_state_setting, record.library_changes)):
+                raise
+            self.on_notice(f"{error}. It is assumed to have changed no library, as none was seen to change")
+            return None
         if not has_same_library_changes(record.library_changes, outcome.library_changes):
             raise ReplayError("it changes a library differently each time", [origin])
         if (

@@ -9,7 +9,7 @@ import msgspec
 
 from recell.notebook.report import RunReport
 
-_DESCRIPTOR_VARIABLE = "RECELL_RESTART_DESCRIPTOR"
+_DESCRIPTOR_VARIABLE = "_RECELL_RESTART_DESCRIPTOR"
 
 
 class RunProgress(msgspec.Struct):
@@ -23,6 +23,7 @@ class RunProgress(msgspec.Struct):
     required_executions: dict[bytes, str] = {}
     restart_counts: dict[int, int] = {}
     shown_count: int = 0
+    continued_checkpoint: str | None = None
     start_time: float = msgspec.field(default_factory=time.monotonic)
 
 

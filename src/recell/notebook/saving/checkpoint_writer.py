@@ -12,7 +12,7 @@ from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.engine import Step
-from recell.notebook.records import NotebookSource, ReadKind
+from recell.notebook.records import ContinuationRecord, NotebookSource, ReadKind
 from recell.tracing.scope import suspend_thread
 
 MAX_REASON_LENGTH = 200
@@ -25,6 +25,7 @@ class CheckpointWriter:
 
     def __init__(self, session: Session, name: str) -> None:
         self.name = name
+        self.continuation: ContinuationRecord | None = None
         self._session = session
         self._run_id = os.urandom(16).hex()
         self._executor = ThreadPoolExecutor(1, "recell-commit", suspend_thread)
@@ -45,7 +46,14 @@ class CheckpointWriter:
         cells = [step.cell for step in steps]
         modules = _collect_local_modules(cells, self._session.directory)
         source = NotebookSource(
-            file_name, notebook, [step.origin.source for step in steps], modules, cell_positions, location
+            file_name,
+            notebook,
+            [step.origin.source for step in steps],
+            modules,
+            cell_positions,
+            location,
+            [item for step in steps for item in step.guarded_files],
+            self.continuation,
         )
         outcomes = tuple(
             ("executed" if step.reason else "restored", step.reason[:MAX_REASON_LENGTH]) for step in steps

@@ -1,0 +1,108 @@
+"""Files that a cell writes only if they are absent, and that are older than what they were made from.
+
+After `if not os.path.exists(path): field.to_netcdf(path)`, a fresh run keeps the old file when `field`
+changes, and so does recell. That is rarely what the author wants. The execution that skips the write reads
+none of the file's sources, so each checkpoint inherits them from the execution that wrote the file.
+"""
+
+import functools
+import itertools
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from recell.formats.content import ContentStore, get_digest, get_size
+from recell.formats.entry import Entry
+from recell.formats.errors import ContentMissingError
+from recell.formats.records import load_record
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
+from recell.notebook.cell_index import SavedCell
+from recell.notebook.dependencies import describe_changes, join_phrases
+from recell.notebook.engine import Engine, Step
+from recell.notebook.records import GuardedFile, ReadKind
+from recell.tracing.file_states import ABSENT
+from recell.tracing.paths import format_subject, iterate_ancestors
+
+# A checkpoint lists at most this many guarded files of a cell, and this many of the files that it read.
+MAX_FILE_COUNT = 10
+MAX_SOURCE_COUNT = 1000
+_VALUE_KINDS = (ReadKind.VALUE, ReadKind.PART)
+
+
+class GuardedFiles:
+    """Sets `guarded_files` of the steps of `engine`."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+
+    def check_step(self, step: Step) -> list[str]:
+        """Return a notice for each guarded file that `step` keeps although its sources have changed."""
+        try:
+            step.guarded_files = self._find_kept_files(step)
+        except ContentMissingError:
+            return []
+        notices = []
+        for item in step.guarded_files:
+            changes = self._engine.session.create_validator().find_changes([item.content, *item.inputs])
+            causes = describe_changes(step.origin.state, item.dependencies)
+            if item.content not in changes and (causes or changes):
+                causes += [self._engine.describe_inputs(changes)] if changes else []
+                notices.append(
+                    f"Cell {step.origin.index} keeps {format_subject(item.path)}, which is older than what "
+                    f"it was made from ({join_phrases(causes)}). Delete it to have it written again"
+                )
+        return notices
+
+    def _find_kept_files(self, step: Step) -> list[GuardedFile]:
+        checkpoint, entry, code = self._engine.previous_checkpoint, step.cell.entry, step.cell.record.code
+        if checkpoint is None:
+            return []
+        if entry in self._previous_entries:
+            return [item for item in checkpoint.notebook.guarded_files if item.code == code]
+        # An edited cell takes over the files of a source that no cell above it has.
+        earlier_codes = (other.cell.record.code for other in self._engine.steps[: step.origin.position])
+        taken_codes = set(earlier_codes) - {code} if self._previous_files else ()
+        if not (files := [item for item in self._previous_files if item.code not in taken_codes]):
+            return []
+        observations = load_record(self._engine.session.store, entry.observations, list[Observation])
+        paths = {item.subject for item in observations if item.state != ABSENT}
+        return [replace(item, code=code) for item in files if item.path in paths]
+
+    @functools.cached_property
+    def _previous_entries(self) -> set[Entry]:
+        checkpoint = self._engine.previous_checkpoint
+        return set(checkpoint.manifest.cells if checkpoint else ())
+
+    @functools.cached_property
+    def _previous_files(self) -> list[GuardedFile]:
+        """The guarded files that the last run kept or wrote, except in the cells that are restored by now."""
+        engine = self._engine
+        restored_entries = {step.cell.entry for step in engine.steps}
+        files = list(engine.previous_checkpoint.notebook.guarded_files if engine.previous_checkpoint else ())
+        for cell in engine.list_previous_cells():
+            if cell.entry.effects and cell.entry not in restored_entries:
+                files += itertools.islice(_iterate_written_files(engine.session.store, cell), MAX_FILE_COUNT)
+        return files
+
+
+def _iterate_written_files(store: ContentStore, cell: SavedCell) -> Iterator[GuardedFile]:
+    """Yield the files and directories that `cell` wrote after it had found them absent."""
+    observations = load_record(store, cell.entry.observations, list[Observation])
+    absent_paths = {item.subject for item in observations if item.state == ABSENT}
+    inputs = [item for item in observations if item.kind is ObservationKind.FILE and item.state != ABSENT]
+    dependencies = [
+        replace(item, preview="") for item in cell.record.dependencies if item.read.kind in _VALUE_KINDS
+    ]
+    writes = (
+        item
+        for item in load_record(store, cell.entry.effects, Effects).files
+        if item.kind is EffectKind.WRITE
+    )
+    # The largest file of a directory, such as a chunk of a Zarr store, stands for all of it.
+    found_paths = set()
+    for file in sorted(writes, key=lambda item: get_size(item.content), reverse=True):
+        path = min(absent_paths.intersection([file.path, *iterate_ancestors(file.path)]), key=len, default="")
+        if path and path not in found_paths:
+            found_paths.add(path)
+            content = Observation(ObservationKind.FILE, file.path, get_digest(file.content))
+            yield GuardedFile(cell.record.code, path, content, dependencies, inputs[:MAX_SOURCE_COUNT])

@@ -105,7 +105,7 @@ class Exclusions:
         self.variables += group.variables.items()
         return Group(
             {
-                name: replace(item, size=0, preview="", error=EXCLUDED)
+                name: replace(item, size=0, preview="", parts={}, error=EXCLUDED)
                 for name, item in group.variables.items()
             }
         )

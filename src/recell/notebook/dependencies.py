@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
 from recell.notebook.process.settings import use_search_path
-from recell.notebook.records import Dependency, Read, ReadKind
+from recell.notebook.records import Dependency, Read, ReadKind, split_part_name
 from recell.notebook.replay.lineage import get_setting_library, is_state_setting
 from recell.notebook.state import State
 
@@ -49,6 +49,11 @@ def _resolve_read(state: State, read: Read) -> Dependency:
             state.wait_until_saved([read.name])
             variable = state.get_variable(read.name)
             return Dependency(read, variable.digest, variable.preview) if variable else Dependency(read, b"")
+        case ReadKind.PART:
+            name, selector = split_part_name(read.name)
+            state.wait_until_saved([name])
+            variable = state.get_variable(name)
+            return Dependency(read, variable.parts.get(selector, b"") if variable else b"")
         case ReadKind.PRESENCE:
             return Dependency(read, _PRESENT if read.name in state.bindings else b"")
         case ReadKind.ALIASES:
@@ -115,7 +120,7 @@ def _describe_change(previous: Dependency, present: Dependency) -> str:
             return f"an earlier definition of {get_class_name(name)} was added or removed"
         case ReadKind.ARRAY_CACHE:
             return f"other variables of {name.split()[0]} are in memory"
-        case ReadKind.SETTING:
+        case ReadKind.SETTING | ReadKind.PART:
             return f"{name} changed"
         case ReadKind.FRAME_HISTORY:
             return f"the cells that may share the memory of {name} changed"

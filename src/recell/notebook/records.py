@@ -32,6 +32,7 @@ class Variable(msgspec.Struct, omit_defaults=True):
     `global_names` are the globals that its notebook functions use, and `modules` the modules it references.
     `is_definition` marks a notebook class or function that other variables can hold outside its group.
     `index_links` has, by position, the indexes that it shares (see shared_indexes.py).
+    `parts` has the digests of its items or attributes, by selector (see variables/parts.py).
     """
 
     digest: Digest
@@ -45,6 +46,7 @@ class Variable(msgspec.Struct, omit_defaults=True):
     is_definition: bool = False
     index_links: dict[int, IndexLink] = {}
     partial_digest: bytes = b""
+    parts: dict[str, Digest] = {}
 
     def get_content_digest(self) -> bytes:
         """Return what another execution must reproduce, or b"" if the value has no content."""
@@ -243,6 +245,12 @@ def compute_rebase_fingerprint(code: Digest, dependencies: Iterable[Dependency])
     """Return the second key of a record with `inherited_names`, which ignores the aliases of what it read."""
     remaining = (item for item in dependencies if item.read.kind is not ReadKind.ALIASES)
     return hash_parts(b"rebase", compute_cell_fingerprint(code, remaining))
+
+
+def split_part_name(name: str) -> tuple[str, str]:
+    """Return the variable and the selector in the name of a PART read."""
+    variable_name = name.partition("[")[0].partition(".")[0]
+    return variable_name, name.removeprefix(variable_name)
 
 
 def get_owner_module(name: str) -> str:

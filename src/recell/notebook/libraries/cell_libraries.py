@@ -82,7 +82,8 @@ class CellLibraries:
 
     def capture_lineages(self, record: CellRecord) -> dict[str, bytes]:
         """Fill in how the cell of `record` may have changed libraries, and return their new settings."""
-        seen_changes, patches = self._changes.hash_changes(), self._changes.patches
+        module_patches = self._runtime.modules.take_patches(self.local_modules)
+        seen_changes, patches = self._changes.hash_changes(module_patches), self._changes.patches
         for name in (item.module for item in self._imports.imports if item.is_replayed):
             for library in {get_library(get_package(name)), *patches}:
                 seen_changes.setdefault(library, hash_parts(name.encode()))

@@ -4,6 +4,7 @@ They are hashed and never saved. An equal digest after an edit stops the invalid
 after a replay shows that the cell is nondeterministic.
 """
 
+import itertools
 import os
 from collections.abc import Iterable
 from typing import Any
@@ -11,6 +12,7 @@ from typing import Any
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
+from recell.formats.module_names import get_package
 from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.objects import LibraryObjects, is_literal, list_path
@@ -68,9 +70,12 @@ class LibraryChanges:
         """Return the packages with a committed change so far."""
         return {node.package for node in self._initial_items}
 
-    def hash_changes(self) -> dict[str, bytes]:
-        """Return the digest of the net change to each library."""
-        return self._hash_differences(
+    def hash_changes(self, module_patches: dict[str, dict[str, object]]) -> dict[str, bytes]:
+        """Return the digest of the net change to each library, and of the patches to local modules."""
+        packages = itertools.groupby(module_patches.items(), lambda item: get_package(item[0]))
+        return {
+            get_library(package): self._hash_items(list(items)) for package, items in packages
+        } | self._hash_differences(
             {
                 node: difference
                 for node, items in self._initial_items.items()

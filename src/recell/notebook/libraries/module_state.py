@@ -22,6 +22,7 @@ from recell.notebook.variables.external_variables import (
 from recell.notebook.variables.packed_values import pack_values, unpack_values
 from recell.notebook.variables.value_description import describe_value
 from recell.tracing.hooks.patching import wrap_function
+from recell.tracing.library_state.exemptions import BOOKKEEPING_NAMES
 from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.scope import is_recording
 from recell.tracing.scope import state as tracing_state
@@ -48,6 +49,7 @@ class ModuleState:
         self._directory = os.fsencode(directory)
         self._unrecorded_names: list[str] = []
         self._watch = LibraryWatch()
+        self._definitions: dict[str, dict[str, object]] = {}
         self._initial_data: dict[str, bytes] = {}
         self._cache_usage: dict[Any, tuple[int, int]] = {}
         self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
@@ -64,6 +66,7 @@ class ModuleState:
         while self._unrecorded_names:
             module_name = self._unrecorded_names.pop()
             self._watch.add_packages([get_package(module_name)])
+            self._definitions[module_name] = _list_definitions(module_name)
             portable_digests = []
             for name, value in collect_external_values([module_name]).items():
                 description = describe_value(value, self._namespace)
@@ -89,6 +92,17 @@ class ModuleState:
     def _install_initial_data(self, names: Iterable[str]) -> None:
         for packed in filter(None, map(self._initial_data.get, names)):
             install_external_values(unpack_values(packed, self._namespace), may_mutate=False)
+
+    def take_patches(self, module_names: Iterable[str]) -> dict[str, dict[str, object]]:
+        """Return, by module, the attributes, except data, rebound or deleted since the last call."""
+        patches = {}
+        for name in sorted(self._definitions.keys() & set(module_names)):
+            old, new = self._definitions[name], _list_definitions(name)
+            self._definitions[name] = new
+            rebound = {path: value for path, value in new.items() if old.get(path) is not value}
+            if patch := dict.fromkeys(sorted(old.keys() - new.keys())) | rebound:
+                patches[name] = patch
+        return patches
 
     def is_opaque(self, package: str) -> bool:
         """Return whether the local `package` has state that cannot be read, as in native code."""
@@ -137,6 +151,20 @@ class ModuleState:
             tracing_state.has_module_location = True
         self._unrecorded_names.append(name)
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
+
+
+def _list_definitions(module_name: str) -> dict[str, object]:
+    """Return the attributes of a module and its classes, with None for those that are external variables."""
+    attributes = dict(getattr(sys.modules.get(module_name), "__dict__", {}))
+    for name, value in list(attributes.items()):
+        if issubclass(type(value), type) and value.__module__ == module_name:
+            attributes |= {f"{name}.{key}": item for key, item in vars(value).items()}
+    data = collect_external_values([module_name])
+    return {
+        path: None if f"{module_name}:{path}" in data else value
+        for path, value in attributes.items()
+        if path.rpartition(".")[2] not in BOOKKEEPING_NAMES and f"{module_name}.{path}" not in sys.modules
+    }
 
 
 def _has_extension(package: str) -> bool:

@@ -81,7 +81,8 @@ def execute_in_isolation(
                     shell.imitate_display(outcome.result if record.has_result else None)
             shell.namespace.remove_traps()
         outcome.library_changes = {
-            get_state_setting(key): item for key, item in changes.hash_changes().items()
+            get_state_setting(key): item
+            for key, item in changes.hash_changes(process.modules.take_patches(owner_modules)).items()
         }
         if describes_values:
             outcome.text_digest = hash_printed_text(recorder.get_messages())

@@ -30,7 +30,7 @@ def describe_cell(store: ContentStore, cell: SavedCell) -> list[str]:
     distributions = [item for item in observations if item.kind is ObservationKind.DISTRIBUTION]
     tables = load_record(store, entry.tasks, list[TaskTable])
     sections = {
-        "reads": list_dependencies(ReadKind.VALUE),
+        "reads": list_dependencies(ReadKind.VALUE) + list_dependencies(ReadKind.PART),
         "reads settings": list_dependencies(ReadKind.SETTING),
         "reads modules": list_dependencies(ReadKind.LOCAL_MODULE),
         "reads files": list_subjects(ObservationKind.FILE, ObservationKind.URL, ObservationKind.PROGRAM),

@@ -12,6 +12,7 @@ from types import CodeType
 from recell.notebook.variables.bytecode import find_code_names
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.variables.namespace import Namespace
+from recell.notebook.variables.parts import PartReads
 from recell.tracing.library_state.owners import find_defining_package
 
 STATEMENT_ACCESS_BUDGET = 2000
@@ -58,6 +59,7 @@ class AccessTracker:
         self.writes: set[str] = set()
         self.used_names: set[str] = set()
         self.used_packages: set[str] = set()
+        self.parts = PartReads(variables.state)
         self.lists_names = False
         self.attributes: set[str] = set()
         self.imports: set[str] = set()
@@ -71,9 +73,13 @@ class AccessTracker:
         self._budget = STATEMENT_ACCESS_BUDGET
 
     def handle_read(self, name: str) -> None:
+        if name in self.parts.candidates or name not in self._accessed:
+            budget = self._budget  # Obtaining a frame resumes observation.
+            self.parts.add_load(name, sys._getframe(1).f_back)
+            self._budget = budget
         if name not in self.used_names:
             if name not in self._accessed:
-                self.read_variables([name])
+                self._load_variables([name])
             if not _is_read_by_serializer():
                 self.used_names.add(name)
                 self.used_packages.add(find_defining_package(self._namespace.get(name)))
@@ -109,10 +115,15 @@ class AccessTracker:
 
     def read_variables(self, names: Iterable[str]) -> None:
         """Record and load `names`, and the globals of the notebook functions that they hold."""
+        self.parts.add_whole_reads(names := list(names))
+        self._load_variables(names)
+
+    def _load_variables(self, names: Iterable[str]) -> None:
         closure = self._variables.state.find_global_closure(names, self._accessed)
         self._variables.state.wait_until_saved(closure)
         self._variables.load_variables(closure, self.writes)
         self._variables.lend_arrays(closure)
+        self.parts.add_variables(closure)
         self.reads |= closure
         self._accessed |= closure
         self._needs_observation |= not _INTROSPECTION_NAMES.isdisjoint(closure)
@@ -121,6 +132,7 @@ class AccessTracker:
         """Account for `code`, which is about to execute."""
         names = find_code_names(code)
         self._variables.imports.complete_imports(names.imports)
+        self.parts.add_code(code)
         self.attributes |= names.attributes
         self.imports.update(names.imports)
         self.outer_imports |= dict.fromkeys(names.outer_imports)
@@ -159,7 +171,7 @@ class AccessTracker:
             self._variables.load_variables(state.find_global_closure(names, self._accessed), self.writes)
 
     def _use_unobserved(self, names: set[str]) -> None:
-        self.read_variables(names)
+        self._load_variables(names)
         self.used_names |= self._variables.state.find_global_closure(names) & self._accessed
 
     def _stop_observing(self) -> None:

@@ -11,6 +11,7 @@ _NAME_OPERATIONS = frozenset(
     f"{action}_{scope}" for action in ("LOAD", "STORE", "DELETE") for scope in ("NAME", "GLOBAL")
 )
 _LOCAL_THEN_GLOBAL_LOADS = ("LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS")
+GLOBAL_LOADS = ("LOAD_GLOBAL", *_LOCAL_THEN_GLOBAL_LOADS)
 _GLOBAL_WRITES = ("STORE_GLOBAL", "DELETE_GLOBAL")
 _ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
 
@@ -29,15 +30,22 @@ class CodeNames:
     # Modules that the code may import. `from a import b` contributes `a` and `a.b`.
     imports: list[str]
     outer_imports: list[str]
+    # What directly follows each load of a global: `.name`, `['key']`, or "" for anything else.
+    selectors: dict[str, set[str]]
 
 
 @functools.lru_cache(maxsize=1024)
 def find_code_names(code: CodeType) -> CodeNames:
-    names = CodeNames(set(), set(), set(), set(), [], [])
+    names = CodeNames(set(), set(), set(), set(), [], [], {})
     for nested in iterate_code(code):
         module = ""
-        for instruction in dis.get_instructions(nested):
+        instructions = list(dis.get_instructions(nested))
+        for position, instruction in enumerate(instructions, 1):
             operation, name = instruction.opname, instruction.argval
+            if operation in GLOBAL_LOADS:
+                names.selectors.setdefault(name, set()).add(
+                    _find_selector(instructions[position : position + 2])
+                )
             if operation in _NAME_OPERATIONS and (nested is code or operation != "STORE_NAME"):
                 names.accessed.add(name)
             if operation in _LOCAL_THEN_GLOBAL_LOADS:
@@ -54,3 +62,13 @@ def find_code_names(code: CodeType) -> CodeNames:
         if nested is code:
             names.outer_imports = list(names.imports)
     return names
+
+
+def _find_selector(instructions: list[dis.Instruction]) -> str:
+    """Return how `instructions` replace the top of the stack by one part of it, or "" if they do not."""
+    match [(item.opname, item.argval) for item in instructions]:
+        case [("LOAD_CONST", str(key)), ("BINARY_SUBSCR", _)]:
+            return f"[{key!r}]"
+        case [(operation, name), _] if operation in _ATTRIBUTE_LOADS:
+            return f".{name}"
+    return ""

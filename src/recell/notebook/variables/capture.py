@@ -13,6 +13,7 @@ from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
 from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
+from recell.notebook.variables.parts import hash_variable_parts
 from recell.notebook.variables.value_description import (
     ValueDescription,
     describe_unserializable,
@@ -61,6 +62,8 @@ class VariableChanges:
             else:
                 tree, sidecar = build_tree(serialized.payload), serialized.sidecar
         variables = {name: description.variable for name, description in members.items()}
+        for name, variable in variables.items():
+            variable.parts = hash_variable_parts(self.values[name], variable, namespace)
         self.groups.append(Group(variables, tree.content if tree else NO_CONTENT, sidecar))
         self.indexes |= {name: description.indexes for name, description in members.items()}
         self.pickles += [description.pickle for description in members.values()]

@@ -101,8 +101,12 @@ class CellVariables:
             runtime.variables, read_names, tracker.writes, external_values, runtime.modules.initial_digests
         )
         bound_names = sorted(read_names & state.bindings.keys())
+        changed_names = changes.values.keys() | tracker.writes | changes.mutated_names
+        selectors = tracker.parts.get_selectors(read_names - changed_names)
         self._reads.update(
-            (Read(ReadKind.VALUE, name) for name in read_names),
+            (Read(ReadKind.VALUE, name) for name in read_names - selectors.keys()),
+            (Read(ReadKind.PART, name + selector) for name in selectors for selector in selectors[name]),
+            (Read(ReadKind.ALIASES, name) for name in selectors),
             (Read(ReadKind.PRESENCE, name) for name in tracker.probes - read_names if is_tracked_name(name)),
             (Read(ReadKind.NAMES, name) for name in [*owner_modules, *[""] * tracker.lists_names]),
             (

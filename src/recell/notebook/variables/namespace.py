@@ -136,14 +136,14 @@ class _Trap(str):
 
 
 def _create_observed_type(namespace: Namespace) -> type:
-    get_item = dict.__getitem__
+    get_item, traps = dict.__getitem__, namespace._traps
 
     class ObservedGlobals(dict[str, Any]):
         __slots__ = ()
 
         def __getitem__(self, name: str) -> Any:
             namespace.listener.handle_read(name)
-            return get_item(self, name)
+            return get_item(self if (trap := traps.get(name)) is None else trap.item, name)
 
         def __setitem__(self, name: str, value: Any) -> None:
             namespace.listener.handle_write(name)

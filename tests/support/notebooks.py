@@ -196,10 +196,12 @@ class Project:
                 # A file that two fresh runs write differently, as one with a timestamp, has no right content.
                 time.sleep(_TIMESTAMP_RESOLUTION)
                 other_files = self._record_reference(initial_directory).files
+                has_random_names = other_files.keys() != expected_files.keys()
                 wrong_files = {
                     (name, digest)
                     for name, digest in wrong_files
                     if name in other_files
+                    and not (digest is None and has_random_names)
                     and (other_files[name] == digest or not (self.directory / name).exists())
                 }
         reasons = {cell["index"]: cell["reason"] for cell in result.report["cells"] if cell["reason"]}

@@ -61,7 +61,6 @@ class Engine:
         self.index = CellIndex(session)
         self.files = CellFiles(session)
         self.initial_state = State()
-        self.executes_cheap_cells = False
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
         self._has_temporary_directories = False
@@ -92,8 +91,6 @@ class Engine:
             return Miss(reason="forced")
         if cell is not None and (reason := self.required_executions.get(source.digest)):
             return Miss(reason=reason)
-        if cell is not None and self.executes_cheap_cells and cell.record.is_cheap:
-            return Miss(reason="is cheap, and another cell executes")
         if cell is not None and is_interactive and cell.record.has_widgets:
             return Miss(reason="shows a live widget")
         if isinstance(outcome, Miss):

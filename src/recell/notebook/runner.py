@@ -185,10 +185,6 @@ class NotebookRunner:
             return True
         else:
             step = self._engine.restore_cell(index, source)
-        if isinstance(step, Miss) and not self._engine.executes_cheap_cells:
-            self._engine.executes_cheap_cells = True
-            self._engine.truncate_steps(0)
-            return True
         if isinstance(step, Miss) and step.rebase_candidate:
             executor = self._executor
             with self._shell.capture_streams():

@@ -74,6 +74,18 @@ def test_use_of_a_connection_opened_by_earlier_work_is_volatile(base_url, proces
     assert "used the network" in process.execute(REQUEST).trace.volatile_reasons[0]
 
 
+@pytest.mark.parametrize("call", ["ls('{}')", "find('{}', 1, True)", "glob('{}/*')"])
+def test_s3_listing_depends_only_on_the_levels_that_it_covers(s3_environment, process, call):
+    options, prefix = get_storage_options(s3_environment), f"{BUCKET}/{call[:2]}"
+    s3 = fsspec.filesystem("s3", **options)
+    s3.pipe_file(f"{prefix}/tas/1990", b"1")
+    listing = process.execute(f"import fsspec; fsspec.filesystem('s3', **{options!r}).{call.format(prefix)}")
+    s3.pipe_file(f"{prefix}/tas/1991", b"1")
+    assert listing.describe_changes() == []
+    s3.pipe_file(f"{prefix}/pr/1990", b"1")
+    assert listing.describe_changes() == [f"s3://{prefix} listing"]
+
+
 def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process):
     options = get_storage_options(s3_environment)
     s3 = fsspec.filesystem("s3", **options)

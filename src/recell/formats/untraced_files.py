@@ -1,5 +1,6 @@
 """Access to the installation's own files, which are never inputs, without waiting for the supervisor."""
 
+import errno
 import os
 import posix
 
@@ -7,13 +8,46 @@ import posix
 UNTRACED_DESCRIPTOR = 0x7FFFFFF1
 
 
+# A path, and whether it is read instead of examined.
+Request = tuple[str, bool]
+
+
+class Prefetch:
+    """The `requests` so far, in order, and the `results` that client/import_prefetch.py has ready.
+
+    The result for an absent file is None.
+    """
+
+    def __init__(self) -> None:
+        self.requests: dict[Request, None] = {}
+        self.results: dict[Request, os.stat_result | bytes | None] = {}
+
+    def find_result(self, request: Request) -> os.stat_result | bytes | None:
+        self.requests[request] = None
+        results = self.results
+        if request in results and results[request] is None:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), request[0])
+        return results.get(request)
+
+
+prefetch: Prefetch | None = None
+
+
 def stat_untraced(absolute_path: str) -> os.stat_result:
+    if prefetch and isinstance(status := prefetch.find_result((absolute_path, False)), os.stat_result):
+        return status
     return posix.stat(absolute_path, dir_fd=UNTRACED_DESCRIPTOR)
 
 
 def read_untraced(absolute_path: str) -> bytes:
+    if prefetch and isinstance(data := prefetch.find_result((absolute_path, True)), bytes):
+        return data
+    return read_directly(absolute_path)
+
+
+def read_directly(absolute_path: str, max_size: int = -1) -> bytes:
     descriptor = posix.open(absolute_path, os.O_RDONLY, dir_fd=UNTRACED_DESCRIPTOR)
     try:
-        return open(descriptor, "rb", buffering=0, closefd=False).readall()
+        return open(descriptor, "rb", buffering=0, closefd=False).read(max_size)
     finally:
         posix.close(descriptor)

@@ -13,7 +13,7 @@ from typing import Any
 from recell.formats.untraced_files import read_untraced, stat_untraced
 from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
-from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
+from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.paths import NOTEBOOK_ROOT
 from recell.tracing.scope import add_note, is_recording, resume_tracing, state
 
@@ -29,17 +29,23 @@ def install_import_hooks() -> None:
     wrap_function("importlib.machinery", "FileFinder.find_spec", _find_module)
     wrap_function("importlib.machinery", "SourceFileLoader.get_code", _load_code)
     wrap_function("importlib.machinery", "SourceFileLoader.exec_module", _execute_module)
-    wrap_function("importlib.machinery", "SourceFileLoader.get_data", _read_module_file)
     wrap_function("zipimport", "zipimporter.__init__", call_untraced)
     for module_name in ("importlib.metadata", "importlib_metadata"):
         wrap_function(module_name, "FastPath.search", call_untraced)
-        wrap_function(module_name, "PathDistribution.read_text", _read_metadata)
+        wrap_permanently(module_name, "PathDistribution.read_text", _read_metadata)
     # Warnings and tracebacks look up source lines.
     wrap_function("linecache", "updatecache", call_untraced)
     wrap_function("linecache", "checkcache", call_untraced)
     wrap_function("inspect", "getsourcefile", call_untraced)
     wrap_function("inspect", "getmodule", call_untraced)
     sys.path_hooks[-1] = functools.partial(call_untraced, sys.path_hooks[-1])
+    install_module_readers()
+
+
+@functools.cache
+def install_module_readers() -> None:
+    """Make the import system reach the files of libraries through `untraced_files`."""
+    wrap_permanently("importlib.machinery", "SourceFileLoader.get_data", _read_module_file)
     vars(sys.modules["_frozen_importlib_external"])["_path_stat"] = _get_module_status
 
 
@@ -56,12 +62,12 @@ def _read_module_file(original: Function, loader: Any, path: str) -> Any:
 
 
 def _read_metadata(original: Function, distribution: Any, filename: Any) -> Any:
-    """Every search for plugins reads this file of each distribution."""
-    directory = distribution._path
-    if filename != "entry_points.txt" or not isinstance(directory, os.PathLike) or _is_local(str(directory)):
+    """Every search for plugins reads files of each distribution."""
+    directory: Any = distribution._path
+    if not hasattr(directory, "__fspath__") or _is_local(str(directory)):
         return original(distribution, filename)
     try:
-        return read_untraced(f"{directory}/{filename}").decode()
+        return read_untraced(os.fspath(directory.joinpath(filename))).decode().replace("\r\n", "\n")
     except OSError:
         return None
 

@@ -53,7 +53,7 @@ def start_nodes(workload):
 @click.option("--interval", default=0.1, help="Seconds between beacons; closer events stay unordered.")
 @click.pass_context
 def run_beacon(context, receivers, port, interval):
-    """Record the order of events across machines. A machine with users lists every host as RECEIVERS."""
+    """Record the order of events across machines. Users exchange beacons with every other machine."""
     exchange_beacons(context.obj.history, context.meta["host"], receivers, port, interval)
 
 
@@ -63,13 +63,16 @@ def run_beacon(context, receivers, port, interval):
 @click.option("--reclaim-duration", default=400.0, help="Seconds during which GC keeps nothing unused.")
 @click.option("--long-pause", default=90.0, help="Seconds for which one notebook run is paused.")
 @click.option("--maintenance-interval", default=15.0, help="Mean seconds between GC cycles.")
+@click.option("--file-users", default=0, help="How many of NAMES use files, Dask and the Jupyter kernel.")
 @click.option("--seed", default=0)
 @click.pass_obj
-def run_users(workload, names, duration, reclaim_duration, long_pause, maintenance_interval, seed):
+def run_users(
+    workload, names, duration, reclaim_duration, long_pause, maintenance_interval, file_users, seed
+):
     """Run the workload as the users NAMES."""
     workload.reclaim_duration, workload.long_pause, workload.seed = reclaim_duration, long_pause, seed
     threading.Timer(duration, workload.stop_event.set).start()
-    workload.run_users(names, maintenance_interval)
+    workload.run_users(names[file_users:], maintenance_interval, names[:file_users])
 
 
 @main.command("long-maps")
@@ -97,9 +100,11 @@ def inject_fault(workload, action, target, duration):
 @main.command("random-faults")
 @click.option("--mean-interval", default=30.0)
 @click.option("--max-duration", default=8.0)
+@click.option("--duration", default=600.0)
 @click.pass_obj
-def inject_random_faults(workload, mean_interval, max_duration):
-    """Kill and pause this machine's nodes until this process is killed."""
+def inject_random_faults(workload, mean_interval, max_duration, duration):
+    """Kill and pause this machine's nodes."""
+    threading.Timer(duration, workload.stop_event.set).start()
     functions = [
         functools.partial(injector.inject_random_faults, mean_interval, max_duration, workload.stop_event)
         for injector in create_injectors(workload).values()
@@ -112,6 +117,7 @@ def inject_random_faults(workload, mean_interval, max_duration):
 @click.pass_obj
 def verify_history(workload, threads):
     """After the last fault, read everything that this machine's users had acknowledged."""
+    workload.create_user("admin").check_store()  # Repairs injected damage, so the final fsck must be clean.
     workload.verify_history(threads)
 
 

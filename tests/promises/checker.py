@@ -2,12 +2,14 @@
 
 import collections
 import itertools
+import json
 import re
 import signal
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from tests.promises import file_rules
 from tests.promises.history import Event, happens_before, read_events
 from tests.promises.operations import Operation, find_commits, group_operations
 from tests.promises.workload import MAIN_SITE
@@ -15,6 +17,10 @@ from tests.promises.workload import MAIN_SITE
 UNAVAILABLE = re.compile(r"The cluster (is unreachable|was unavailable)")
 NOT_FOUND = re.compile(r"There is no (notebook|checkpoint)")
 SESSION_EXPIRED = re.compile(r"was not committed: this client was disconnected")
+STORE_FULL = re.compile(r"A store node's disk (has \d+ MiB free|is full)")
+# Reads, deletions and GC must continue on a nearly full store.
+WRITING_ACTIONS = ("compute", "run", "kernel", "rewrite")
+MIN_GC_SUCCESS_RATE = 0.9
 
 
 class Violation(NamedTuple):
@@ -46,6 +52,12 @@ class Checker:
             "no-rerun": self._check_reruns,
             "identical-restore": self._check_restores,
             "durable-name": self._check_names,
+            "intact-arguments": self._check_arguments,
+            "matching-output": lambda: file_rules.check_outputs_match(self),
+            "whole-output": lambda: file_rules.check_outputs_are_whole(self),
+            "own-write": lambda: file_rules.check_own_writes(self),
+            "fresh-input": lambda: file_rules.check_inputs_are_fresh(self),
+            "gc-progress": self._check_gc_progress,
             "explained-failure": self._check_failures,
             "complete-history": self._check_completeness,
         }
@@ -56,6 +68,21 @@ class Checker:
 
     def select_events(self, kind: str) -> list[Event]:
         return [event for event in self.events if event["kind"] == kind]
+
+    def find_fault_intervals(self, fault: str) -> list[tuple[Event, Event | None]]:
+        ends = {event["fault_id"]: event for event in self.select_events("fault-end")}
+        starts = (event for event in self.select_events("fault") if event["fault"] == fault)
+        return [(start, ends.get(start["fault_id"])) for start in starts]
+
+    def select_cycles_under_flapping(self) -> list[Operation]:
+        intervals = self.find_fault_intervals("flap store")
+        return [
+            cycle
+            for cycle in self.select_operations("gc")
+            if cycle["site"] == MAIN_SITE
+            and cycle.completion
+            and any(cycle.may_overlap(*interval) for interval in intervals)
+        ]
 
     def is_saved_throughout(self, retention: Retention, start: Event, end: Event) -> bool:
         return happens_before(retention.start, start) and not self._may_be_reclaimed(retention, end)
@@ -103,6 +130,17 @@ class Checker:
                 for key, nonce in read["values"].items():
                     if (key, nonce) not in executed:
                         yield f"{operation} read {key}={nonce}, which no execution produced"
+
+    def _check_arguments(self) -> Iterator[str]:
+        for event in self.select_events("corrupt-arguments"):
+            yield f"{event['key']} received wrong bytes for {event['keys']} on {event.host}"
+
+    def _check_gc_progress(self) -> Iterator[str]:
+        cycles = self.select_cycles_under_flapping()
+        if (success_count := sum(bool(cycle.success) for cycle in cycles)) < MIN_GC_SUCCESS_RATE * len(
+            cycles
+        ):
+            yield f"{success_count} of {len(cycles)} gc commands finished while a store node flapped"
 
     def _check_inputs(self) -> Iterator[str]:
         for operation in self.operations:
@@ -168,7 +206,8 @@ class Checker:
                 yield f"{listing} shows {name} after {commit.removal}"
 
     def _check_failures(self) -> Iterator[str]:
-        """At most one disk is lost at a time, so missing content and fsck findings are never explained."""
+        """At most one disk is lost or damaged at a time, so missing content is never explained."""
+        full_intervals = self.find_fault_intervals("fill-disk store")
         verifications = {event.host: event for event in self.select_events("verification")}
         long_pauses = [event for event in self.select_events("fault") if "session timeout" in event["fault"]]
         for operation in self.operations:
@@ -179,10 +218,29 @@ class Checker:
                 failure["status"] == -signal.SIGKILL
                 or UNAVAILABLE.search(output)
                 or (SESSION_EXPIRED.search(output) and any(_is_during(p, operation) for p in long_pauses))
+                or (
+                    STORE_FULL.search(output)
+                    and operation["action"] in WRITING_ACTIONS
+                    and any(operation.may_overlap(*interval) for interval in full_intervals)
+                )
+                or self._reports_injected_damage(operation)
                 or ((NOT_FOUND.search(output) or _is_miss(operation)) and self._may_be_absent(operation))
             )
             if not is_explained or not happens_before(operation.invocation, verifications.get(failure.host)):
                 yield f"{operation} exited with status {failure['status']}: {output}"
+
+    def _reports_injected_damage(self, operation: Operation) -> bool:
+        """Return whether `operation` is an fsck that found problems only on corrupted nodes."""
+        output = operation.failure["output"]
+        if (operation["action"], operation["site"]) != ("fsck", MAIN_SITE) or not output.startswith("{"):
+            return False
+        damaged_nodes = {
+            event["node"]
+            for event in self.select_events("fault")
+            if event["fault"].startswith("corrupt") and not happens_before(operation.completion, event)
+        }
+        problems = json.JSONDecoder().raw_decode(output)[0].get("problems")
+        return bool(problems) and {problem["node"] for problem in problems} <= damaged_nodes
 
     def _may_be_absent(self, operation: Operation) -> bool:
         """Return whether no acknowledged checkpoint that `operation` names was retained until it ended."""

@@ -1,4 +1,4 @@
-"""A workload on a local cluster, whose store nodes may have a seeded defect."""
+"""A workload on a local cluster, whose processes may have a seeded defect."""
 
 import dataclasses
 import os
@@ -38,9 +38,10 @@ def start_run(create_cluster, tmp_path, monkeypatch):
         patch_directory, history = tmp_path / "patches", History(tmp_path / "history" / "events.jsonl")
         history.path.parent.mkdir()
         patch_directory.mkdir()
-        (patch_directory / "defects.py").symlink_to(Path(__file__).with_name("defects.py"))
+        for name in ("defects.py", "file_defects.py"):
+            (patch_directory / name).symlink_to(Path(__file__).with_name(name))
         (patch_directory / "sitecustomize.py").write_text(
-            f"import defects\ndefects.patch_store_node({defect!r})\n"
+            f"import defects\ndefects.patch_process({defect!r})\n"
         )
         monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
         cluster = create_cluster(workers=workers)

@@ -1,28 +1,41 @@
-"""Patches for store node processes: seeded defects, and faults that signals cannot produce.
+"""Patches for node and client processes: seeded defects, and faults that signals cannot produce.
 
-A generated `sitecustomize` module calls `patch_store_node`, so the product has no switch for any of them.
+A generated `sitecustomize` module calls `patch_process`, so the product has no switch for any of them.
 """
 
 import fcntl
+import importlib
 import os
 import random
 import sys
 import time
+import types
 from pathlib import Path
 
 # The markers are in the cluster directory, which is the working directory of its nodes.
 ISOLATION_MARKER = "{node_id}.isolated"
 CLOCK_STEP_MARKER = "clock-step"
+FULL_DISK_MARKER = "{node_id}.full"
+WORKER_TMPDIR = "tmp"
+# Below the free space at which a store node refuses new work, and above the reserve for repairs.
+NEARLY_FULL_SIZE = 200 * 2**20
 BATCH_LOSS_PROBABILITY = 0.002
 
 
-def patch_store_node(defect: str | None) -> None:
+def patch_process(defect: str | None) -> None:
+    """A defect of file_defects.py applies to every process, and one of this module to store nodes."""
+    if any("/nodes/worker-" in argument for argument in sys.orig_argv):
+        os.environ["TMPDIR"] = os.path.abspath(WORKER_TMPDIR)
+        os.makedirs(WORKER_TMPDIR, exist_ok=True)
+    if defect and defect not in globals():
+        getattr(importlib.import_module("file_defects"), defect)()
     node_files = [Path(argument) for argument in sys.orig_argv if "/nodes/store-" in argument]
     if node_files:
         _track_unsynced_writes()
         _support_clock_step()
         _support_isolation(Path(ISOLATION_MARKER.format(node_id=node_files[0].stem)))
-        if defect:
+        _support_full_disk(Path(FULL_DISK_MARKER.format(node_id=node_files[0].stem)))
+        if defect in globals():
             globals()[defect]()
 
 
@@ -83,6 +96,13 @@ def _support_clock_step() -> None:
     time.time = lambda: get_time() + 3600 * os.path.exists(CLOCK_STEP_MARKER)
 
 
+def _support_full_disk(marker: Path) -> None:
+    """While `marker` exists, the node's disk reports NEARLY_FULL_SIZE free bytes."""
+    get_status = os.fstatvfs
+    full_status = types.SimpleNamespace(f_bavail=NEARLY_FULL_SIZE, f_frsize=1)
+    os.fstatvfs = lambda descriptor: full_status if marker.exists() else get_status(descriptor)
+
+
 def _support_isolation(marker: Path) -> None:
     """While `marker` exists, the node reaches its peers but neither the coordinator nor the controller."""
     from recell.cluster.coordinator_sqlite import SqliteCoordinator
@@ -100,6 +120,34 @@ def _support_isolation(marker: Path) -> None:
     SqliteCoordinator.read = fail_if_isolated(SqliteCoordinator.read)
     SqliteCoordinator.transact = fail_if_isolated(SqliteCoordinator.transact)
     Election.send_heartbeat = fail_if_isolated(Election.send_heartbeat)
+
+
+def _fail_traversals(is_failing, error: Exception) -> None:
+    from recell.cluster.replication.maintenance import MaintenanceWindow
+
+    keep_open = MaintenanceWindow.keep_open
+
+    def fail_or_keep_open(self):
+        if is_failing(self):
+            raise error
+        return keep_open(self)
+
+    MaintenanceWindow.keep_open = fail_or_keep_open
+
+
+def refuse_gc_after_failures() -> None:
+    """GC reports unavailability once a store node has failed."""
+    from recell.formats.errors import ClusterError
+
+    _fail_traversals(lambda window: window._is_flapping, ClusterError("The cluster was unavailable"))
+
+
+def refuse_gc_when_full() -> None:
+    """GC needs free space on every store node."""
+    from recell.formats.errors import StorageFullError
+
+    pattern = FULL_DISK_MARKER.format(node_id="*")
+    _fail_traversals(lambda _: any(Path().glob(pattern)), StorageFullError("A store node's disk is full"))
 
 
 def acknowledge_one_copy() -> None:

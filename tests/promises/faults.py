@@ -1,21 +1,27 @@
 """Faults of the node processes on this machine."""
 
 import asyncio
+import contextlib
+import os
 import random
 import shutil
 import threading
 import time
+from collections.abc import Iterator
 
 from recell.cluster.config import NodeConfig
 from recell.formats.errors import ClusterError
 from recell.server.administration import wait_for_recovery
 from recell.server.cluster_status import get_cluster_status
 from recell.server.etcd_member import call_gateway
+from tests.promises import disks
+from tests.promises.defects import WORKER_TMPDIR
 from tests.promises.history import History
 from tests.support.cluster import LocalCluster
 
 TARGETS = ("store", "worker", "etcd", "controller", "etcd-leader")
-ACTIONS = ("kill", "pause", "replace-disk")
+ACTIONS = ("kill", "pause", "replace-disk", "corrupt-disk", "corrupt-index", "fill-disk", "flap")
+FLAPPING_DOWNTIME, FLAPPING_UPTIME = 2, 5
 RECOVERY_TIMEOUT = 12
 
 
@@ -48,17 +54,52 @@ class FaultInjector:
         cluster, node_id = self._cluster, self._random.choice(nodes).id
         if cluster.get_pid(node_id) is None:
             return
-        self._history.append("fault", fault=f"{action} {target}", node=node_id, duration=duration)
+        with self.record_fault(f"{action} {target}", node=node_id, duration=duration):
+            self._apply_fault(action, node_id, duration)
+
+    @contextlib.contextmanager
+    def record_fault(self, fault: str, **fields: object) -> Iterator[None]:
+        fault_id = os.urandom(6).hex()
+        self._history.append("fault", fault=fault, fault_id=fault_id, **fields)
+        try:
+            yield
+        finally:
+            self._history.append("fault-end", fault_id=fault_id)
+
+    def _apply_fault(self, action: str, node_id: str, duration: float) -> None:
+        cluster, deadline = self._cluster, time.monotonic() + duration
+        data_directory, is_worker = cluster.get_data_directory(node_id), node_id.startswith("worker")
+        scratch_directory = cluster.path / WORKER_TMPDIR
         if action == "pause":
             cluster.pause_node(node_id)
             time.sleep(duration)
             cluster.resume_node(node_id)
-            return
-        cluster.kill_nodes(node_id)
-        if action == "replace-disk":
-            shutil.rmtree(cluster.get_data_directory(node_id))
-        time.sleep(duration)
-        cluster.start_nodes(node_id)
+        elif action == "flap":
+            while time.monotonic() < deadline:
+                self._apply_fault("kill", node_id, FLAPPING_DOWNTIME)
+                time.sleep(FLAPPING_UPTIME)
+        elif action == "fill-disk":
+            with disks.fill_volume(scratch_directory) if is_worker else disks.fill_store(cluster, node_id):
+                time.sleep(duration)
+        elif action == "corrupt-disk":
+            corrupt = disks.corrupt_cache_files if is_worker else disks.corrupt_packs
+            count = corrupt(scratch_directory if is_worker else data_directory, self._random)
+            self._history.append("damage", node=node_id, count=count)
+        else:
+            cluster.kill_nodes(node_id)
+            if action == "replace-disk":
+                shutil.rmtree(data_directory)
+            elif action == "corrupt-index":
+                disks.flip_bits(data_directory / "index" / "data.mdb", self._random)
+            time.sleep(duration)
+            self._start_node(node_id, may_exit=action == "corrupt-index")
+
+    def _start_node(self, node_id: str, may_exit: bool) -> None:
+        """A node that finds its index corrupt exits, and rebuilds it at the next start."""
+        if may_exit:
+            with contextlib.suppress(ClusterError):
+                self._cluster.start_nodes(node_id)
+        self._cluster.start_nodes(node_id)
 
     def inject_random_faults(self, mean_interval: float, max_duration: float, stop: threading.Event) -> None:
         """Kill and pause nodes. Machines do this independently, so their faults overlap."""

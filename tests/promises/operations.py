@@ -5,7 +5,7 @@ import dataclasses
 from collections.abc import Iterable
 from typing import Any
 
-from tests.promises.history import Event
+from tests.promises.history import Event, happens_before
 
 
 @dataclasses.dataclass(eq=False)
@@ -31,6 +31,9 @@ class Operation:
     @property
     def failure(self) -> Event | None:
         return None if self.success else self.completion
+
+    def may_overlap(self, start: Event, end: Event | None) -> bool:
+        return not happens_before(self.completion, start) and not happens_before(end, self.invocation)
 
 
 @dataclasses.dataclass

@@ -1,10 +1,14 @@
-"""A user's script, copied beside `tasks.py`: `compute TOPIC VARIANT...` or `load REVISION`."""
+"""A user's script, copied beside `tasks.py`: `compute TOPIC VARIANT...`, `load REVISION` or `rewrite`."""
 
+import contextlib
+import json
 import sys
 
+import file_tasks
 import tasks
 
 import recell
+from recell.formats.errors import InputChangedError
 
 
 def compute_topic(topic, variants):
@@ -20,8 +24,23 @@ def compute_topic(topic, variants):
         tasks.log_event("read", **tasks.describe_values(*values))
 
 
+def load_file_notebook(variables):
+    """A lazy variable gives its recorded values, or an error that names a changed input."""
+    tasks.log_event("read", values=variables["report"].get("values", {}))
+    if "sampled" in variables:
+        with contextlib.suppress(InputChangedError):
+            rows = variables["sampled"].compute(scheduler=recell.dask_get).tolist()
+            tasks.log_event("read", **file_tasks.describe_rows(rows, variables["prefix"]))
+    elif "blocks" in variables:
+        rows = [row for block in variables["blocks"].result() for row in block]
+        tasks.log_event("read", **file_tasks.describe_rows(rows, variables["prefix"]))
+
+
 def load_revision(revision):
     variables = recell.load_checkpoint(revision)
+    if "report" in variables:
+        load_file_notebook(variables)
+        return
     results = [variables[name].result() for name in ("samples", "transformed", "combined")]
     tasks.log_event("read", **tasks.describe_values(*results, variables["state"], variables["summary"]))
 
@@ -30,6 +49,8 @@ if __name__ == "__main__":
     try:
         if sys.argv[1] == "load":
             load_revision(sys.argv[2])
+        elif sys.argv[1] == "rewrite":
+            file_tasks.rewrite_inputs.submit(sys.argv[2], json.loads(sys.argv[3])).result()
         else:
             compute_topic(int(sys.argv[2]), list(map(int, sys.argv[3:])))
     finally:

@@ -32,6 +32,17 @@ def summarize_history(checker: Checker) -> dict[str, Any]:
             )
             for execution in executions
         ),
+        "inspected_files": sum(len(event["files"]) for event in checker.select_events("inspection")),
+        "dataset_reads": sum("versions" in read.fields for item in checker.operations for read in item.reads),
+        "shared_path_answers": Counter(
+            ("own" if item.success["answer"] == item["text"] else "raced")
+            + (", executed" if item.success["author"] == item["id"] else ", restored")
+            for item in checker.operations
+            if item.success and "shared_path" in item.invocation.fields
+        ),
+        "gc_under_flapping": Counter(
+            cycle.completion["kind"] for cycle in checker.select_cycles_under_flapping()
+        ),
         "reclaimed_entries": sum(cycle["reclaimed_entries"] for cycle in cycles),
         "reclaimed_bytes": sum(cycle["reclaimed_bytes"] for cycle in cycles),
     }

@@ -43,12 +43,18 @@ def generate_payload(key, nonce, size):
     return hashlib.shake_128(f"{key}={nonce}".encode()).digest(size)
 
 
-def create_value(name, inputs=(), size=0):
-    """`key` identifies the computation as a fingerprint should: by `name` and the values of `inputs`."""
-    key, nonce = compute_key(name, inputs), os.urandom(5).hex()
-    log_event("execution", key=key, nonce=nonce)
+def wait_at_barrier():
     while os.path.exists(get_untracked_variable("PROMISE_HISTORY") + BARRIER_SUFFIX):
         time.sleep(0.01)
+
+
+def create_value(name, inputs=(), size=0, nonce=None):
+    """`key` identifies the computation as a fingerprint should: by `name` and the values of `inputs`."""
+    key, nonce = compute_key(name, inputs), nonce or os.urandom(5).hex()
+    log_event("execution", key=key, nonce=nonce)
+    if corrupt_keys := describe_contents(inputs)["corrupt_keys"]:
+        log_event("corrupt-arguments", key=key, keys=corrupt_keys)
+    wait_at_barrier()
     time.sleep(0.3 if zlib.crc32(name.encode()) % 32 == 0 else 0.003)
     return {"key": key, "nonce": nonce, "size": size, "payload": generate_payload(key, nonce, size)}
 

@@ -40,29 +40,49 @@ class User:
     site: str
     cluster_file: Path
     directory: Path
+    home_directory: Path
     history: History
 
     def __post_init__(self) -> None:
         self.directory.mkdir(parents=True, exist_ok=True)
-        for file_name in ("tasks.py", "script.py"):
+        for file_name in ("tasks.py", "file_tasks.py", "script.py"):
             shutil.copy(Path(__file__).with_name(file_name), self.directory)
 
     def compute_topic(
         self, topic: int, variants: Sequence[int], interfere: Interference | None = None
     ) -> Result | None:
         command = [sys.executable, "script.py", "compute", topic, *variants]
-        return self._run_process("compute", command, interfere, topic=topic, variants=variants)
+        return self.run_process("compute", command, interfere, topic=topic, variants=variants)
 
     def load_checkpoint(self, name: str, checkpoint: str) -> Result | None:
         command = [sys.executable, "script.py", "load", f"{name}@{checkpoint}"]
-        return self._run_process("load", command, name=name, checkpoint=checkpoint)
+        return self.run_process("load", command, name=name, checkpoint=checkpoint)
 
     def run_notebook(
         self, name: str, topic: int, variant: int, interfere: Interference | None = None
     ) -> Result | None:
+        return self.run_cells(name, format_cells(topic, variant), interfere, topic=topic, variants=[variant])
+
+    def run_cells(
+        self, name: str, cells: Sequence[str], interfere: Interference | None = None, **arguments: object
+    ) -> Result | None:
         path = self.directory / "analysis.ipynb"
-        write_notebook(path, [source.format(topic=topic, variant=variant) for source in CELLS])
-        return self.run_notebook_file(name, path, interfere, topic=topic, variants=[variant])
+        write_notebook(path, cells)
+        return self.run_notebook_file(name, path, interfere, **arguments)
+
+    def run_kernel(
+        self, name: str, cells: Sequence[str], steps: Sequence[Callable[[], object]], **arguments: object
+    ) -> Result | None:
+        """Run `cells` in one Jupyter kernel, and again after each of `steps`."""
+
+        def run_steps(process: subprocess.Popen) -> None:
+            for step in steps:
+                if "idle\n" in process.stdout:
+                    step()
+                    print(file=process.stdin, flush=True)
+
+        command = [sys.executable, Path(__file__).with_name("kernel_script.py"), json.dumps(cells)]
+        return self.run_process("kernel", command, run_steps, variables={"RECELL_NAME": name}, **arguments)
 
     def run_notebook_file(
         self, name: str, path: Path, interfere: Interference | None = None, **arguments: object
@@ -75,39 +95,39 @@ class User:
             return {"checkpoint": json.loads(report.read_text())["checkpoint"], **json.loads(text)}
 
         command = [*RECELL_COMMAND, "run", path, "--name", name, "-o", output, "--report", report]
-        return self._run_process("run", command, interfere, read_result, name=name, **arguments)
+        return self.run_process("run", command, interfere, read_result, name=name, **arguments)
 
     def show_checkpoint(self, name: str, checkpoint: str) -> Result | None:
         def read_result(stdout: str) -> Result:
             return {"digests": {key: item["digest"] for key, item in json.loads(stdout)["variables"].items()}}
 
         command = [*RECELL_COMMAND, "show", f"{name}@{checkpoint}", "--json"]
-        return self._run_process("show", command, None, read_result, name=name, checkpoint=checkpoint)
+        return self.run_process("show", command, None, read_result, name=name, checkpoint=checkpoint)
 
     def list_notebooks(self) -> Result | None:
         def read_result(stdout: str) -> Result:
             return {"heads": {item["name"]: item["checkpoint"] for item in json.loads(stdout)["notebooks"]}}
 
-        return self._run_process("list", [*RECELL_COMMAND, "list", "--json"], None, read_result)
+        return self.run_process("list", [*RECELL_COMMAND, "list", "--json"], None, read_result)
 
     def delete_notebook(self, name: str) -> Result | None:
-        return self._run_process("delete", [*RECELL_COMMAND, "delete", name], name=name)
+        return self.run_process("delete", [*RECELL_COMMAND, "delete", name], name=name)
 
     def prune_notebook(self, name: str) -> Result | None:
-        return self._run_process("prune", [*RECELL_COMMAND, "prune", name, "--keep", 1], name=name)
+        return self.run_process("prune", [*RECELL_COMMAND, "prune", name, "--keep", 1], name=name)
 
     def collect_garbage(self, keep_unused: str) -> Result | None:
         command = [*RECELL_COMMAND, "gc", "--keep-unused", keep_unused, "--json"]
-        return self._run_process("gc", command, None, json.loads, keep_unused=keep_unused)
+        return self.run_process("gc", command, None, json.loads, keep_unused=keep_unused)
 
     def check_store(self) -> Result | None:
-        return self._run_process("fsck", [*RECELL_COMMAND, "fsck", "--json"], None, json.loads)
+        return self.run_process("fsck", [*RECELL_COMMAND, "fsck", "--json"], None, json.loads)
 
     def export_bundle(
         self, name: str, checkpoint: str, bundle: Path, interfere: Interference | None = None
     ) -> Result | None:
         command = [*RECELL_COMMAND, "export", f"{name}@{checkpoint}", bundle, "--json"]
-        return self._run_process("export", command, interfere, json.loads, name=name, checkpoint=checkpoint)
+        return self.run_process("export", command, interfere, json.loads, name=name, checkpoint=checkpoint)
 
     def import_bundle(
         self, name: str, export: Result, output_directory: Path, should_attach: bool = False
@@ -115,26 +135,28 @@ class User:
         command = [*RECELL_COMMAND, "import", export["location"], "--name", name, "-o", output_directory]
         command += ["--expect-digest", export["digest"], "--json", *(["--attach"] if should_attach else [])]
         checkpoint = export["checkpoint"]
-        return self._run_process("import", command, None, json.loads, name=name, checkpoint=checkpoint)
+        return self.run_process("import", command, None, json.loads, name=name, checkpoint=checkpoint)
 
     def wait_for_imports(self) -> Result | None:
-        return self._run_process("wait", [*RECELL_COMMAND, "import", "--wait"])
+        return self.run_process("wait", [*RECELL_COMMAND, "import", "--wait"])
 
-    def _run_process(
+    def run_process(
         self,
         action: str,
         command: Sequence[object],
         interfere: Interference | None = None,
         read_result: Callable[[str], Result] = lambda stdout: {},
+        variables: dict[str, str] | None = None,
         **arguments: object,
     ) -> Result | None:
         operation_id = os.urandom(6).hex()
         environment = os.environ | {
             "RECELL_CLUSTER": str(self.cluster_file),
-            "RECELL_HOME": str(self.directory.with_name(f"{self.directory.name}-home")),
+            "RECELL_HOME": str(self.home_directory),
             "RECELL_IGNORE_PATHS": str(self.history.path.parent),
             "PROMISE_HISTORY": str(self.history.path),
             "PROMISE_OPERATION": operation_id,
+            **(variables or {}),
         }
         self.history.append(
             "invocation", id=operation_id, action=action, user=self.name, site=self.site, **arguments
@@ -143,7 +165,7 @@ class User:
             list(map(str, command)),
             cwd=self.directory,
             env=environment,
-            stdin=subprocess.DEVNULL,
+            stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
@@ -158,11 +180,16 @@ class User:
             finally:
                 process.kill()
         if status != 0:
-            self.history.append("failure", id=operation_id, status=status, output=(stdout + stderr)[-3000:])
+            output = stdout + stderr if action == "fsck" else (stdout + stderr)[-3000:]
+            self.history.append("failure", id=operation_id, status=status, output=output)
             return None
         result = read_result(stdout)
         self.history.append("success", id=operation_id, **result)
         return result
+
+
+def format_cells(topic: int, variant: int) -> list[str]:
+    return [source.format(topic=topic, variant=variant) for source in CELLS]
 
 
 def write_notebook(path: Path, sources: Sequence[str]) -> None:

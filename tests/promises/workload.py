@@ -19,10 +19,12 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tests.promises.file_user import INPUT_MODES, SHARING_MODES, FileUser
 from tests.promises.history import History, read_events
+from tests.promises.inspection import inspect_directory
 from tests.promises.operations import find_commits, group_operations
 from tests.promises.tasks import FIRST_LONG_TOPIC, VARIANTS
-from tests.promises.user import Result, User, is_running_after
+from tests.promises.user import Result, User, format_cells, is_running_after
 
 MAIN_SITE, PARTNER_SITE = "main", "partner"
 EXPORT_ATTEMPTS = 3
@@ -35,7 +37,7 @@ class Workload:
     `gc --keep-unused 0s` runs for the first `reclaim_duration` seconds. Later results must all survive.
     Midway through that period, one notebook run is paused for `long_pause` seconds.
     `attach_probability` is the share of imports that use `--attach`. Above 0, it requires that the partner's
-    store nodes can read `work_directory`.
+    store nodes can read `work_directory`. Users of files need `work_directory/shared` on every machine.
     """
 
     cluster_directories: dict[str, Path]
@@ -63,11 +65,21 @@ class Workload:
         """Return a user with a new directory and an empty client cache."""
         file_name = "cluster.toml" if name == "admin" else f"users/{name}.toml"
         directory = self.work_directory / f"{name}-{os.urandom(4).hex()}"
-        return User(name, site, self.cluster_directories[site] / file_name, directory, self.history)
+        cluster_file = self.cluster_directories[site] / file_name
+        return User(name, site, cluster_file, directory, Path(f"{directory}-home"), self.history)
 
-    def run_users(self, names: Sequence[str], maintenance_interval: float) -> None:
+    def create_file_user(self, name: str) -> FileUser:
+        """Return a user whose new directory the workers can see."""
+        user, shared_directory = self.create_user(name), (self.work_directory / "shared").resolve()
+        user = dataclasses.replace(user, directory=shared_directory / user.directory.name)
+        return FileUser(user, shared_directory, random.Random(f"{self.seed}/{name}/files"))
+
+    def run_users(
+        self, names: Sequence[str], maintenance_interval: float, file_user_names: Sequence[str] = ()
+    ) -> None:
         """Run until `stop_event` is set. Each site gets a GC or fsck about every `maintenance_interval`."""
         functions = [RandomUser(self, name).run_operations for name in names]
+        functions += [RandomFileUser(self, name).run_operations for name in file_user_names]
         functions += [
             functools.partial(self._run_maintenance, site, maintenance_interval)
             for site in self.cluster_directories
@@ -104,6 +116,10 @@ class Workload:
             for topic, variants in variants_by_topic.items()
         ]
         run_in_threads(functions, thread_count)
+        for directory in {operation.invocation.fields.get("output_directory") for operation in operations} - {
+            None
+        }:
+            inspect_directory(self.history, Path(directory))
         self.history.append("verified")
 
     def collect_unless_busy(self, user: User) -> Result | None:
@@ -129,14 +145,20 @@ class RandomUser:
     def __init__(self, workload: Workload, name: str) -> None:
         self._workload = workload
         self._user = workload.create_user(name)
-        self._partner = workload.create_user(name, PARTNER_SITE)
         self._random = random.Random(f"{workload.seed}/{name}")
         self._attach_random = random.Random(f"{workload.seed}/{name}/attach")
         self._temporary_names: list[str] = []
 
-    def run_operations(self) -> None:
+    @functools.cached_property
+    def _partner(self) -> User:
+        return self._workload.create_user(self._user.name, PARTNER_SITE)
+
+    def list_steps(self) -> list[Callable[[], None]]:
         steps = [self._share_notebook, *[self._read_checkpoint] * 2]
-        steps += [self._compute_topic, self._edit_notebook] * 4
+        return steps + [self._compute_topic, self._edit_notebook] * 4
+
+    def run_operations(self) -> None:
+        steps = self.list_steps()
         while True:
             for step in self._random.sample(steps, len(steps)):
                 if self._workload.stop_event.is_set():
@@ -229,6 +251,60 @@ class RandomUser:
         process.send_signal(signal.SIGSTOP)
         time.sleep(duration)
         process.send_signal(signal.SIGCONT)
+
+
+class RandomFileUser(RandomUser):
+    """Uses files, Dask and the Jupyter kernel."""
+
+    def __init__(self, workload: Workload, name: str) -> None:
+        super().__init__(workload, name)
+        self._files, self._rival = workload.create_file_user(name), workload.create_file_user(name)
+
+    def list_steps(self) -> list[Callable[[], None]]:
+        steps = [self._write_outputs, self._write_outputs, self._race_on_path, self._use_kernel]
+        for mode in INPUT_MODES:
+            steps += [
+                functools.partial(step, mode) for step in (self._change_inputs, self._change_kernel_inputs)
+            ]
+        return steps
+
+    def _create_temporary_name(self) -> str:
+        self._temporary_names.append(self._create_name())
+        return self._temporary_names[-1]
+
+    def _write_outputs(self) -> None:
+        # Fewer topics bound the stored bytes, and make users replay each other's files.
+        name, topic = self._create_temporary_name(), self._choose_topic() // 4
+        for variant in self._random.sample(VARIANTS, 2):
+            self._files.write_outputs(name, topic, variant, self._disturb_client)
+
+    def _race_on_path(self) -> None:
+        """Race two runs, which users of other machines may join, and then repeat each of them."""
+        file_name, mode = str(int(self._workload.elapsed_time / 2)), self._random.choice(list(SHARING_MODES))
+        runs = [
+            functools.partial(files.use_shared_path, self._create_temporary_name(), file_name, mode, text)
+            for files, text in ((self._files, "first"), (self._rival, "other"))
+        ]
+        run_in_threads(runs, 2)
+        run_in_threads(self._random.sample(runs, 2), 1)
+
+    def _use_kernel(self) -> None:
+        topic, variant = self._choose_topic(), self._random.choice(VARIANTS)
+        cells = format_cells(topic, variant)
+        self._user.run_kernel(self._create_temporary_name(), cells, [], topic=topic, variants=[variant])
+
+    def _change_inputs(self, mode: str) -> None:
+        name = self._create_name()
+        first_run = self._files.read_inputs(name, mode, self._random.choice(VARIANTS))
+        self._files.rewrite_inputs()
+        self._files.read_inputs(name, mode, self._random.choice(VARIANTS))
+        if first_run:
+            self._files.user.load_checkpoint(name, first_run["checkpoint"])
+        if self._random.random() < 0.5:
+            self._temporary_names.append(name)
+
+    def _change_kernel_inputs(self, mode: str) -> None:
+        self._files.read_inputs_in_kernel(self._create_temporary_name(), mode, rewrite_count=2)
 
 
 def pause_exporter(process: subprocess.Popen, bundle: Path) -> None:

@@ -1,0 +1,67 @@
+"""Seeded defects in the handling of files. `defects.patch_process` applies one to every Python process."""
+
+import shutil
+
+
+def publish_from_workers() -> None:
+    """A worker puts the files of each attempt in place, even if its claim has expired."""
+    from recell.tracing.outputs import handoff
+
+    handoff.offer_file = lambda source, destination, *_: shutil.copyfile(source, destination) and None
+
+
+def keep_existing_outputs() -> None:
+    """The client does not replace a file that exists."""
+    from recell.tracing.outputs.publisher import Publisher
+
+    find_files = Publisher._find_different_files
+    Publisher._find_different_files = lambda self, effects: {
+        path: None for path, status in find_files(self, effects).items() if status is None
+    }
+
+
+def _patch_supervisor(statements: str) -> None:
+    """The supervisor, which stages files, does not import `sitecustomize`."""
+    from recell.tracing.seccomp import launcher
+
+    setup, separator, call = launcher._MAIN.rpartition("; ")
+    launcher._MAIN = separator.join(
+        [setup, "from recell.tracing.outputs import staging_area", statements, call]
+    )
+
+
+def stage_in_small_tmpdir() -> None:
+    """Not a defect: workers stage in TMPDIR however little room it has, as if it filled up afterwards."""
+    _patch_supervisor("staging_area.StagingArea._choose_parent = lambda *_: ''")
+
+
+def ignore_full_staging_disk() -> None:
+    """Staged files are saved although their disk was full."""
+    stage_in_small_tmpdir()
+    _patch_supervisor("staging_area.StagingArea.record_failure = lambda *_: None")
+
+
+def ignore_write_conflicts() -> None:
+    """A cell is saved although another process changed a file that it wrote."""
+    from recell.client import written_files
+
+    written_files._describe_paths = lambda paths: []
+
+
+def ignore_changed_inputs() -> None:
+    """Every recorded version of a file counts as present, as if a stale cache answered."""
+    from recell.tracing.validation import Validator
+
+    Validator._compare_files = lambda self, observations, paths: {}
+
+
+def trust_cache_files() -> None:
+    """Workers do not verify a cached content again."""
+    from recell.execution.child import content_files
+
+    get_signature = content_files.get_signature
+    content_files.get_signature = lambda file: (get_signature(file)[0], 0, 0)
+
+    from recell.execution.worker.disk_cache import CacheFile
+
+    CacheFile.is_verified = lambda self: self.signature is not None

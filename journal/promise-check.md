@@ -111,6 +111,39 @@ has a traceback. `gc` finished less often than in the third run: 15 of 132 and 1
 reclaimed entries. The workload and the faults differ too, and the cause was not isolated. Both runs predate bbd10ff, which changes how the
 Jupyter kernel treats equal classes.
 
+### The fifth run in detail
+
+At commit c39c261, 60 users ran on 24 virtual machines with 2 to 6 cores each for 615 s, under kills, pauses, power loss, two-way and
+one-way partitions, store nodes that only their peers could reach, replaced store and etcd disks, clock steps, lost replication batches,
+and loss of the controller and of etcd's leader. Then every machine lost power at once, under load. Seven long maps ran too, two of them
+before the users began.
+
+| Measure | Count |
+| --- | --- |
+| Operations, including 7,127 in the final reading | 27,642 |
+| Values read | 1,094,994 |
+| Executions, for 88,865 results | 90,374 |
+| Cell executions that lost a race and adopted the winner | 1,199 |
+| Entries that `gc` reclaimed, including 10,000 of long maps | 11,934 (226 MB) |
+| Checkpoints loaded after the power loss | 4,084 of 4,084 |
+| Problems in the final `fsck` of both clusters | 0 |
+| Violations of any rule | 0 |
+
+Faults were 10 to 30 s apart for the users' first 200 s, and then overlapped. On the main cluster, 114 of 127 `gc` commands and all 7 `fsck`
+commands that ended under faults failed as unavailable. So did 23 other commands.
+
+### At 440 and 1,000 machines
+
+At commit a751697, 8 users ran beside a notebook that kept every worker busy. One of 32 store nodes and a tenth of the workers
+lost power at full load, and stayed down. Beacons used `--interval 0.5`, so closer events on different machines are unordered.
+
+| Machines | Operations | Values read | Executions; results | Violations |
+| --- | --- | --- | --- | --- |
+| 440 | 408 | 13,001 | 2,207; 2,196 | 0 |
+| 1,000 | 600 | 19,740 | 2,993; 2,976 | 0 |
+
+`gc` ran but reclaimed nothing, so these two runs do not test deletion.
+
 ### Paths that the standard workload misses
 
 Maps of 16 tasks hardly exercise long leases, and no import used `--attach`. Four runs on one machine, with 6 users and 4 store nodes,

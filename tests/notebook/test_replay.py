@@ -118,7 +118,11 @@ def test_cell_whose_input_was_replaced_executes_instead(project):
 
 @pytest.mark.parametrize(
     ("holder", "reader"),
-    [("values = (x for x in [token])", "next(values)"), ("sensors.shift(token)", "sensors.offsets[1]")],
+    [
+        ("values = (x for x in [token])", "next(values)"),
+        ("sensors.shift(token)", "sensors.offsets[1]"),
+        ("sensors.shift(x for x in [token])", "next(sensors.offsets[1])"),
+    ],
 )
 def test_two_executions_are_never_mixed(project, holder, reader):
     start = [

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from types import CodeType
 from typing import Any, Protocol
 
+from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.variables import set_variable_resolver
 from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
@@ -196,7 +197,8 @@ class Runtime:
 
     def _register_exit_handler(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
         """A run that executes no cell replays none, so the handler's cell has to execute every time."""
-        if is_user_call(_FORWARDING_MODULES):
+        caller = dict.get(sys._getframe(2).f_globals, "__name__", "")
+        if caller in sys.modules and is_user_module(caller):
             mark_volatile("called atexit.register")
             self._exit_handler_names |= search_references(arguments)[1]
         return original(*arguments, **keywords)

@@ -1,7 +1,7 @@
 """The data that xarray keeps in memory after reading a whole variable of a dataset opened without chunks.
 
 While that data is unmodified, it is encoded as if it had not been read. The kernel
-restores the cache separately (see notebook/lazy_arrays.py).
+restores the cache separately (see notebook/variables/lazy_arrays.py).
 """
 
 import contextlib

@@ -35,9 +35,7 @@ from recell.notebook.variables.live_variables import is_tracked_name
 from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
 from recell.tracing.library_inputs import LibraryInputs
-
-# Methods through which pandas and xarray use matplotlib without a variable that references it.
-_PLOT_ATTRIBUTES = frozenset({"plot", "hist", "boxplot", "savefig"})
+from recell.tracing.options import monitor
 
 
 class CellLibraries:
@@ -65,7 +63,10 @@ class CellLibraries:
 
     def detect_plots(self, messages: list[Message]) -> bool:
         """Return whether the cell, which produced `messages`, could use matplotlib."""
-        has_plotted = has_mime_type(messages, "image/") or _PLOT_ATTRIBUTES & self._tracker.attributes
+        # pandas and xarray plot without a variable that references matplotlib. Every artist reads `rcParams`.
+        has_plotted = has_mime_type(messages, "image/") or any(
+            package == "matplotlib" for package, _ in list(monitor.read_options)
+        )
         if has_plotted and "matplotlib" in sys.modules:
             self.modules.add("matplotlib")
         return "matplotlib" in get_environment(self.modules)

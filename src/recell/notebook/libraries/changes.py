@@ -17,7 +17,7 @@ from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.objects import LibraryObjects, is_literal, list_path
 from recell.notebook.records import Import
-from recell.notebook.replay.lineage import UNKNOWN_CHANGE
+from recell.notebook.replay.lineage import UNHASHED_CHANGE
 from recell.notebook.variables.value_description import describe_value
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.nodes import Difference, Node, compute_difference
@@ -97,4 +97,4 @@ class LibraryChanges:
         with self._objects.serialize_by_content():
             variable = describe_value(items, self._namespace).variable
         self.global_names.update(variable.global_names)
-        return variable.get_content_digest() if has_portable_paths else UNKNOWN_CHANGE
+        return (has_portable_paths and variable.get_content_digest()) or UNHASHED_CHANGE

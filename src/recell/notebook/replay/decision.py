@@ -10,7 +10,7 @@ from collections.abc import Container, Iterable, Mapping, Set
 from typing import NamedTuple
 
 from recell.notebook.records import CellRecord, Group, ReadKind, Variable
-from recell.notebook.replay.lineage import get_setting_library, get_use_setting, is_state_setting
+from recell.notebook.replay.lineage import get_setting_library, get_use_setting, has_content, is_state_setting
 from recell.notebook.state import Binding, Origin, State
 
 # A library setting, and the value that it had after a cell of its lineage.
@@ -95,7 +95,8 @@ def has_same_values(groups: Iterable[Group], variables: Mapping[str, Variable]) 
 
 def has_same_library_changes(saved: Mapping[str, bytes], changes: Mapping[str, bytes]) -> bool:
     """Return whether two executions made the same `library_changes`, as far as both have content."""
-    return all(changes.get(setting) in (None, b"", digest) for setting, digest in saved.items() if digest)
+    pairs = ((digest, changes[setting]) for setting, digest in saved.items() if setting in changes)
+    return all(first == second for first, second in pairs if has_content(first) and has_content(second))
 
 
 def is_reproduction(saved: CellRecord, record: CellRecord) -> bool:

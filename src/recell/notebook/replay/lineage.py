@@ -21,8 +21,8 @@ from recell.formats.digest import DIGEST_SIZE, hash_parts
 MAX_CHEAP_DURATION = 1.0
 # The standard library and IPython, which every cell can reach.
 INTERPRETER = "the interpreter"
-# The digest of a change whose content cannot be described.
-UNKNOWN_CHANGE = b""
+# These stand for the digest of a change that was not seen, and of one that was seen but has no content.
+UNKNOWN_CHANGE, UNHASHED_CHANGE = b"", b"?"
 
 _STATE_PREFIX, _USE_PREFIX = "state of ", "use of "
 
@@ -58,9 +58,17 @@ def get_setting_library(setting: str) -> str:
     return setting.partition(" of ")[2] if setting.startswith((_STATE_PREFIX, _USE_PREFIX)) else ""
 
 
+def has_content(digest: bytes) -> bool:
+    return digest not in (UNKNOWN_CHANGE, UNHASHED_CHANGE)
+
+
 def classify_usage(usage: LibraryUsage, is_cheap: bool) -> tuple[set[str], dict[str, bytes]]:
     """Return the settings on which a cell depends, and its `CellRecord.library_changes`."""
-    states = usage.seen_changes | dict.fromkeys(usage.opaque, UNKNOWN_CHANGE)
+    states = usage.seen_changes | {
+        library: UNKNOWN_CHANGE
+        for library in usage.opaque
+        if usage.seen_changes.get(library) != UNHASHED_CHANGE
+    }
     changes = {get_state_setting(library): digest for library, digest in sorted(states.items())}
     if is_cheap:
         changes |= {get_use_setting(library): UNKNOWN_CHANGE for library in usage.untrusted}
@@ -72,6 +80,8 @@ def extend_lineages(
 ) -> dict[str, bytes]:
     """Return the settings after `changes`. An unknown change gets `identity`, or else a random one."""
     return {
-        setting: hash_parts(settings.get(setting, b""), digest or identity or os.urandom(DIGEST_SIZE))
+        setting: hash_parts(
+            settings.get(setting, b""), digest if has_content(digest) else identity or os.urandom(DIGEST_SIZE)
+        )
         for setting, digest in changes.items()
     }

@@ -25,7 +25,7 @@ from recell.notebook.replay.decision import (
     plan_replay,
 )
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
-from recell.notebook.replay.lineage import get_setting_library, is_state_setting
+from recell.notebook.replay.lineage import UNHASHED_CHANGE, get_setting_library, is_state_setting
 from recell.notebook.report import format_duration
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
@@ -180,9 +180,12 @@ class Replayer:
                 self._spare_values.pop(binding, None)
         # A library may now hold a function or class of the cell, which a loaded copy would not be.
         kept = [item for item in origin.bindings if item in required or _has_identity(item)]
+        # A change without content can be verified only through the other results of its cell.
+        needs_equal_values = record.is_cheap and UNHASHED_CHANGE in record.library_changes.values()
+        is_compared = bool(kept) or needs_equal_values
         self._versions |= list_versions(record)
         try:
-            outcome = self._execute_cell(origin, inputs, describes_values=bool(kept))
+            outcome = self._execute_cell(origin, inputs, describes_values=is_compared)
         except UnavailableInputError as error:
             if required or any(map(is_state_setting, record.library_changes)):
                 raise
@@ -191,7 +194,7 @@ class Replayer:
         if not has_same_library_changes(record.library_changes, outcome.library_changes):
             raise ReplayError("it changes a library differently each time", [origin])
         if (
-            kept
+            is_compared
             and has_same_values(record.groups, outcome.variables)
             and record.text_digest in (b"", outcome.text_digest)
             and not record.has_unverifiable_values()
@@ -203,6 +206,8 @@ class Replayer:
                 f"it gives other values each time, and {_describe_objects(required)} cannot be loaded",
                 [origin],
             )
+        elif needs_equal_values:
+            raise ReplayError("it gives other values each time, and changes a library", [origin])
         self.on_replay(Replay(origin.index, _explain_replay(record, required), time.monotonic() - start_time))
         return outcome.result
 

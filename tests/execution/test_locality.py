@@ -45,6 +45,13 @@ def test_each_worker_is_woken_for_its_own_inputs():
     ]
 
 
+def test_calls_with_one_affinity_go_to_one_worker_in_every_queue():
+    affinities = {number: (number % 2, LARGE_SIZE) for number in range(4)}
+    for driver in (create_driver(first=[], second=[]), create_driver(second=[], first=[])):
+        driver.submit_calls("alice", range(4), affinities=affinities)
+        assert [pull_all(driver, worker) for worker in ("second", "first")] == [[1, 3], [0, 2]]
+
+
 def test_task_goes_to_the_holder_of_most_bytes():
     contents = [create_content(number, size * 10**7) for number, size in enumerate([3, 2, 2])]
     driver = create_driver(first=contents[:1], second=contents[1:])

@@ -43,12 +43,19 @@ class QueueDriver:
         gc_epoch=1,
         depth=0,
         arguments=(),
+        affinities=None,
     ):
         group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data")
         self.batch_count += 1
         first_id = self.batch_count << 32
         calls = [
-            Call(create_key(number), arguments[number : number + 1], rejected, call_id)
+            Call(
+                create_key(number),
+                arguments[number : number + 1],
+                rejected,
+                call_id,
+                (affinities or {}).get(number),
+            )
             for call_id, number in enumerate(numbers, first_id)
         ]
         self.queue.add_client(user)

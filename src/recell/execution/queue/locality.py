@@ -16,6 +16,7 @@ import msgspec
 from recell.execution.messages import Call
 from recell.execution.protocol import MIN_CACHED_SIZE, TaskId
 from recell.execution.queue.records import WorkerRecord
+from recell.execution.queue.workers import WorkerRegistry
 from recell.formats.arguments import list_stored_contents
 from recell.formats.content import Content, get_size
 
@@ -54,10 +55,13 @@ class CacheDirectory:
             else:
                 self._holders.pop(content, None)
 
-    def route_calls(self, calls: dict[TaskId, Call]) -> dict[WorkerRecord | None, Route]:
+    def route_calls(
+        self, calls: dict[TaskId, Call], workers: WorkerRegistry
+    ) -> dict[WorkerRecord | None, Route]:
         """Group the `calls` that have large inputs by the worker that holds most of their bytes, if any.
 
         A worker fetches an input once for all its tasks, so the calls that share an input share its size.
+        A call with no such input goes by its affinity, if it has one.
         """
         inputs = {
             task_id: large_contents
@@ -74,6 +78,16 @@ class CacheDirectory:
             route.held_size += held_size
             route.task_ids.append(task_id)
             route.input_size += sum(sizes.values())
+        for task_id, call in calls.items():
+            if (
+                call.affinity
+                and task_id not in inputs
+                and (holder := workers.choose_worker(call.affinity[0]))
+            ):
+                route = routes.setdefault(holder, Route())
+                route.task_ids.append(task_id)
+                route.input_size += call.affinity[1]
+                route.held_size += call.affinity[1]
         return routes
 
     def _choose_holder(self, sizes: dict[Content, int]) -> tuple[WorkerRecord | None, int]:

@@ -266,7 +266,7 @@ class TaskQueue:
 
     def _enqueue_tasks(self, tasks: TaskSet) -> None:
         tasks.holder, tasks.input_size, tasks.held_size = None, 0, 0
-        for holder, route in self._caches.route_calls(next(iter(tasks.waiters)).calls).items():
+        for holder, route in self._caches.route_calls(next(iter(tasks.waiters)).calls, self.workers).items():
             [part] = self.table.select_tasks(route.task_ids)
             part.holder = holder
             part.input_size = route.input_size // len(part.ids)

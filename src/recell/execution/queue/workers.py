@@ -1,5 +1,6 @@
 """The workers that are registered with a task queue."""
 
+import functools
 import random
 from collections.abc import Callable, Hashable, Iterable, Iterator
 
@@ -32,6 +33,15 @@ class WorkerRegistry:
     def __iter__(self) -> Iterator[WorkerRecord]:
         return iter(self._workers.values())
 
+    @functools.cached_property
+    def _slots(self) -> list[WorkerRecord]:
+        workers = sorted(self, key=lambda worker: worker.info.node_id)
+        return [worker for worker in workers for _ in range(worker.info.slot_count)]
+
+    def choose_worker(self, affinity_hash: int) -> WorkerRecord | None:
+        """Return the worker that every queue with the same workers chooses for `affinity_hash`."""
+        return self._slots[affinity_hash % len(self._slots)] if self._slots else None
+
     def get(self, peer: Hashable) -> WorkerRecord | None:
         return self._workers.get(peer)
 
@@ -43,12 +53,14 @@ class WorkerRegistry:
             return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
         self.slot_count += info.slot_count
+        vars(self).pop("_slots", None)
 
     def remove(self, worker: WorkerRecord) -> None:
         del self._workers[worker.peer]
         worker.is_lost = True
         self.unpark_worker(worker)
         self.slot_count -= worker.info.slot_count
+        vars(self).pop("_slots", None)
 
     def park_worker(self, worker: WorkerRecord) -> None:
         parked = self._parked_home if self._is_home(worker.info.node_id) else self._parked_others

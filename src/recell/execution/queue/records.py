@@ -171,7 +171,8 @@ class WorkerRecord(msgspec.Struct, eq=False):
 
     def accepts_submitter(self, lane: Lane) -> bool:
         if lane.group.worker_owner:
-            return self.info.owner == lane.group.worker_owner
+            is_own = lane.group.worker_owner.rpartition("/")[0] == lane.user  # It is "<user>/<client id>".
+            return is_own and self.info.owner == lane.group.worker_owner
         return self.info.owner in (None, lane.user)
 
     def find_mismatches(self, lane: Lane) -> dict[str, str]:

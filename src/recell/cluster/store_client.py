@@ -1,20 +1,22 @@
 """The asynchronous client of the replicated index and blob store."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Self, TypeVar
+import functools
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from typing import Any, Self, TypeVar
 
 from recell.cluster import store_messages as messages
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.config import ClusterConfig
 from recell.cluster.gc.guard import NO_SESSION_EPOCH
-from recell.cluster.placement import NodeId, ObjectName, Placement
+from recell.cluster.hedging import ReadHedger
+from recell.cluster.placement import NodeId, ObjectName, Placement, get_partition_indexes
 from recell.cluster.store_router import DISCOVERY_TIMEOUT, StoreRouter
 from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
-from recell.formats.errors import SessionExpiredError
+from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
 from recell.formats.history import Archival
 from recell.rpc.method import Method, Request
 
@@ -122,11 +124,8 @@ class StoreClient(StoreRouter):
             request_size = MAX_BATCH_SIZE
             while len(blobs) < len(batch):
                 request = batch[len(blobs) : len(blobs) + request_size]
-                self._pending_blob_counts[address] += len(request)
-                try:
-                    response = await self.connections.call(address, messages.GET_BLOBS, request)
-                finally:
-                    self._pending_blob_counts[address] -= len(request)
+                create_hedge = functools.partial(self._create_hedge, address, request)
+                response = await self._hedger.run_read(self._request_blobs(address, request), create_hedge)
                 request_size = min(2 * len(response), MAX_BATCH_SIZE)
                 blobs += response
             return blobs
@@ -150,6 +149,38 @@ class StoreClient(StoreRouter):
         "resume" cancels that. "remove" forgets a node that is drained, or down and whose data is given up.
         """
         await self.call_any(messages.CHANGE_MEMBER, messages.MemberRequest(node_id, action))
+
+    @functools.cached_property
+    def _hedger(self) -> ReadHedger:
+        return ReadHedger()
+
+    async def _request_blobs(self, address: str, digests: list[Digest]) -> list[Blob | None]:
+        self._pending_blob_counts[address] += len(digests)
+        try:
+            return await self.connections.call(address, messages.GET_BLOBS, digests)
+        finally:
+            self._pending_blob_counts[address] -= len(digests)
+
+    def _create_hedge(
+        self, slow_address: str, digests: list[Digest]
+    ) -> Coroutine[Any, Any, list[Blob | None]] | None:
+        """Read from other replicas, if nothing is awaited from them. A hedge never reports absence."""
+
+        async def fetch_blob(address: str, digest: Digest) -> Blob | None:
+            if not any(response := await self._request_blobs(address, [digest])):
+                raise ClusterUnavailableError(f"{address} lacks blob {digest.hex()}")
+            return response[0]
+
+        if len(digests) > MAX_BALANCED_BLOB_COUNT:
+            return None
+        addresses = []
+        for index in get_partition_indexes(digests, len(self.routes.primaries)):
+            replicas = filter(None, [self.routes.primaries[index], *self.routes.backups.get(index, ())])
+            idle = [item for item in replicas if item != slow_address and not self._pending_blob_counts[item]]
+            if not idle:
+                return None
+            addresses.append(idle[0])
+        return run_concurrently(map(fetch_blob, addresses, digests))
 
     async def _call_primaries(
         self,

@@ -17,7 +17,6 @@ from recell.formats.trace import FileEffect, Observation
 from recell.tracing.access_log import AccessLog
 
 HEADER_SIZE = 8
-CONTENT_FILE_SUFFIX = ".recell-content"
 
 _ENCODER = msgspec.msgpack.Encoder()
 

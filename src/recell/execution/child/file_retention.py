@@ -12,7 +12,6 @@ import sys
 from collections.abc import Set
 from typing import Any
 
-from recell.execution.child.channel import CONTENT_FILE_SUFFIX
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import AccessLog, NoteKind
@@ -64,9 +63,9 @@ def _list_open_files() -> set[int]:
 
 
 def _is_internal_file(descriptor: int) -> bool:
-    """Return whether `descriptor` is a task's mapped argument, or the shared memory of MPICH."""
+    """Return whether `descriptor` is the shared memory of MPICH."""
     path = os.readlink(f"/dev/fd/{descriptor}") if sys.platform == "linux" else ""
-    return path.endswith(CONTENT_FILE_SUFFIX) or path.startswith("/dev/shm/mpich_shm_")
+    return path.startswith("/dev/shm/mpich_shm_")
 
 
 def _has_caching_instance(cls: Any) -> bool:

@@ -9,12 +9,14 @@ from recell.cluster.store_client import StoreClient
 from recell.execution.protocol import FIND_SOURCES, GET_PEER_BLOBS, FindSourcesRequest
 from recell.formats.blob import Blob, decode_blob
 from recell.formats.digest import Digest
-from recell.formats.errors import RecellError
+from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.pool import ConnectionPool
 
 CACHE_SIZE = 128 * 1024 * 1024
 PEER_TIMEOUT = 2.0
+# A blob's primary names the peers. If it is slow or lost, the other replica can still serve the blob.
+TRACKER_TIMEOUT = 0.5
 
 
 class PeerBlobs:
@@ -64,9 +66,11 @@ class PeerBlobs:
         return found
 
     async def _find_sources(self, address: str, digests: list[Digest]) -> list[str]:
-        return await self._store.connections.call(
-            address, FIND_SOURCES, FindSourcesRequest(self._address, digests)
-        )
+        request = FindSourcesRequest(self._address, digests)
+        try:
+            return await self._store.connections.call(address, FIND_SOURCES, request, TRACKER_TIMEOUT)
+        except ClusterUnavailableError:
+            return [""] * len(digests)
 
     async def _fetch_blobs(self, source: str, digests: list[Digest], found: dict[Digest, Blob]) -> None:
         if source:

@@ -60,6 +60,24 @@ Watching every call was not built: the watch is part of a call's identity, so ad
 The client instead repeats the calls that the detector reported. The detector does not say which generator drew, so a library's
 own unseeded generator also moves its call to the kernel. Volatile calls stay, because they cannot be repeated.
 
+## Removing the guesses from code
+
+Five decisions came from regular expressions over a function's pickle. They lost the figure of `Series.hist`, repeated a function
+whose docstring said "sample", and moved a call to the kernel for a disabled `logging.debug`. The reason for each had been that a
+check was part of the call's identity, so it could not be applied to every call. The checks are now outside the identity: every call
+saves what it changed, and each client decides from that. The submitter also sends what it shares, so that the task can fail early.
+
+| Guess | Replacement | Rejected |
+| --- | --- | --- |
+| May change the environment, directory or figures | Compared before and after each call | |
+| May use a seeded generator | The same, so a library's own unseeded generator now stays on workers | |
+| Uses `logging` | Records are forwarded like warnings. The call moves only if its saved result lacks a level that is now enabled. | Moving every call that emits: one `INFO` line of a library would make a graph serial. Saving all levels: libraries emit many debug records. |
+| May be random, so number its calls by position | Equal calls get ranks only after one has drawn (`client/samples.py`) | Numbering every call: an inserted file would rerun all later blocks. Resubmitting after the graph ends: `persist()` with a `Client` does not wait. |
+| A subprocess names a generator | A delayed call that ran a program is counted by itself | Counting its function: a trial call would rerun a whole graph. Blocks are exempt, or a lazy `cdo` step would run in every cell. |
+| Visibly mutates a variable and appends to a file | A call that holds a mutable object stops before it opens a file for update | Suppressing the second append. The cost is that a read-only dictionary of options now also moves an appending call. |
+
+Blocks are now hashed too, so an in-place change reaches a later step as it does under threads.
+
 ## Imports made for their effect
 
 `IterativeImputer` raised in a task, because only the kernel had imported `enable_iterative_imputer`.

@@ -112,7 +112,7 @@ def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process)
     assert f"s3://{BUCKET}/t.zarr/t/c/0 version" in total.describe_changes()
 
 
-@pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)"])
+@pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)", "sendmsg([b''], [], 0, name)"])
 def test_abstract_socket_and_datagram_are_volatile(process, call):
     source = (
         "import socket; server, client = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in 'ab')\n"
@@ -121,7 +121,7 @@ def test_abstract_socket_and_datagram_are_volatile(process, call):
     assert process.execute(source).trace.volatile_reasons
 
 
-@pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)"])
+@pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)", "sendmsg([b''], [], 0, name)"])
 def test_abstract_socket_and_datagram_of_compiled_code_are_volatile(directory, call):
     source = (
         "from _socket import *; server, client = (socket(AF_UNIX, SOCK_DGRAM) for _ in 'ab')\n"

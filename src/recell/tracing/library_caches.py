@@ -2,6 +2,7 @@
 
 import os
 import sys
+import threading
 from collections.abc import Iterable
 from typing import Any
 
@@ -12,7 +13,7 @@ from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.library_state.watch import LibraryWatch
 from recell.tracing.paths import PathMapper
-from recell.tracing.scope import is_recording, make_absolute
+from recell.tracing.scope import is_recording, make_absolute, record_read
 
 # These keep no data from a user's file once its handle is closed.
 NON_CACHING_LIBRARIES = frozenset(
@@ -48,6 +49,7 @@ class LibraryCaches:
         self._miss_counts: dict[str, int] = {}
         self._packages_by_path: dict[str, set[str]] = {}
         self._observations_by_package: dict[str, set[Observation]] = {}
+        self._unfiltered_threads = set(threading.enumerate()) - {threading.current_thread()}
         set_audit_handler("open", self._record_open)
 
     def inherit_observations(
@@ -85,6 +87,8 @@ class LibraryCaches:
             return
         if (path := os.path.normpath(make_absolute(path))).endswith(".dist-info/entry_points.txt"):
             return  # A search for plugins opens hundreds of these, and is observed as a whole.
+        if threading.current_thread() in self._unfiltered_threads:  # They are older than the tracer.
+            record_read(path)
         packages = self._packages_by_path.setdefault(path, set())
         frame = sys._getframe(1).f_back
         while frame and is_library_code(frame.f_code):

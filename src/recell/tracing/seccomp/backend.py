@@ -32,6 +32,7 @@ from recell.tracing.seccomp.protocol import (
     Collect,
     Configure,
 )
+from recell.tracing.seccomp.syscalls import UNTRACED_MESSAGE_FLAGS
 from recell.tracing.seccomp.transport import TransportKind
 from recell.tracing.update_gate import UpdateGate
 
@@ -153,7 +154,7 @@ def _send_descriptors(connection: socket.socket, descriptors: list[int]) -> None
     """Send and close `descriptors`. Unlike `socket.send_fds`, this imports no module."""
     try:
         rights = struct.pack(f"{len(descriptors)}i", *descriptors)
-        connection.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, rights)])
+        connection.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, rights)], UNTRACED_MESSAGE_FLAGS)
     finally:
         for descriptor in descriptors:
             os.close(descriptor)

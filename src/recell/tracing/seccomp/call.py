@@ -55,6 +55,10 @@ class Call:
         The name of an abstract socket starts with "@".
         """
         pointer, size = self.options[self.syscall.buffer_index :][:2]
+        if self.syscall.operation == "message":  # A `struct msghdr` starts with the address and its size.
+            pointer, size = memoryview(memory.read_bytes(self.thread_id, pointer, 16)).cast("Q")
+            if not (pointer and size & 0xFF):
+                return "", 0
         data = memory.read_bytes(self.thread_id, pointer, size & 0xFF).ljust(24, b"\0")
         family, port = int.from_bytes(data[:2], "little"), int.from_bytes(data[2:4], "big")
         if family in (socket.AF_INET, socket.AF_INET6) and port:

@@ -220,6 +220,8 @@ class SyscallHandler:
     def _handle_connect(self, call: Call) -> None:
         self.recorder.record_connection(*call.read_socket_address())
 
+    _handle_message = _handle_connect
+
     def _open_file(self, call: Call, flags: int, mode: int) -> int | None:
         if not (path := self._read_path(call)):
             if flags & os.O_CREAT:

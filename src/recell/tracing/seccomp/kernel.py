@@ -82,6 +82,9 @@ def build_program(kind: TransportKind) -> bytes:
             body = [(_LOAD, 0, 0, flags_offset), (_JUMP_SET, 0, 1, syscalls.AT_EMPTY_PATH), allow, notify]
         if syscall.operation == "connect":  # `send` is `sendto` with an address length of 0.
             body = [(_LOAD, 0, 0, 16 + 8 * (2 + syscall.buffer_index)), (_JUMP_EQUAL, 0, 1, 0), allow, notify]
+        if syscall.operation == "message" and syscall.flags_index is not None:
+            load_flags = (_LOAD, 0, 0, 16 + 8 * (1 + syscall.flags_index))
+            body = [load_flags, (_JUMP_EQUAL, 0, 1, syscalls.UNTRACED_MESSAGE_FLAGS), allow, notify]
         if syscall.is_at and syscall.operation in ("open", "probe"):
             body = [(_LOAD, 0, 0, 16), (_JUMP_EQUAL, 0, 1, UNTRACED_DESCRIPTOR), allow, *body]
         program += [(_JUMP_EQUAL, 0, len(body), number), *body]

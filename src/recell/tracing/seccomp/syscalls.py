@@ -8,6 +8,8 @@ AT_FDCWD = -100
 AT_REMOVEDIR = 0x200
 AT_EMPTY_PATH = 0x1000
 RENAME_NOREPLACE = 1
+# The filter passes a `sendmsg` with exactly these flags, MSG_CONFIRM and MSG_DONTROUTE.
+UNTRACED_MESSAGE_FLAGS = 0x804
 
 AUDIT_ARCHITECTURES = {"x86_64": 0xC000003E, "aarch64": 0xC00000B7}
 
@@ -84,6 +86,8 @@ _SYSCALLS_BY_NAME = {
     "mknodat": (_select(259, 33), Syscall("mknod", True)),
     "connect": (_select(42, 203), Syscall("connect")),
     "sendto": (_select(44, 206), Syscall("connect", buffer_index=3)),
+    "sendmsg": (_select(46, 211), Syscall("message", flags_index=1)),
+    "sendmmsg": (_select(307, 269), Syscall("message", flags_index=2)),
     "bind": (_select(49, 200), Syscall("bind")),
 }
 

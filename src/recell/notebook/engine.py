@@ -9,6 +9,7 @@ import os
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 from recell.client.session import Session
 from recell.fingerprint.environment import follow_installations
@@ -28,7 +29,11 @@ from recell.notebook.replay.errors import ReplayError
 from recell.notebook.saving.cell_publication import CellPublication
 from recell.notebook.saving.invalidation import invalidate_cell
 from recell.notebook.state import Origin, State
+from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.path_literals import source_paths
+
+if TYPE_CHECKING:
+    from recell.client.import_prefetch import ImportPrefetcher
 
 INLINE_BACKEND = "module://matplotlib_inline.backend_inline"
 
@@ -57,6 +62,7 @@ class Engine:
     def __init__(self, session: Session, name: str, namespace: str, on_notice: Callable[[str], None]) -> None:
         self.session = session
         session.files.begin_period()
+        self._prefetcher: ImportPrefetcher | None = None
         self.on_notice = on_notice
         self.index = CellIndex(session)
         self.files = CellFiles(session)
@@ -80,6 +86,7 @@ class Engine:
 
     def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
+        self._prefetcher = self._prefetcher or _prefetch_imports(self.session, source)
         follow_installations()
         source_paths.add_source(source.text)
         outcome = self.index.find_cell(source.digest, self.state)
@@ -117,6 +124,8 @@ class Engine:
         return self.append_step(index, source, cell, messages)
 
     def append_step(self, index: int, source: str, cell: SavedCell, messages: list[Message]) -> Step:
+        if self._prefetcher:
+            self._prefetcher.save_requests()
         origin = Origin(index, source, self.state)
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
@@ -243,6 +252,14 @@ class Engine:
 
 def describe_volatility(reasons: list[str]) -> str:
     return f"runs every time: {join_phrases(reasons)}" if reasons else ""
+
+
+def _prefetch_imports(session: Session, source: CellSource) -> "ImportPrefetcher | None":
+    if not get_mount_table().has_shared_mounts:
+        return None
+    from recell.client.import_prefetch import ImportPrefetcher, is_installation_shared
+
+    return ImportPrefetcher(session.store, source.digest) if is_installation_shared() else None
 
 
 def _add_working_directory_to_path() -> None:

@@ -41,7 +41,7 @@ if TYPE_CHECKING:
 MAX_RESTARTS = 3
 # A commit takes time in proportion to the number of cells. Beyond this many, so does their interval.
 MAX_EAGERLY_COMMITTED_CELLS = 200
-COMMIT_INTERVAL_PER_CELL = 0.0005
+COMMIT_INTERVAL_PER_CELL = 0.003
 
 
 class RunObserver(Protocol):

@@ -110,6 +110,7 @@ class Executor:
         """
         with cell.scopes:
             self.runtime.modules.import_reachable_modules()
+            self.runtime.background_work.record_busy_jobs()
         if isinstance(self._shell.cell_error, KeyboardInterrupt):
             cell.tasks.cancel()
         try:

@@ -9,6 +9,8 @@ from collections.abc import Callable
 
 from recell.client.refs import Ref
 
+CALLBACK_THREAD_NAME = "recell-callbacks"
+
 
 def call_when_done(ref: Ref, callback: Callable[[], object]) -> None:
     """Call `callback` on the process's callback thread once `ref` is done. Its exceptions are logged."""
@@ -27,5 +29,5 @@ def _start_callback_thread(process_id: int) -> "queue.SimpleQueue[Callable[[], o
             except Exception:
                 logging.getLogger(__name__).exception("A completion callback failed")
 
-    threading.Thread(target=run_callbacks, name="recell-callbacks", daemon=True).start()
+    threading.Thread(target=run_callbacks, name=CALLBACK_THREAD_NAME, daemon=True).start()
     return callbacks

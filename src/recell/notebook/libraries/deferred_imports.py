@@ -54,6 +54,9 @@ class DeferredImports:
         if package not in _DEFERRED_PACKAGES or package in self._used_packages:
             self.complete_imports([package])
 
+    def is_pending(self, module_name: str) -> bool:
+        return _get_import_group(module_name) in self._pending
+
     def complete_imports(self, module_names: Iterable[str]) -> None:
         """Perform the pending imports of the packages that `module_names` belong to."""
         names = set(module_names)

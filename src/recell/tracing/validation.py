@@ -8,6 +8,7 @@ import msgspec
 
 from recell.formats.digest import Buffer, hash_parts
 from recell.formats.errors import InvalidInputError
+from recell.formats.idle_work import run_idle_work
 from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.binaries import list_shared_libraries
@@ -84,6 +85,7 @@ class Validator:
             with ThreadPoolExecutor(1, "recell-validation") as pool:
                 changes = pool.submit(self.find_changes, decode_record(frames, list[Observation]))
                 on_wait()
+                run_idle_work(changes.done)
                 return changes.result()
         if len(frames[0]) < MIN_PARALLEL_RECORD_SIZE:
             return self.find_changes(decode_record(frames, list[Observation]))

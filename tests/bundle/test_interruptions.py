@@ -43,6 +43,7 @@ def distribute_requests(store, method, requests, run_locally, on_finish, *option
 
 writer.distribute_requests = ingestion.distribute_requests = distribute_requests
 writer.PACK_SIZE = 2**21
+distribution.PACKS_PER_NODE = 2  # With the default, store nodes can finish every pack while this is stopped.
 main()
 """
 # Runs the command line. It stops itself before the first call of each method.

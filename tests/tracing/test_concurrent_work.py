@@ -33,5 +33,5 @@ def test_program_left_running_is_volatile(process):
 
 def test_signals_do_not_make_a_file_appear_absent(process):
     process.execute("import signal; signal.signal(signal.SIGALRM, lambda *_: None)")
-    probe = "result = all(os.path.exists('.') for _ in range(20_000))"
+    probe = "result = all(os.path.exists('.') and os.access('.', os.R_OK) for _ in range(20_000))"
     assert process.execute(f"signal.setitimer(0, 0.001, 0.001); {probe}; signal.setitimer(0, 0)").result

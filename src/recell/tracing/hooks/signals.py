@@ -5,10 +5,13 @@ Untraced, these calls never fail with EINTR, so Python does not retry them, and 
 """
 
 import contextlib
+import ctypes
+import errno
 import functools
 import signal
 from typing import Any
 
+from recell.formats.system_calls import libc
 from recell.tracing.hooks.patching import Function, wrap_function
 
 _UNRETRIED_FUNCTIONS = (
@@ -31,6 +34,17 @@ def _set_handler(original: Function, signalnum: int, handler: Any) -> Any:
 def _install_retries() -> None:
     for name in _UNRETRIED_FUNCTIONS:
         wrap_function("os", name, _retry_call)
+    wrap_function("os", "access", _confirm_denial)
+
+
+def _confirm_denial(original: Function, /, path: Any, mode: int, **options: Any) -> bool:
+    """`os.access` returns False for every error. The C function also says which error it was."""
+    if (is_allowed := original(path, mode, **options)) or options:
+        return bool(is_allowed)
+    while libc.access(os.fsencode(path), mode):
+        if ctypes.get_errno() != errno.EINTR:
+            return False
+    return True
 
 
 def _retry_call(original: Function, /, *args: Any, **kwargs: Any) -> Any:

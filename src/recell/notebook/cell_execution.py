@@ -6,6 +6,7 @@ import time
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
+from recell.fingerprint.files import get_file_states
 from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
 from recell.notebook.cell_source import CellSource
@@ -132,8 +133,8 @@ class CellExecution:
             tracker.read_variables(job.global_names)
             runtime.libraries.watch.mark_opaque(map(get_package, job.modules))
         if log is not None:
-            # One batch can be hashed by the workers. Lazily opened datasets would ask file by file.
-            digests.get_versions([item.subject for item in log.inputs if item.kind == ObservationKind.FILE])
+            # One batch can be checked by the workers. Lazily opened datasets would ask file by file.
+            get_file_states([item.subject for item in log.inputs if item.kind == ObservationKind.FILE])
 
         reads: set[Read] = set()
         libraries = CellLibraries(runtime, tracker, self._changes, self._imports, reads)

@@ -47,6 +47,13 @@ class BackgroundJob:
         """Return whether the job is an executor's thread that is not idle."""
         return any(type(item).__name__ == "_WorkItem" for item in self.objects.values())
 
+    def is_busy(self) -> bool:
+        """Return whether the job is running the user's code, or a call that has no result yet."""
+        calls: list[Any] = [item for item in self.objects.values() if type(item).__name__ == "_WorkItem"]
+        if calls:
+            return not all(call.future.done() for call in calls)
+        return self.is_library_call or "__main__" in self.modules or any(map(is_local_module, self.modules))
+
 
 class BackgroundWork:
     """There is one per process. The threads that exist at construction are the engine's.
@@ -60,6 +67,7 @@ class BackgroundWork:
         self.exposed_names: set[str] = set()
         self.local_modules: set[str] = set()
         self._known_descriptions: set[str] = set()
+        self._busy_descriptions: set[str] = set()
         wrap_function("_thread", "start_new_thread", _start_visible_thread)
         self._engine_threads = set(threading.enumerate())
 
@@ -82,9 +90,16 @@ class BackgroundWork:
             if _find_entry_package(frames) not in _SCHEDULING_PACKAGES
         ]
 
+    def record_busy_jobs(self) -> None:
+        """Call this before the tracer stops. What these jobs read from then on is not observed."""
+        self._busy_descriptions = {job.description for job in self.list_jobs() if job.is_busy()}
+
     def capture_jobs(self, jobs: list[BackgroundJob], changes: VariableChanges, state: State) -> list[str]:
         """Remember the `jobs` that can change a variable, and return why the cell is volatile, if it is."""
         reasons = [f"overlapped with {description}" for description in self.descriptions]
+        ended = self._busy_descriptions.difference(job.description for job in jobs if job.is_busy())
+        reasons += [f"left {description} running" for description in sorted(ended)]
+        self._busy_descriptions = set()
         self.descriptions, self.exposed_names, self.local_modules = [], set(), set()
         variables = state.get_variables() if jobs else {}
         variables.update(item for group in changes.groups for item in group.variables.items())

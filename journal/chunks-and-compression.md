@@ -54,3 +54,4 @@ cover uncompressed bytes, so the rule can change without invalidating anything.
 - The shuffle uses strided `bytes` slices, at 0.44 GB/s. `bytearray` slices were expected to be faster and gave 0.34.
 - NumPy shuffles at 2.4 GB/s, but it is optional, and store nodes and an unchanged notebook must not import it. It is
   now used where it is already loaded ([checkpoint-speed.md](checkpoint-speed.md)).
+- Blosc has since replaced this shuffle ([data-path.md](data-path.md)).

@@ -35,3 +35,5 @@ that ask for a chunk within 10 s, serves the first 12, and sends each later one 
 a reader. Its load is then independent of the number of workers. The price is one more round trip per input
 of 128 KiB or more, and a TLS handshake per peer. A 16 MB argument reached 40 tasks on the machines above in
 0.99 s (0.97-1.10). [scheduling.md](scheduling.md) has the larger clusters.
+
+Caches on the workers' disks have since reversed the choice of the first section ([worker-caches.md](worker-caches.md)).

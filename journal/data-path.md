@@ -1,0 +1,83 @@
+# The CPU time of saving and reading large results
+
+## Problem
+
+Saving took 13 to 17 CPU seconds per GB, and reading 4 to 5. Store nodes and workers have no numpy, so they shuffled bytes
+in pure Python, holding the GIL. The goals were 4 s to save and 1.5 s to read. **Reading meets its goal from the cache
+only, and saving misses its goal.**
+
+## Codecs
+
+1 MiB chunks on one core of an almost idle EPYC. Cells are the size as a fraction, then CPU seconds per GB to compress and
+to decompress. BLAKE3 took 0.15 s per GB.
+
+| Codec | Uniform float32 | Temperature | Anomaly | Temperature as float64 |
+| --- | --- | --- | --- | --- |
+| Byte shuffle with numpy, Zstandard | 0.62, 0.69, 0.49 | 0.54, 1.15, 0.64 | 0.55, 1.69, 0.80 | 0.30, 0.76, 0.47 |
+| Blosc byte shuffle, Zstandard | 0.70, 1.32, 0.94 | 0.56, 1.66, 0.80 | 0.64, 1.23, 0.88 | 0.33, 1.19, 0.82 |
+| Blosc byte shuffle, LZ4 | 0.75, 0.23, 0.07 | 0.59, 0.44, 0.21 | 0.70, 0.67, 0.13 | 0.38, 0.30, 0.12 |
+| **Blosc bit shuffle, LZ4** | 0.66, 0.31, 0.19 | 0.55, 0.38, 0.19 | 0.59, 0.38, 0.17 | 0.28, 0.39, 0.20 |
+
+I had expected to trade size for speed. The bit shuffle is within 7% of the old size. Zstandard without a shuffle stays for
+data on which its sample is clearly smaller.
+
+- `import blosc` takes 0.14 s, because it imports its tests and through them numpy. Only its extension module is loaded.
+- Blosc shuffles bits in groups of 8 elements, so the last few bytes of a chunk follow the frame.
+- Blosc has no public shuffle. Old blobs are unshuffled by wrapping them in a frame with one uncompressed block.
+
+## Each change
+
+`python -m benchmarks.data_path save save edit new`: 24 results of 50 MB, 3 store nodes and 6 workers, on an otherwise idle
+32-core virtual machine whose host was busy. Three alternating rounds. Each variant is acd8220 with one change. CPU seconds
+per GB of all processes, the tasks' own work included, as median (range):
+
+| Version | Save | Of that, store nodes | Edit | Edit on new workers |
+| --- | --- | --- | --- | --- |
+| 9b181f8 | 16.1 (13.0-17.0) | 10.7 | 5.1 (4.0-5.1) | 5.2 (5.1-6.3) |
+| acd8220 | 10.8 (7.8-11.3) | 5.7 | 0.89 (0.67-0.92) | 5.8 (4.5-6.7) |
+| With the old codec | 17.5 (13.6-19.3) | 10.7 | 0.83 (0.66-0.87) | 7.1 (7.0-7.3) |
+| With no compression | 8.7 (8.5-10.0) | 4.5 | 0.97 (0.91-1.03) | 6.0 (5.8-6.1) |
+| Without verification on the backup | 9.1 (8.7-9.6) | 4.2 | 0.88 (0.83-0.91) | 5.6 (5.4-5.8) |
+| Results streamed through the worker's socket, and not cached | 11.0 (10.2-11.6) | 6.0 | 5.1 (4.4-5.5) | 5.1 (4.9-5.7) |
+
+- The codec is the whole gain in saving.
+- Passing a result as a cache file costs no more than the socket did, so caching it is free. The worker compresses it while
+  the slot runs the next task.
+- Raw blobs would save a fifth on loopback, and add half to the network's bytes, to TLS and to two disks. Compression stays.
+- The backup's verification costs 1.5 s. It stays: otherwise one flipped bit in the primary's memory would damage both
+  copies of a confirmed result.
+- A download is hashed twice, as it arrives and as a file, because a cleaner may delete the file between two writes. That
+  uses up the codec's gain on new workers.
+
+## Roofline
+
+At the rates of the first table, saving needs about 2.8 s per GB: 0.7 to hash four and a third times, 0.7 for the codec,
+0.3 to write the cache file, 0.2 for two direct writes, and 0.9 for the benchmark's own random numbers. Two socket
+transfers come on top. With all processes running at once, the same steps are two to three times slower: verifying a
+cached file took 0.55 s per GB there, and 0.19 s alone.
+
+No single step is left to remove. A store node's samples are 40% kernel (sockets, thread switches, page faults), 22% Python,
+14% BLAKE3, 13% Blosc and 7% libc. Sending a result's chunks in batches for one node each lowered the stores' time from
+4.2-5.1 to 3.8-3.9 s per GB, in single runs on a loaded machine. The first touch of a virtual machine's memory costs 2.4 to
+3 s per GB, which a growing page cache pays. Direct writes avoid that, but the first mapped read then took 0.9 to 1.2 s
+instead of 0.04, so the cache stays buffered.
+
+## The designed task
+
+`python -m benchmarks.data_path designed joblib --count 36`, 150 MB in and 50 MB out, on the same machine. Six runs each:
+
+| System | Seconds, median (range) |
+| --- | --- |
+| 9b181f8 | 5.9 (5.5-9.0) |
+| acd8220 | 3.1 (2.7-8.1) |
+| joblib.Memory, with the results left on disk | 0.88 (0.82-1.04) |
+
+The task computes for about 0.1 s. joblib writes one unverified copy to the page cache and reads no input twice. recell
+adds 0.37 s per task and slot, to hash the input and make two verified, durable copies. I did not find the cause of the
+one run of 8.1 s.
+
+## Shapes of task graphs
+
+Of 14 shapes, the worst avoidable cost was a map of 3,000 tasks that share a list of 3,000 small Refs. Every task unpickled
+each one. They are now loaded once per lease: 0.39 s instead of 2.03 s, in single runs. Two gaps remain. A serial chain
+takes 9 ms a step against dask.distributed's 7, and a task that submits tasks costs 0.11 s of CPU time in its new process.

@@ -147,7 +147,10 @@ class Dispatcher:
         task_cost += tasks.input_size / CACHE_READ_RATE
         task_cost += (tasks.input_size - is_local * tasks.held_size) / TRANSFER_RATE
         slot_count = self._get_slot_share()
-        share_duration = math.ceil(lane.queued_count / slot_count) * task_cost
+        share_count = lane.queued_count / slot_count
+        if is_local and backlog.holder:  # Its slots are not shared with the other backlogs.
+            share_count = backlog.count * self._queue_count / backlog.holder.info.slot_count
+        share_duration = math.ceil(share_count) * task_cost
         duration = min(max(share_duration, MIN_LEASE_DURATION), LEASE_DURATION)
         if self._table.queued_count - lane.queued_count < slot_count:
             balanced_count = lane.queued_count - IMBALANCE_DEVIATION_COUNT * math.sqrt(lane.submitted_count)

@@ -129,10 +129,10 @@ class CellIndex:
         self._session = session
         self._prefetched: dict[Digest, list[Example]] = {}
 
-    def prefetch_read_sets(self, codes: Sequence[Digest]) -> bool:
-        """Do the first phase for several cells in one batch. Return whether all have executed before."""
+    def prefetch_read_sets(self, codes: Sequence[Digest]) -> set[Digest]:
+        """Do the first phase for several cells in one batch. Return those that have never executed."""
         self._prefetched = dict(zip(codes, self._fetch_examples(codes), strict=True))
-        return all(self._prefetched.values())
+        return {code for code, examples in self._prefetched.items() if not examples}
 
     def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
         """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""

@@ -3,7 +3,7 @@
 import contextlib
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, SerializationError
+from recell.formats.idle_work import use_idle_work
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import (
@@ -28,6 +29,7 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
 from recell.notebook.ipython.output_history import provide_output_history
 from recell.notebook.ipython.tracked_shell import TrackedShell
+from recell.notebook.libraries.early_imports import EarlyImports
 from recell.notebook.libraries.local_modules import adopt_edited_sources
 from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
@@ -62,6 +64,7 @@ class RunningCell:
     view: View
     tasks: TaskLog
     scopes: contextlib.ExitStack
+    early_imports: EarlyImports
     start_time: float = field(default_factory=time.monotonic)
     task_groups: list[TaskGroupReport] = field(default_factory=list)
 
@@ -86,8 +89,21 @@ class Executor:
         start_unfiltered_thread()
         self._tracer = start_tracer(supervisor)
 
-    def begin_cell(self, index: int, source: CellSource) -> RunningCell:
-        """Prepare the process for `source`, and start observing it."""
+    def import_libraries(self, sources: Sequence[CellSource], is_finished: Callable[[], bool]) -> None:
+        """Between cells, perform the deferred imports that `sources` may need, until `is_finished()`."""
+        state = self._engine.state
+        if not any(map(self.runtime.replayer.needs_setup, state.library_origins)):
+            with contextlib.suppress(ContentMissingError):  # The first cell that executes handles it.
+                self.runtime.synchronize_process(state)
+                EarlyImports(self.runtime, state, sources).import_between_cells(is_finished)
+
+    def begin_cell(
+        self, index: int, source: CellSource, later_sources: Sequence[CellSource] = ()
+    ) -> RunningCell:
+        """Prepare the process for `source`, and start observing it.
+
+        Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
+        """
         self._engine.files.apply_deletions()
         self.runtime.synchronize_process(self._engine.state)
         history_names = provide_output_history(self.runtime, self._engine.steps, source)
@@ -97,17 +113,14 @@ class Executor:
             scopes.callback(execution.stop_observing)
             tasks = scopes.enter_context(self._session.record_tasks())
             scopes.enter_context(self._tracer.observe(view))
+            imports = EarlyImports(self.runtime, self._engine.state, later_sources)
+            scopes.enter_context(use_idle_work(imports.import_in_cell))
             if history_names:
                 mark_volatile(f"read the history variable {', '.join(history_names)}")
-            return RunningCell(index, source, execution, view, tasks, scopes.pop_all())
+            return RunningCell(index, source, execution, view, tasks, scopes.pop_all(), imports)
 
-    def stop_cell(
-        self, cell: RunningCell, timeout: float | None = None, later_sources: Iterable[CellSource] = ()
-    ) -> bool:
-        """Stop observing, and return whether the cell's tasks finished within `timeout`.
-
-        The wait is used for the deferred imports that the cells `later_sources` may need.
-        """
+    def stop_cell(self, cell: RunningCell, timeout: float | None = None) -> bool:
+        """Stop observing, and return whether the cell's tasks finished within `timeout`."""
         with cell.scopes:
             self.runtime.modules.import_reachable_modules()
             self.runtime.background_work.record_busy_jobs()
@@ -115,7 +128,7 @@ class Executor:
             cell.tasks.cancel()
         try:
             if not cell.tasks.wait(0):
-                self._import_while_waiting(cell.tasks, later_sources)
+                cell.early_imports.import_between_cells(lambda: cell.tasks.wait(0))
             is_finished = cell.tasks.wait(timeout)
         except KeyboardInterrupt:
             cell.tasks.cancel()
@@ -283,14 +296,6 @@ class Executor:
         except (ContentMissingError, SerializationError):
             return miss
         return step
-
-    def _import_while_waiting(self, tasks: TaskLog, sources: Iterable[CellSource]) -> None:
-        names = (name for source in sources for name in sorted(source.predict_names()[0]))
-        with self._shell.mute_outputs():
-            for variable in filter(None, map(self._engine.state.get_variable, names)):
-                if tasks.wait(0):
-                    return
-                self.runtime.imports.complete_imports(variable.modules)
 
     def _keep_live_values(self, step: Step, capture: CellCapture) -> None:
         changes, record = capture.variables, step.cell.record

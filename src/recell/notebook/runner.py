@@ -2,15 +2,18 @@
 
 import atexit
 import functools
+import itertools
 import os
 import re
 import time
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from recell.client.session import Session, close_session
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError, InvalidInputError
+from recell.formats.idle_work import use_idle_work
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
@@ -94,6 +97,7 @@ class NotebookRunner:
         self._messages: dict[int, list[Message]] = {}
         self._commit_time = 0.0
         self._lost_indexes: set[int] = set()
+        self._new_codes: set[bytes] = set()
         session.on_notice = self._handle_notice
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
         self._engine.required_executions = self.progress.required_executions
@@ -106,7 +110,9 @@ class NotebookRunner:
     def run_cells(self) -> None:
         """Run until the last cell or the first failure, and commit the cells before that."""
         engine = self._engine
-        if not engine.index.prefetch_read_sets([item.digest for item in self._sources if not item.is_empty]):
+        codes = [item.digest for item in self._sources if not item.is_empty]
+        self._new_codes = engine.index.prefetch_read_sets(codes)
+        if self._new_codes:
             engine.index.on_wait = lambda: self._shell
         if self._continuation is None:
             self._reruns.check_plan()
@@ -184,7 +190,8 @@ class NotebookRunner:
             report.status = "restored"
             return True
         else:
-            step = self._engine.restore_cell(index, source)
+            with use_idle_work(self._import_for_new_cells):
+                step = self._engine.restore_cell(index, source)
         if isinstance(step, Miss) and step.rebase_candidate:
             executor = self._executor
             with self._shell.capture_streams():
@@ -216,6 +223,14 @@ class NotebookRunner:
             for notice in self._guarded_files.check_step(last_step):
                 self._handle_notice(notice)
         return report.status != "failed"
+
+    def _import_for_new_cells(self, is_finished: Callable[[], bool]) -> None:
+        """The first cell that has never executed will execute, and probably those below it."""
+        remaining = self._sources[len(self._engine.steps) :]
+        if sources := list(itertools.dropwhile(lambda item: item.digest not in self._new_codes, remaining)):
+            executor = self._executor
+            with self._shell.capture_streams():
+                executor.import_libraries(sources, is_finished)
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         executor = self._executor
@@ -273,7 +288,7 @@ class NotebookRunner:
 
         def begin_cell() -> "CellExecution":
             nonlocal cell
-            cell = executor.begin_cell(index, source)
+            cell = executor.begin_cell(index, source, self._sources[index:])
             self._observer.handle_start(index, cell.tasks)
             return cell.execution
 
@@ -284,7 +299,7 @@ class NotebookRunner:
                 result = shell.run_cell(source.text, store_history=True)  # type: ignore[no-untyped-call]
             finally:
                 if cell is not None:
-                    executor.stop_cell(cell, later_sources=self._sources[index:])
+                    executor.stop_cell(cell)
         return cell, result.error_before_exec or result.error_in_exec or shell.cell_error
 
     def _handle_failure(

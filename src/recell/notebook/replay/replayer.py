@@ -97,13 +97,16 @@ class Replayer:
         return result
 
     def replay_setup(self, origin: Origin) -> None:
-        """Replay `origin` if any code may see its changes to libraries, and this process lacks them."""
+        if self.needs_setup(origin):
+            self.replay_cells(origin.state, origins=[origin])
+
+    def needs_setup(self, origin: Origin) -> bool:
+        """Return whether any code may see the library changes of `origin`, and this process lacks them."""
         # The first release recorded such changes among the imports, with no module.
         has_unlisted_changes = not all(item.module for item in origin.record.imports)
-        if has_unlisted_changes or (
+        return has_unlisted_changes or (
             origin.record.is_setup and not self._get_progress().has_library_changes(origin)
-        ):
-            self.replay_cells(origin.state, origins=[origin])
+        )
 
     def take_values(self, binding: Binding) -> dict[str, Any] | None:
         """Hand over the objects of `binding`, if a replay made them."""

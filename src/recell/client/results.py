@@ -12,6 +12,7 @@ from recell.fingerprint.input_binding import InputBinding
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
+from recell.formats.idle_work import run_idle_work
 
 if TYPE_CHECKING:
     from recell.client.refs import Ref
@@ -102,6 +103,8 @@ class ResultColumn:
             return False
         if _is_waiting_forbidden.get():
             raise SerializationError(f"Tasks of {self.name} are still running")
+        if timeout is None:
+            run_idle_work(is_finished)
         context = get_task_context()
         with context.release_slot() if context else contextlib.nullcontext(), self._changed:
             return self._changed.wait_for(is_finished, timeout) or self.wait(indices, 0)

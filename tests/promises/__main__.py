@@ -89,7 +89,7 @@ def run_long_maps(workload, duration, interval, seed):
 
 @main.command("fault")
 @click.argument("action", type=click.Choice(ACTIONS))
-@click.argument("target", type=click.Choice(TARGETS))
+@click.argument("target", metavar=f"{{{'|'.join(TARGETS)}|NODE_ID}}")
 @click.option("--duration", default=0.0)
 @click.pass_obj
 def inject_fault(workload, action, target, duration):

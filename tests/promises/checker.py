@@ -71,7 +71,7 @@ class Checker:
 
     def find_fault_intervals(self, fault: str) -> list[tuple[Event, Event | None]]:
         ends = {event["fault_id"]: event for event in self.select_events("fault-end")}
-        starts = (event for event in self.select_events("fault") if event["fault"] == fault)
+        starts = (event for event in self.select_events("fault") if event["fault"].startswith(fault))
         return [(start, ends.get(start["fault_id"])) for start in starts]
 
     def select_cycles_under_flapping(self) -> list[Operation]:

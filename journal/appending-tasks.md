@@ -13,8 +13,8 @@ the file may hold the data twice.
 | Publish a marker before an attempt's first open for update | Chosen. |
 
 The tracer holds that open until the worker has committed an index entry under the call's id, which survives
-resubmission. A call fails only if it modified a file and two attempts have a marker. An attempt that is not the
-first, and whose claim has expired, is killed before the open. A failed attempt that modified nothing removes its
+resubmission. A call fails only if it modified a file and two attempts have a marker. An attempt for which no call
+waits is killed before the open. (At first a first attempt was exempt, which let it change the file of a later run.) A failed attempt that modified nothing removes its
 marker, so `retries` still works. Tasks that open nothing for update pay nothing.
 
 Refusing every second attempt would prevent the doubling instead of reporting it. But SQLite opens a database

@@ -11,7 +11,7 @@ libraries do the writing.
 | --- | --- |
 | Write in place, then repair from the store | Not built: a paused attempt can resume after the repair |
 | overlayfs in a user namespace | Not built: needs unprivileged namespaces, and a mount for each file system that a task might write to |
-| A hidden sibling of each output | Not built: other processes' listings would show it |
+| A hidden sibling of each output | Not built at first: other processes' listings would show it. It is now the fallback for a small TMPDIR ([publishing-outputs.md](publishing-outputs.md)) |
 | A private tree, with the supervisor redirecting calls | Chosen. A task that writes one file takes 1.0 ms against 0.4 ms untraced |
 
 The supervisor opens the staged file and injects the descriptor. It emulates `stat`, `rename`, `link`, `unlink`,

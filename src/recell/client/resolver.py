@@ -3,22 +3,22 @@
 import asyncio
 import functools
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING
 
 import msgspec
 
+from recell.client.abandoned_tasks import AbandonedTasks
 from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.failures import DeferredFailure, InputMismatchError
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
-from recell.client.private_worker import PrivateWorker, request_own_account
+from recell.client.private_worker import PrivateWorker
 from recell.cluster.imports import wait_for_task_entries
 from recell.execution.messages import Call, Failure, Outcomes, TaskGroup
 from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
-from recell.execution.task_context import get_task_context
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.tracing.accounts import ACCOUNT_REMEDY, find_account_mismatch
@@ -38,18 +38,11 @@ _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 Misses = dict[Batch, dict[int, tuple[bytes, ...]]]
 
 
-class _Conditions(NamedTuple):
-    """What a task needs, as its abandoned attempts have shown. The fields are those of Failure."""
-
-    needs_own_account: bool = False
-    staging_directory: str = ""
-
-
 class Resolver:
     def __init__(self, session: "Session", lineage: Lineage, background: ResultProducers) -> None:
         self.unlogged_failures: dict[int, list[DeferredFailure]] = {}
         self.private_worker = PrivateWorker(session.config, session.notify)
-        self._conditions: dict[tuple[int, int], _Conditions] = {}
+        self._abandoned = AbandonedTasks(self.private_worker)
         self._session = session
         self._store = session.store
         self._lineage = lineage
@@ -129,7 +122,8 @@ class Resolver:
                 batch.first_missed_fingerprint = (
                     batch.first_missed_fingerprint or batch.fingerprints[indices[0]]
                 )
-                self._route_calls(batch, indices, calls)
+                for part in self._abandoned.split_calls(batch, indices, calls):
+                    self._submit_calls(batch, *part)
 
     async def _upload_arguments(self, batches: list[Batch]) -> None:
         uploaded = self._uploaded_functions
@@ -137,60 +131,19 @@ class Resolver:
         await self._store.contents.put_trees(trees)
         uploaded.update(batch.definition.group.function for batch in batches)
 
-    def _route_calls(self, batch: Batch, indices: list[int], calls: list[Call]) -> None:
-        """Submit each of `calls` under the conditions that it needs."""
-        if not self._conditions:
-            self._submit_calls(batch, batch.get_group(), indices, calls)
-            return
-        routes: dict[_Conditions, dict[int, Call]] = {}
-        for index, call in zip(indices, calls, strict=True):
-            routes.setdefault(self._get_conditions(batch, index), {})[index] = call
-        for conditions, selected in routes.items():
-            group = msgspec.structs.replace(
-                batch.get_group(),
-                view=msgspec.structs.replace(
-                    batch.get_group().view, staging_directory=conditions.staging_directory
-                ),
-                worker_owner=self.private_worker.owner if conditions.needs_own_account else "",
-            )
-            self._submit_calls(batch, group, list(selected), list(selected.values()))
-
-    def _get_conditions(self, batch: Batch, index: int) -> _Conditions:
-        return self._conditions.get((batch.sequence_number, index), _Conditions())
-
     def _repeat_abandoned(
-        self, batch: Batch, failures: dict[int, Failure], misses: dict[int, tuple[bytes, ...]]
+        self, batch: Batch, failures: dict[int, Failure], rejected_variants: dict[int, tuple[bytes, ...]]
     ) -> None:
-        """Submit again the tasks whose `failures` ask for new conditions, and remove those failures.
-
-        `misses` has the rejected variants of each task.
-        """
-        repeated, account_failure = {}, None
-        for index, failure in list(failures.items()):
-            previous = self._get_conditions(batch, index)
-            conditions = _Conditions(
-                previous.needs_own_account or failure.needs_own_account,
-                previous.staging_directory or failure.staging_directory,
-            )
-            if (
-                failure.needs_own_account
-                and get_task_context()
-                and request_own_account(batch.get_group().view)
-            ):
-                continue
-            if conditions != previous:
-                self._conditions[batch.sequence_number, index], repeated[index] = conditions, misses[index]
-                account_failure = failure if conditions.needs_own_account else account_failure
-                del failures[index]
+        """Submit again the tasks whose `failures` add a requirement, and remove those failures."""
+        indices = [index for index in failures if self._abandoned.add_failure(batch, index, failures[index])]
+        repeated = {index: failures.pop(index) for index in indices}
 
         async def submit_tasks() -> None:
-            if account_failure:
-                on_exit = functools.partial(batch.set_error, list(repeated))
-                await self.private_worker.start(batch.name, account_failure.message, on_exit)
-            await self._enqueue_misses({batch: repeated})
+            await self._abandoned.start_worker(batch, repeated)
+            await self._enqueue_misses({batch: {index: rejected_variants[index] for index in indices}})
 
-        if repeated:
-            self._background.start_producer(submit_tasks(), [(batch, list(repeated))])
+        if indices:
+            self._background.start_producer(submit_tasks(), [(batch, indices)])
 
     def _submit_calls(self, batch: Batch, group: TaskGroup, indices: list[int], calls: list[Call]) -> None:
         def receive_outcomes(outcomes: Outcomes) -> None:

@@ -74,6 +74,8 @@ class Recorder:
         elif path := self.paths.normalize_path(note.subject, note.working_directory):
             if note.kind == NoteKind.READ:
                 self.record_read(path)
+            elif note.kind == NoteKind.PROBE and self._is_hidden_module(path):
+                self._assume_absence(path)
             elif note.kind == NoteKind.PROBE:
                 self.record_probe(path)
             elif note.kind == NoteKind.LINK:
@@ -89,8 +91,7 @@ class Recorder:
 
     def record_probe(self, path: str, is_overwriting: bool = False) -> None:
         if self.paths.unreachable_paths and self._can_assume_absence(path):
-            self.log.unverified_path = real_path = self.paths.unreachable_paths.pop()
-            self.inputs.add_input(ObservationKind.PROBE, real_path, ABSENT)
+            self._assume_absence(self.paths.unreachable_paths.pop())
             return
         path = self.paths.follow_own_links(path)
         self.paths.add_probe(path)
@@ -283,6 +284,16 @@ class Recorder:
         real_path = self.paths.unreachable_paths[-1]
         is_substitute = path.endswith(UNREACHABLE_ROOT_NAME + real_path) and not os.path.lexists(path)
         return is_substitute and real_path.startswith(self.policy.notebook_prefix)
+
+    def _is_hidden_module(self, path: str) -> bool:
+        """An import passes over a notebook's directory that this account cannot enter."""
+        prefix = self.policy.notebook_prefix
+        is_local_module = path.startswith(prefix) and path.endswith(".py")
+        return is_local_module and is_foreign(self._account) and not os.access(prefix, os.X_OK)
+
+    def _assume_absence(self, path: str) -> None:
+        self.log.unverified_path = path
+        self.inputs.add_input(ObservationKind.PROBE, path, ABSENT)
 
     def _check_staged_files(self) -> None:
         self.overlay.check_files()

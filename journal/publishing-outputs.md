@@ -1,0 +1,79 @@
+# Who puts a task's files in place
+
+## Problem
+
+A worker used to stage a task's files in its TMPDIR, ask the queue whether a client still waited, and rename them into place.
+Tests outside the promise check found four faults in that one step.
+
+| Fault | Cause |
+| --- | --- |
+| A worker that was paused for a few seconds replaced the output of a later run | A check followed by a rename fences nothing. |
+| A killed worker left a partial file beside the output | Its temporary name was random, so nobody could claim it. |
+| Under a service account, outputs had the wrong owner and umask. A rename from TMPDIR also lost the default ACL | Only root can change an owner, and an ACL is inherited only at creation. |
+| With TMPDIR full, `cdo` wrote half a file, and that was saved as the result | The tracer sees no result of `write`. |
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| The worker renames from a directory that the client revokes, as Hadoop's committers do | Not built. A client that is killed revokes nothing, so a later cell, or the user's editor, can still be overwritten. It also cannot give the right owner, so the next option would be needed as well. |
+| The client downloads every file | Built. Right, and the only choice under a service account. All bytes pass through one machine. |
+| The client renames, and a worker of the same account offers the file beside the destination | Chosen, with downloading as its fallback. Revocation remains, but only to remove garbage: no answer depends on it. |
+
+Both of the last two are in the product, so the comparison needs no separate commit.
+
+Whole command, one directory on MooseFS 3.0.117 with a round trip of 2 ms, six workers on one mount and the client on another.
+Three alternating runs on 32 shared cores, at a load of about 40.
+
+| Files | Worker renames (9b181f8) | Client downloads | Client takes offers |
+| --- | --- | --- | --- |
+| 600 of 10 KB | 26.9–27.5 s | 11.2–12.7 s | Not offered |
+| 150 of 300 KB | 7.3–7.5 s | 3.4–3.6 s | 3.6–3.9 s |
+| 24 of 4 MB | 1.5–1.7 s | 1.3–1.4 s | 1.3–1.5 s |
+
+An offer saves no round trip, only bytes, and loopback has bytes to spare. I had guessed 256 KiB for the threshold, and raised it to
+1 MiB. The gain on a real network was not measured.
+
+**What it costs.** One machine now makes every rename, and its kernel holds a directory's lock during each round trip. In a bare loop
+with 32 threads on that mount, a file took 17 ms with a temporary name, 12.5 ms with temporary subdirectories (not adopted), 8.9 ms
+with no rename at all, and 2.6 ms when spread over 32 directories. So a client publishes about 55 files a second into one directory
+and 400 into many. Workers on 24 machines would have reached about 500 in one directory (extrapolated). The main job writes 2 a second.
+
+## Staging space
+
+Staging beside the destination would give its free space, but costs a round trip for each operation and needs write permission. So
+TMPDIR stays the default, and the destination is the fallback.
+
+The first design examined the free space when the task ended. That misses the usual case: two tasks fill the disk, and the first to finish
+frees its files. A thread now samples every 20 ms, and whoever finds the disk full waits 100 ms before freeing anything.
+
+A symbolic link in TMPDIR first pointed to an area that had moved. The test of a full tmpfs failed, because a link of over 128 bytes needs
+a page. The location is now kept in memory.
+
+## 20,000 tasks that each write 10 KB
+
+`python -m benchmarks.written_files` is this workload. Six slots and three store nodes on ext4 without a journal; whole command, three
+alternating runs at a load of 38 to 49 on 32 cores. Each row lacks one change.
+
+| Variant | Time | CPU of tasks and supervisors | Of workers | Of the client |
+| --- | --- | --- | --- | --- |
+| joblib, with no cache | 1.7–2.3 s | 8–9 s in all | | |
+| Final | 4.6–5.2 s | 18–21 s | 6 s | 2.8 s |
+| A staged file mirrors its whole path, instead of having a flat name | 9.2–14.3 s | 29–33 s | 22–24 s | 3.6–4.0 s |
+| Small files are downloaded on a local disk too | 6.5–7.6 s | 21–25 s | 6 s | 4.4–5.0 s |
+| Descriptors are scanned for open outputs, instead of requesting a read lease | 5.8–6.4 s | 27–30 s | 6 s | 2.8 s |
+
+That is 2.3 to 2.7 times joblib's time, against a target of 2. In a profile of one worker, about a third of the samples are in the three
+exchanges between a task and its supervisor: the open, the injected descriptor and the log. The floor for the client is one rename per
+file, and it spends 140 µs. `SECCOMP_ADDFD_FLAG_SEND` would save one exchange, and was not tried.
+
+Threads made local publishing slower, since they only contend for the GIL. Workers first moved files to the handoff directory by renaming;
+Linux serializes such renames per file system, so they now link.
+
+## Found on real file systems
+
+The same notebook ran on MooseFS and on NFS 3 and 4.2 (Linux 6.1 in QEMU), with separate mounts for client and workers, under one account
+and under two. Only MooseFS showed a fault. If a write crosses a second boundary, its client reports the final time seconds after `close`.
+One file in 250 then seemed to change while a task read it. The publisher now sets the time explicitly there.
+
+The test of a paused worker found another: after killing a revoked attempt, the supervisor went on to apply its staged files.

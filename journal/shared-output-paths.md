@@ -1,0 +1,29 @@
+# Two users who write one path
+
+## Problem
+
+Alice's cell wrote 30 to a path and read it back. Bob's wrote 99 in between. Alice got 99, as plain Python would, but recell also saved
+that, and restored it when she ran alone. If her cell wrote the file itself, Bob's bytes were even saved as her output.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Lock output paths | Not built: paths are known only when they are opened, a lock would be held for hours, and other programs ignore it. |
+| Publish again and repeat the read | Not built: two such clients would undo each other. |
+| Require every read of a written path to equal the written content | Not built: it rejects a task that reads a file and then replaces it. |
+| Also allow the content that the write replaced | Not built: unsound. Bob's earlier run leaves 99, so that is the replaced content. |
+| Compare only the reads that follow the write | Chosen for tasks. The client publishes their files, so it knows the order, and needs no system call. |
+
+A cell writes in place, so its own bytes are known only at `close`.
+
+| Way to see that moment | Outcome |
+| --- | --- |
+| Stage the writes of cells too | Not built: tasks and other programs must see them at once. |
+| Intercept `close` | Not built: every input file would cost another round trip to the supervisor. |
+| Examine the file at the cell's next system call | Not built: the cell in the example sleeps, and makes none. |
+| inotify | Chosen. Only the cell's own `close` must be local; a later change from any machine shows in `lstat`. |
+
+`tests/outputs/test_shared_paths.py` has seven pairs of writer and reader, each with an overwrite, a replacement and a deletion. The first
+version failed 4 of the 21. It did not check a parent task's own reads, and after a rename it kept accepting the destination's earlier
+state, in case the rename had failed. Six other sequences check that the work's own changes raise no conflict.

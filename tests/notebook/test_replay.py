@@ -1,5 +1,7 @@
 """Lineages and replays: which cells run again, and that they leave no trace and mix no two executions."""
 
+import json
+
 import pytest
 
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
@@ -64,6 +66,14 @@ def test_expensive_cell_with_a_seen_change_is_replayed(project):
     start = ["import sensors", EXPENSIVE + "sensors.shift(2)"]
     project.run(start)
     project.check([*start, "sensors.offsets"], executed=[3], replayed=[2])
+
+
+def test_cell_that_always_raises_reruns_no_later_user_of_its_library(project):
+    project.write_notebook(["import sensors", "sensors.store(1)\n1 / 0", "sensors.fetch()"])
+    notebook = json.loads(project.notebook_path.read_text())
+    notebook["cells"][1]["metadata"]["tags"] = ["raises-exception"]
+    project.notebook_path.write_text(json.dumps(notebook))
+    assert [project.run().executed for _ in range(2)] == [[1, 2, 3], [2]]
 
 
 def test_replay_writes_privately_and_prints_nothing(project):

@@ -320,9 +320,9 @@ class Executor:
 def _identify_changes_by_inputs(capture: CellCapture) -> None:
     """Keep a cell that raises in every run from invalidating the later users of its libraries each time."""
     record = capture.record
-    identity = compute_cell_fingerprint(record.code, record.dependencies) + compute_variant(
-        capture.trace.observations
-    )
+    # Which defaults and absent files a library looks at depends on whether the process has used it before.
+    identity = compute_cell_fingerprint(record.code, (item for item in record.dependencies if item.state))
+    identity += compute_variant(item for item in capture.trace.observations if item.state)
     record.settings |= extend_lineages(capture.initial_state.settings, record.library_changes, identity)
 
 

@@ -74,7 +74,6 @@ class ObservationKind(enum.IntEnum):
     SHARED_LIBRARIES = 17  # those of a binary
     LIBRARIES = 18  # `state` is an encoded list of a task's observations of libraries
     OPTIONS = 19  # those that a task's client has set for a package
-    CHUNKS = 31  # some chunks of a file
     SUMMARY = 32  # the version of a summary of Dask layers, which is never validated
 
 

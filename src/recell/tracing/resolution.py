@@ -14,8 +14,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH
 from recell.tracing.files.hashing import FileVersion
-from recell.tracing.files.ranges import MIN_PARTIAL_FILE_SIZE, WHOLE_FILE, hash_chunks
-from recell.tracing.files.signatures import get_change_time, get_file_size, get_signature
+from recell.tracing.files.signatures import get_change_time
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.identity import hash_location, observe_identity
 from recell.tracing.library_graph import resolve_providers
@@ -153,19 +152,8 @@ class _Resolver:
 
     def _resolve_contents(self) -> list[Observation]:
         observations, files = [], []
-        chunks: dict[str, set[str]] = {}
-        for note in self._log.notes:
-            if note.kind == NoteKind.READ:
-                chunks.setdefault(note.subject, set()).add(note.detail)
         for item in self._log.inputs:
-            read_chunks = chunks.get(item.subject, {WHOLE_FILE})
-            if get_file_size(item.signature) >= MIN_PARTIAL_FILE_SIZE and WHOLE_FILE not in read_chunks:
-                subject = make_listing_subject(self._to_subject(item.subject), "chunks", read_chunks)
-                digest = hash_chunks(item.subject, read_chunks)
-                observations.append(Observation(ObservationKind.CHUNKS, subject, digest, item.signature))
-                if get_signature(os.stat(item.subject)) != item.signature:
-                    self._reasons.append(f"read {item.subject}, which then changed")
-            elif item.kind == ObservationKind.FILE:
+            if item.kind == ObservationKind.FILE:
                 files.append((item, self._to_subject(item.subject), item.subject))
             elif item.kind == ObservationKind.PROGRAM:
                 if path := find_program(item.subject, self._view.environ):

@@ -24,7 +24,6 @@ from recell.tracing.file_states import (
 )
 from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state
 from recell.tracing.files.mounts import get_mount_table
-from recell.tracing.files.ranges import hash_chunks
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.threads import map_file_operation
@@ -231,11 +230,6 @@ class Validator:
                     if signature and signature == observation.signature:
                         return observation.state
                     return hash_listing(list_directory(path), pattern, excluded_names)
-                case ObservationKind.CHUNKS:
-                    file, _, chunks = split_listing_subject(subject)
-                    path = self._mapper.require_path(file)
-                    is_untouched = self._files.get_stamps([path]) == [observation.signature]
-                    return observation.state if is_untouched else hash_chunks(path, chunks)
                 case ObservationKind.LINK:
                     return read_link(self._mapper.require_path(subject))
                 case ObservationKind.ENVIRONMENT_VARIABLE:

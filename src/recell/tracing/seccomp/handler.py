@@ -9,13 +9,11 @@ import msgspec
 
 from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.accounts import AccountError
-from recell.tracing.files.ranges import WHOLE_FILE, list_chunks
 from recell.tracing.programs import overwrites_outputs
 from recell.tracing.recorder import Recorder
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
-from recell.tracing.seccomp.kernel import read_process_fields
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
 from recell.tracing.seccomp.syscalls import AT_REMOVEDIR, RENAME_NOREPLACE
 from recell.tracing.seccomp.tentative_opens import TentativeOpens
@@ -135,22 +133,6 @@ class SyscallHandler:
         if (path := self._get_listed_directory(call)) and not call.is_removing_tree():
             self.recorder.record_listing(path)
         return self._list_staged(call, path)
-
-    def _handle_read(self, call: Call) -> None:
-        descriptor, _, size, offset = call.arguments[:4]
-        if self.recorder.inputs.has_read(path := call.get_descriptor_path(descriptor)):
-            if call.syscall.operation == "read":
-                offset = int(read_process_fields(call.thread_id, f"fdinfo/{descriptor}")["pos"])
-            self.recorder.log.notes.update(
-                Note(NoteKind.READ, path, item) for item in list_chunks(offset, size)
-            )
-
-    _handle_pread = _handle_read
-
-    def _handle_read_any(self, call: Call) -> None:
-        path = call.get_descriptor_path(call.arguments[call.syscall.buffer_index])
-        if self.recorder.inputs.has_read(path):
-            self.recorder.log.notes.add(Note(NoteKind.READ, path, WHOLE_FILE))
 
     def _handle_getcwd(self, call: Call) -> None:
         self.recorder.log.knows_location = True

@@ -85,13 +85,6 @@ def build_program(kind: TransportKind) -> bytes:
         if syscall.operation == "message" and syscall.flags_index is not None:
             load_flags = (_LOAD, 0, 0, 16 + 8 * (1 + syscall.flags_index))
             body = [load_flags, (_JUMP_EQUAL, 0, 1, syscalls.UNTRACED_MESSAGE_FLAGS), allow, notify]
-        if syscall.operation == "read_any":
-            body = [
-                (_LOAD, 0, 0, 16 + 8 * syscall.buffer_index),
-                (_JUMP_EQUAL, 0, 1, 2**32 - 1),
-                allow,
-                notify,
-            ]
         if syscall.is_at and syscall.operation in ("open", "probe"):
             body = [(_LOAD, 0, 0, 16), (_JUMP_EQUAL, 0, 1, UNTRACED_DESCRIPTOR), allow, *body]
         program += [(_JUMP_EQUAL, 0, len(body), number), *body]

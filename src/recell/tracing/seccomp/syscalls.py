@@ -88,14 +88,6 @@ _SYSCALLS_BY_NAME = {
     "sendto": (_select(44, 206), Syscall("connect", buffer_index=3)),
     "sendmsg": (_select(46, 211), Syscall("message", flags_index=1)),
     "sendmmsg": (_select(307, 269), Syscall("message", flags_index=2)),
-    "read": (_select(0, 63), Syscall("read")),
-    "pread64": (_select(17, 67), Syscall("pread")),
-    # `buffer_index` is that of the descriptor, among all arguments.
-    "readv": (_select(19, 65), Syscall("read_any")),
-    "preadv": (_select(295, 69), Syscall("read_any")),
-    "mmap": (_select(9, 222), Syscall("read_any", buffer_index=4)),
-    "sendfile": (_select(40, 71), Syscall("read_any", buffer_index=1)),
-    "copy_file_range": (_select(326, 285), Syscall("read_any")),
     "bind": (_select(49, 200), Syscall("bind")),
 }
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project
 
 FILE_COUNT = 300
@@ -88,3 +89,14 @@ def test_progress_line_names_a_slow_check(create_mount, cluster, tmp_path):
     (mount.source / "data/input").write_text("1")
     project.run([f"import os; os.path.exists('{mount.path}/data/input')"])
     assert "checking 1 input file;" in project.run().process.stderr
+
+
+def test_kernel_checks_again_for_each_cell(create_mount, cluster, tmp_path):
+    mount = create_mount(cache_timeout=600, latency=0.1)
+    cell = "import recell; print(recell.task(lambda: open('mount/input').read()).submit().result())"
+    with start_kernel(tmp_path, {}) as kernel:
+        for text in ("old", "old", "new"):
+            (mount.source / "input").write_text(text)
+            execution = kernel.execute_cell(cell, "cell")
+            assert execution.text == text + "\n"
+    assert any(" 1 input file" in line["data"]["text/plain"] for line in execution.status_lines)

@@ -25,8 +25,10 @@ from recell.tracing.files.checks import is_signature
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH
 from recell.tracing.files.hashing import RANGE_SIZE
 from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.validation import Validator
 from tests.support.cluster import RECELL_COMMAND, wait_until
 from tests.support.network_file_system import mount_network_file_system
+from tests.support.traced_process import TracedProcess
 
 FILE_COUNT = 4 * MIN_SHARD_LENGTH
 NAMES = [f"{index % 7}/{index}.nc" for index in range(FILE_COUNT + 1)]
@@ -96,6 +98,23 @@ def test_changes_are_noticed_when_workers_fail(create_cluster, mount, own_checks
             cluster.kill_nodes("worker-0")
         check.result()
     assert len(own_checks) > FILE_COUNT if fault == "all paused" else len(own_checks) < 10
+
+
+def test_workers_check_the_listings_of_a_deep_tree(cluster, create_mount, own_checks, tmp_path):
+    mount = create_mount(cache_timeout=600)
+    for index in range(MIN_SHARD_LENGTH):
+        (mount.source / str(index)).mkdir()
+        (mount.source / f"{index}/tas.nc").touch()
+    with TracedProcess(tmp_path) as process:
+        execution = process.execute("import glob; glob.glob('mount/*/*.nc')")
+    with connect_snapshot(cluster, 2) as files:
+        validator = Validator(execution.view, files)
+        assert validator.find_changes(execution.trace.observations) == []
+        (mount.source / "7/pr.nc").touch()
+        (mount.source / "8/notes.txt").touch()
+        changes = validator.find_changes(execution.trace.observations)
+    assert list(map(validator.describe_change, changes)) == ["mount/7/*.nc listing"]
+    assert 0 < len(own_checks) < 10
 
 
 def test_late_shard_goes_to_a_second_worker():

@@ -22,7 +22,8 @@ from recell.tracing.file_states import (
     list_directory,
     read_link,
 )
-from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state
+from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state, make_listing_path
+from recell.tracing.files.delegation import MIN_SHARD_LENGTH
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.status import StatusReader
@@ -164,9 +165,24 @@ class Validator:
         with suspend_tracing():
             changes = self._find_changed_files([item for item in observations if item.kind in _STAMPED_KINDS])
             others = list(dict.fromkeys(item for item in observations if item.kind not in _STAMPED_KINDS))
+            states = self._check_shared_listings(others)
+            others = [item for item in others if item not in states]
             self._reader = self._files.get_reader()
-            pairs = zip(others, map_file_operation(self._get_state, others), strict=True)
-        return changes | {item: state for item, state in pairs if state != item.state}
+            states.update(zip(others, map_file_operation(self._get_state, others), strict=True))
+        return changes | {item: state for item, state in states.items() if state != item.state}
+
+    def _check_shared_listings(self, observations: list[Observation]) -> dict[Observation, bytes]:
+        """Return the states of the listings on shared mounts, if there are enough for the workers."""
+        listings = [item for item in observations if item.kind is ObservationKind.LISTING]
+        if len(listings) < MIN_SHARD_LENGTH or not get_mount_table().has_shared_mounts:
+            return {}
+        paths, reader = {}, StatusReader()
+        for item in listings:
+            subject, pattern, excluded_names = split_listing_subject(item.subject)
+            if (directory := self._mapper.to_path(subject)) and reader.locate_directory(directory)[1]:
+                paths[item] = make_listing_path(directory, pattern, excluded_names)
+        stamps = self._files.check_listings(list(paths.values()))
+        return {item: stamps[path] for item, path in paths.items()}
 
     def _find_changed_files(self, observations: list[Observation]) -> dict[Observation, bytes]:
         """A task may have seen a file later than the snapshot did, so a new disagreement is checked again."""

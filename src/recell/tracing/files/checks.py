@@ -1,7 +1,8 @@
 """Checking paths on this machine.
 
 The result for a path is its *stamp*. That of a regular file that this process may read is its signature.
-Every other stamp is shorter: it is the state of a PROBE observation, or UNAVAILABLE.
+Every other stamp is shorter: it is the state of a PROBE observation, or UNAVAILABLE. A listing is checked
+as a pseudo-path in its directory, whose stamp is the state of the LISTING observation.
 """
 
 import contextlib
@@ -12,7 +13,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from recell.formats.batches import split_by_length
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
-from recell.tracing.file_states import ABSENT, get_probe_state
+from recell.tracing.file_states import ABSENT, get_probe_state, hash_listing, list_directory
 from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.signatures import (
     STATUS_SIGNATURE_SIZE,
@@ -26,6 +27,7 @@ from recell.tracing.files.timestamps import SECOND_NS
 
 # The state of an input that cannot be examined. It equals no recorded state.
 UNAVAILABLE = b"unavailable"
+LISTING_SEPARATOR = "\0"
 # Fewer names of one MooseFS directory are looked up singly, because the directory may be very large.
 MIN_LISTED_NAMES = 24
 MIN_NAMES_PER_LISTING = 2000
@@ -40,9 +42,22 @@ def convert_to_probe_state(stamp: bytes) -> bytes:
     return b"f%d" % get_file_size(stamp) if is_signature(stamp) else stamp
 
 
+def make_listing_path(directory: str, pattern: str, excluded_names: Iterable[str]) -> str:
+    return LISTING_SEPARATOR.join([f"{directory}/", pattern, *excluded_names])
+
+
+def check_listing(listing_path: str, reader: StatusReader) -> bytes:
+    """Raises OSError."""
+    directory, pattern, *excluded_names = listing_path.split(LISTING_SEPARATOR)
+    reader.get_status(directory)  # This drops cached entries.
+    return hash_listing(list_directory(directory), pattern, excluded_names)
+
+
 def check_path(path: str, reader: StatusReader) -> bytes:
     """Return the stamp of `path`."""
     try:
+        if LISTING_SEPARATOR in path:
+            return check_listing(path, reader)
         status = reader.get_status(path) if path.startswith("/") else None
     except OSError:
         return UNAVAILABLE
@@ -65,7 +80,7 @@ def check_paths(paths: Sequence[str], reader: StatusReader) -> list[bytes]:
     def check_quickly(path: str) -> bytes:
         try:
             status = posix.stat(path, dir_fd=UNTRACED_DESCRIPTOR)
-        except OSError:
+        except (OSError, ValueError):
             return check_path(path, reader)
         mode, inode, device, _, owner, _, size, _, _, _ = status
         change_time = status.st_ctime_ns

@@ -11,7 +11,12 @@ import msgspec
 
 from recell.formats.digest import hash_parts
 from recell.tracing.file_states import ABSENT, get_probe_state
-from recell.tracing.files.checks import UNAVAILABLE, check_shared_directories
+from recell.tracing.files.checks import (
+    LISTING_SEPARATOR,
+    UNAVAILABLE,
+    check_listing,
+    check_shared_directories,
+)
 from recell.tracing.files.delegation import CheckRequest, CheckResponse, HashRequest
 from recell.tracing.files.hashing import hash_ranges
 from recell.tracing.files.mounts import get_mount_table
@@ -90,6 +95,11 @@ class _ShardChecker:
 
     def _examine_path(self, path: str) -> tuple[frozenset[str], bytes, tuple[object, ...]]:
         """Return the directories that were searched for `path`, its stamp and its permissions."""
+        if LISTING_SEPARATOR in path:
+            real_path, status, directories = self.reader.resolve_directory(os.path.dirname(path))
+            self._require_inside(real_path, status)
+            permissions = (LISTING_SEPARATOR, *self._get_permissions(real_path, status))
+            return directories, check_listing(path, self.reader), permissions
         try:
             real_path, status, directories = self.reader.resolve_path(path)
         except OSError as error:

@@ -110,8 +110,13 @@ class FileSnapshot:
             if len(stamps) < len(paths):
                 with report_activity("checking", len(paths) - len(stamps)), self._check_lock:
                     stamps = self._find_remembered(paths)  # Another thread may have checked the same paths.
-                    stamps |= self._check_paths([path for path in paths if path not in stamps])
+                    stamps |= self._check_paths([path for path in paths if path not in stamps], self._cache)
             return list(map(stamps.__getitem__, paths))
+
+    def check_listings(self, listing_paths: list[str]) -> dict[str, bytes]:
+        """Return the stamps of `listing_paths` (checks.py). They are not remembered."""
+        with suspend_tracing(), report_activity("checking", len(listing_paths)):
+            return self._check_paths(listing_paths, None)
 
     def get_versions(self, paths: Sequence[str]) -> list[FileVersion | None]:
         """Return each file's version, or None if it is absent, unreadable, irregular or being written."""
@@ -138,7 +143,7 @@ class FileSnapshot:
             self._generation = (generation, time.monotonic(), StatusReader(refreshes_fuse_names=True))
         return self._generation
 
-    def _check_paths(self, paths: list[str]) -> dict[str, bytes]:
+    def _check_paths(self, paths: list[str], cache: StampCache | None) -> dict[str, bytes]:
         generation, start_time, reader = self._get_generation()
         locator = StatusReader()
         local_paths = [path for path in paths if not path.startswith("/")]
@@ -149,7 +154,7 @@ class FileSnapshot:
             if mount is None:
                 local_paths += [f"{directory}/{name}" for name in names]
                 continue
-            names += self._list_read_ahead(directory, names)
+            names += self._list_read_ahead(directory, names, cache) if cache else []
             requests.setdefault(mount, {}).setdefault(location, []).extend(names)
             if location != directory:
                 aliases.update((f"{directory}/{name}", f"{location}/{name}") for name in names)
@@ -157,11 +162,11 @@ class FileSnapshot:
         for mount, names_by_directory in requests.items():
             stamps |= self._check_shared_paths(mount, names_by_directory, start_time, reader)
         stamps |= {alias: stamps[path] for alias, path in aliases.items()}
-        if self._cache and stamps:
+        if cache and stamps:
             available = stamps
             if UNAVAILABLE in stamps.values():
                 available = {path: stamp for path, stamp in stamps.items() if stamp != UNAVAILABLE}
-            self._cache.add_stamps(available, reader.link_components | locator.link_components, generation)
+            cache.add_stamps(available, reader.link_components | locator.link_components, generation)
         local_stamps = check_paths(local_paths, StatusReader(refreshes_fuse_names=True))
         stamps.update(zip(local_paths, local_stamps, strict=True))
         return stamps
@@ -185,10 +190,8 @@ class FileSnapshot:
             stamps.update(zip(remaining, own_stamps, strict=True))
         return stamps
 
-    def _list_read_ahead(self, directory: str, names: list[str]) -> list[str]:
+    def _list_read_ahead(self, directory: str, names: list[str], cache: StampCache) -> list[str]:
         """Return the other names of `directory` that are worth checking together with `names`."""
-        if self._cache is None:
-            return []
         earlier_count = self._requested_counts[directory]
         count = self._requested_counts[directory] = earlier_count + len(names)
         if not earlier_count or count < MIN_READ_AHEAD_COUNT:
@@ -199,7 +202,7 @@ class FileSnapshot:
                 self._listings[directory] = list(filter(is_utf8, posix.listdir(directory)))
         if count < len(entries := self._listings[directory]) * MIN_READ_AHEAD_FRACTION:
             return []
-        self._listings[directory], stamps = [], self._cache.get_stamps()
+        self._listings[directory], stamps = [], cache.get_stamps()
         return [name for name in set(entries).difference(names) if f"{directory}/{name}" not in stamps]
 
 

@@ -34,7 +34,8 @@ class StampCache:
         # The files that may be open for writing, so that they can change with no further event.
         self._written_names: set[str] = set()
         self._unexamined_writes: list[str] = []
-        self._has_written_hard_link = False
+        # The running cell has a connection, or writes to a file that has several hard links.
+        self._may_change_any_file = False
 
     def get_stamps(self) -> dict[str, bytes]:
         """Return the stamps that hold after the writes so far. The caller must not change the result."""
@@ -47,7 +48,7 @@ class StampCache:
         with self._lock:
             self._apply_events()
             self._examine_writes()
-            is_aliased = self._has_written_hard_link or not self._written_names.isdisjoint(link_components)
+            is_aliased = self._may_change_any_file or not self._written_names.isdisjoint(link_components)
             if generation != self.generation or is_aliased:
                 return
             if names := self._written_names:
@@ -97,11 +98,12 @@ class StampCache:
                 ):
                     self.invalidate_all()  # Somebody is changing the inputs during the run.
                 case PeerContacted():
+                    self._may_change_any_file = True
                     self.invalidate_all()
                 case WorkEnded(is_volatile):
                     open_paths = _list_open_outputs() if self._written_names else []
                     self._written_names = {path.rpartition("/")[2] for path in open_paths}
-                    self._unexamined_writes, self._has_written_hard_link = open_paths, False
+                    self._unexamined_writes, self._may_change_any_file = open_paths, False
                     if is_volatile:
                         self.invalidate_all()
         if self._stamps:
@@ -112,7 +114,7 @@ class StampCache:
             with contextlib.suppress(OSError):
                 status = stat_untraced(self._unexamined_writes.pop())
                 if stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
-                    self._has_written_hard_link = True
+                    self._may_change_any_file = True
                     self.invalidate_all()
 
     def _index_paths(self) -> None:

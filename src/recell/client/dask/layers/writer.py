@@ -9,7 +9,6 @@ change, such as the `kwargs` of `map_blocks`. The reference count tells: a conta
 holds is written in place, and any other is left to objects.py.
 """
 
-import functools
 import numbers
 import pickle
 import sys
@@ -48,13 +47,6 @@ def _count_references(value: object) -> int:
 
 def get_key_name(key: Any) -> Any:
     return key[0] if type(key) is tuple and key else key
-
-
-@functools.lru_cache(maxsize=2**16, typed=True)
-def _encode_index(index: object) -> bytes:
-    if type(index) is not int:
-        raise TypeError(f"{index!r} is not a block index")
-    return encode_int(index)
 
 
 def _is_numpy_integer(value: object) -> bool:
@@ -146,7 +138,7 @@ class LayerWriter:
             self._write_value(key)
         elif type(key) is str:
             self._output += code
-        elif not self._write_block_key(key):
+        else:
             output = self._output
             output += pickle.MARK + code
             for index in key[1:]:
@@ -155,16 +147,6 @@ class LayerWriter:
                 else:
                     self._write_value(index.item() if _is_numpy_integer(index) else index)
             output += pickle.TUPLE
-
-    def _write_block_key(self, key: tuple[Any, ...]) -> bool:
-        """Write `key` at once if it is a known name with integer indices, as most values of a layer are."""
-        if type(key[0]) is not str or (code := self._name_codes.get(key[0])) is None:
-            return False
-        try:
-            self._output += b"".join((pickle.MARK, code, *map(_encode_index, key[1:]), pickle.TUPLE))
-        except TypeError:
-            return False
-        return True
 
     def _write_value(self, value: Any, is_shared: bool = False) -> None:
         """Write a value in which only TaskRefs and Aliases are keys. If `is_shared`, others hold a parent."""
@@ -231,8 +213,6 @@ class LayerWriter:
     def _write_legacy_value(self, value: Any, is_shared: bool = False) -> None:
         """Write a task in Dask's tuple form, in which any value that equals a key refers to it."""
         value_type = type(value)
-        if value_type is tuple and value and self._write_block_key(value):
-            return
         is_shared = is_shared or sys.getrefcount(value) > _PRIVATE_REFERENCE_COUNT
         if self._is_legacy_key(value):
             self._write_key(value)

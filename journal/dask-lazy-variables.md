@@ -1,32 +1,50 @@
-# Checkpointing lazy collections
+# Saving lazy arrays by layer
 
 ## Problem
 
-A cell's variables are serialized several times: to detect mutation, to find aliases and to store them. A lazy
-xarray variable is its whole Dask graph. For the `anomaly` workload of `benchmarks/xarray_anomaly.py` as a
-notebook, a threshold edit took 11.1 s, and a profile put half of that in the canonical serializer.
-
-Computing a collection also fills caches inside it (`_cached_dict`, `has_legacy_tasks`, cached properties of
-dataframe expressions). That looked like a mutation, and later cells executed again.
+A lazy xarray variable is its whole Dask graph, and a cell's variables are serialized several times: to detect mutation, to find
+aliases and to store them. Over 2,500 files, `celsius = dataset.tas - 273.15` took 2.5 s, against 0.01 s in plain Python, and an
+edit waited 12 s for its first task. The limit for such a cell is Dask's own time, plus one pass over the tasks that it adds, plus
+one durable write of about 5 ms.
 
 ## Options
 
-Single runs on a shared machine at load 20 to 28. The variable has about 20,000 tasks.
+| Serialization | Outcome |
+| --- | --- |
+| The canonical serializer on every task | 0.83 s for a variable of 20,000 tasks. |
+| Plain pickle | 0.06 s, but its bytes depend on object identity and absolute paths. |
+| Materialized layers pickled once, inside the variable | 0.17 s. This was release 0.1. Each lazily opened file still cost 0.75 ms in every serialization, and a regular expression erased the tokens of layer names from the pickle, also where a name was data. |
+| recell's own translated form of each layer | Not built. Translation copies the dictionaries of legacy tasks, so a later change to the `kwargs` of `map_blocks` would be lost, and other schedulers would need the tasks rebuilt. |
+| One index of all layers in each variable | Not built: about 3 MB per variable at 10,000 files. |
+| Packs of layers in the store, and a list of segments in the variable | Chosen. |
 
-| Serialization | The variable | Whole edit |
-| --- | --- | --- |
-| Canonical serializer on every task | 0.83 s | 11.1 s |
-| Plain pickle (not usable: its bytes depend on object identity and on absolute paths) | 0.06 s | |
-| Array layers pickled once without a memo, and cached; other objects canonical | 0.17 s | 5.8 s |
+## Results
 
-The last is in `client/dask/packed_tasks.py`. It assumes that nothing mutates a layer that Dask built from
-library functions. A layer that calls user code is not packed, because the user may hold its arguments. A
-restored layer stays packed until a computation needs it.
+`python -m benchmarks.lazy_variables --workers 8`, on a machine at load 30 to 55. Seconds; first runs are single runs.
 
-Of the remaining 0.17 s, 0.09 s is the 120 lazily opened files, which grows with the number of files.
+| | Release, 2,500 files | Now, 2,500 files | Now, 10,000 files | Plain Python, 10,000 files |
+| --- | --- | --- | --- | --- |
+| An elementwise cell | 2.5–3.6 | 0.04–0.09 | 0.10–0.14 | 0.01–0.03 |
+| A cell that adds a reduction | 2.3–3.7 | 0.16–0.19 | 0.58–0.71 | 0.19–0.27 |
+| Edit, until its first task | 12.7, 11.9 | 3.3, 3.0 | 3.6, 3.4, 3.6 | |
+| Whole edit | 16.9, 16.1 | 6.7, 6.4 | 16.7, 16.5, 16.5 | |
 
-## Left as it is
+Saving an elementwise layer takes 7 ms of that cell; the rest is not profiled. Saving a reduction of 40,000 blocks takes 0.18 s.
+The cells therefore miss twice the plain time plus 50 ms, by 0.02 to 0.26 s. A separate path for block keys gained nothing, and was removed.
 
-Dask's own blockwise fusion can add an entry to a layer of the collection that it optimizes. After
-`compute(scheduler="sync")` on a rolling window, the variable's digest therefore changes. That costs a rerun of
-later cells, with their tasks reused. recell's scheduler does not run that fusion.
+## Decisions
+
+- **What may be cached.** A packed layer is wrong if the notebook later changes an object in it. Exposing every container would
+  cost four objects per block of xarray's `map_blocks`, and exposing none loses `weights[0] = 7`. Reference counts tell the two apart. An
+  extra reference can only expose an object needlessly. The first version exposed every file, because the serializer's own temporary
+  state held a second reference.
+- **Names.** The writer knows which strings are keys, and replaces only those. A layer's name still counts if it calls an unlisted
+  function or exposes an object, because `(a + 1) - (b + 2)` and `(a + 1) - (a + 2)` would otherwise be equal for random `a` and `b`.
+- **One entry for inner layers.** Dask copies its table of layers in each operation, so a stub for each of 80,000 layers would make
+  every operation of an edit pay for all files. Graphs of up to 256 new layers keep their table as it was.
+- **`Dataset._close`** led to every file by a second path. A chunked dataset now closes xarray's read-only files instead.
+- **Stored arrays are task arguments as they are.** Not loading and serializing them again saves 1.6 s of CPU time at 2,400 files.
+
+Dask's 5,600 array tests were run with every compared array saved and loaded, and with tiny limits for inner layers and windows.
+5,415 passed. Four fail because of that harness, which replaces the scheduler and copies closures. Two expect a warning to be raised as
+an error, and one fails in its set-up; those three were not compared with a run without recell.

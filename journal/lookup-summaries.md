@@ -20,7 +20,7 @@ Commit 6a47ec8 has summaries of 256 consecutive tasks, keyed by the hash of thei
 
 ## Decision
 
-**One lookup per task.** The expected gain was an order of magnitude. It was under 2×, because the client still
+**One lookup per task**, except for [Dask layers](layer-summaries.md). The expected gain was an order of magnitude. It was under 2×, because the client still
 serializes and fingerprints every argument to compute a range's key. At the usual size that is 0.1 s.
 
 - The case that summaries win most often, nothing changed, never reaches task lookups in a notebook: the cell record

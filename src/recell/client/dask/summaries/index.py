@@ -25,7 +25,7 @@ from recell.fingerprint.snapshot import FINGERPRINT_VERSION
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
-from recell.formats.errors import ContentMissingError, SerializationError
+from recell.formats.errors import ContentMissingError, SerializationError, StorageFullError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record
 from recell.formats.task_tree import TaskTable
@@ -102,8 +102,12 @@ def publish_summaries(summaries: Sequence[Summary], trees: list[ContentTree]) ->
             )
         )
     store = get_session().store
-    store.put_trees(trees)
-    archive_histories(store, [key for key, _ in entries], store.publish(entries))
+    try:
+        store.put_trees(trees)
+        archive_histories(store, [key for key, _ in entries], store.publish(entries))
+    except StorageFullError:  # A computation whose tasks were all reused needs no space.
+        for summary in summaries:
+            summary.content = NO_CONTENT
 
 
 def retain_summaries(summaries: Sequence[Summary]) -> None:

@@ -8,7 +8,7 @@ import msgspec
 
 from recell.cluster.concurrency import Notifier
 from recell.cluster.store_client import StoreClient
-from recell.execution.protocol import GET_PEER_BLOBS, Lease, TaskId, WorkerInfo
+from recell.execution.protocol import GET_PEER_BLOBS, CacheUpdate, Lease, TaskId, WorkerInfo
 from recell.execution.worker.disk_cache import DiskCache, choose_capacity
 from recell.execution.worker.environment import EnvironmentWatcher
 from recell.execution.worker.groups import GroupCache
@@ -115,6 +115,7 @@ class Worker:
     async def drain(self) -> None:
         """Accept no more tasks, and return when the running ones are saved."""
         self._is_draining = True
+        self._links.announce_cache(CacheUpdate([], self._disk.list_contents()))
         self._preempt_leases()
         while self._runs or self._resources.reporter.pending_count:
             await self._changed.wait()

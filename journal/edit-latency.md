@@ -165,3 +165,21 @@ Two CPUs, or one BLAS thread, changed nothing.
 | A second kernel that imports the later cells' libraries, then takes over from the checkpoint | Not built. The timeline suggests 0.4 s, which still misses the target. State that cannot be observed would be lost within one run. |
 
 A wrong guess: on the loaded machine the target looked nearly met. The plain script is a third slower there, and its imports are what is subtracted.
+
+## Importing while the kernel waits
+
+On 43 machines, the archive's edit through the task API took 4.5 to 4.8 s, of which about 1.2 s was its tasks and 0.4 s
+the check of its files. The kernel was idle during both, and imported libraries before and after them. Imports for later
+cells ran only while a finished cell's tasks were pending, but a cell usually waits inside `result()` or `compute()`.
+
+They now also run inside those waits, and while workers check files. With a task of 1.2 s followed by a plot, the command
+took 2.98, 3.08 and 3.16 s against 3.35, 3.41 and 3.50 s, alternately on a loaded machine. That is the whole import of
+pyplot. I did not time the overlap with the check.
+
+An import inside a cell must not enter that cell's record, or an upgrade of matplotlib would rerun a cell that only
+waited. The observers are switched off for it, so it is skipped if they could miss something: the cell has a thread or a
+callback, has changed a library, uses an unaudited one or is inside `catch_warnings`.
+
+Little else was needless. recell's own modules take 0.10 s to import and IPython 0.04 s. xarray takes 0.45 s before the
+first task, and makes `dask.array` load for 0.4 s after the last one. The second could also fill the wait, but no record
+says that the cell will need it, and a wrong guess would cost as much as it saves.

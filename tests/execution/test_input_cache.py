@@ -1,6 +1,7 @@
 """A worker's cache of task inputs: its bounds, and its verification."""
 
 import asyncio
+import contextlib
 import os
 import random
 import shutil
@@ -9,11 +10,14 @@ from collections import Counter
 import pytest
 
 from recell.cluster.content_client import ContentClient
+from recell.cluster.store_client import StoreClient
 from recell.execution.child.content_files import get_signature, read_frames
 from recell.execution.worker.disk_cache import DiskCache
 from recell.execution.worker.input_cache import InputCache, describe_input
+from recell.execution.worker.reporter import convert_error
+from recell.execution.worker.uploads import Uploader
 from recell.formats.content import Payload, get_digest, get_size
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.merkle import CHUNK_SIZE
 from tests.formats.test_content_round_trip import MemoryBlobStore
 from tests.support.cluster import wait_until
@@ -129,3 +133,20 @@ def test_cache_takes_half_of_the_free_space_and_yields_it_to_others(tmp_path, mo
     (tmp_path / "other").unlink()
     driver.check_contents([content])
     assert driver.disk.size == get_size(content)
+
+
+def test_result_that_the_disk_damages_before_its_upload_is_not_saved(cluster, tmp_path):
+    driver = CacheDriver(tmp_path, [3 * CHUNK_SIZE + 11])
+    [file] = driver.check_contents(driver.contents).values()
+    flip_last_byte(file.path)
+    damaged_digests = [file.extents[max(file.extents)].digest]
+
+    async def upload_file():
+        with contextlib.closing(await StoreClient.connect(cluster.config)) as store:
+            uploader = Uploader(store)
+            with pytest.raises(ClusterUnavailableError, match="damaged") as raised:
+                await (await uploader.start_file_upload(file, []))
+            assert convert_error([b"task"], raised.value) == [] and not uploader.trusts_files
+            assert await store.confirm_blobs(damaged_digests) == damaged_digests
+
+    asyncio.run(upload_file())

@@ -1,0 +1,39 @@
+"""Running one cell in the headless shell, under the executor's observation."""
+
+from collections.abc import Callable, Sequence
+
+from recell.notebook.cell_execution import CellExecution
+from recell.notebook.cell_source import CellSource
+from recell.notebook.executor import Executor, RunningCell
+from recell.notebook.ipython.headless_shell import HeadlessShell
+from recell.notebook.outputs import OutputRecorder
+
+
+def run_cell(
+    shell: HeadlessShell,
+    executor: Executor,
+    sources: Sequence[CellSource],
+    index: int,
+    on_start: Callable[[RunningCell], None] = lambda cell: None,
+) -> tuple[RunningCell | None, BaseException | None]:
+    """Run the cell at `index` of `sources`, counting from 1, and return it with its exception.
+
+    There is no RunningCell if it failed before its first statement.
+    """
+    source, cell = sources[index - 1], None
+
+    def begin_cell() -> CellExecution:
+        nonlocal cell
+        cell = executor.begin_cell(index, source, sources[index:])
+        on_start(cell)
+        return cell.execution
+
+    shell.set_input_history([item.text for item in sources[: index - 1]])
+    shell.output_recorder, shell.begin_cell = OutputRecorder(), begin_cell
+    with shell.capture_streams():
+        try:
+            result = shell.run_cell(source.text, store_history=True)  # type: ignore[no-untyped-call]
+        finally:
+            if cell is not None:
+                executor.stop_cell(cell)
+    return cell, result.error_before_exec or result.error_in_exec or shell.cell_error

@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import errno
 import functools
+import os
 import signal
 from typing import Any
 

@@ -32,6 +32,17 @@ class Account(msgspec.Struct, array_like=True, frozen=True):
     umask: int
 
 
+class Sandbox(msgspec.Struct, frozen=True):
+    """Work in a sandbox changes no tracked file, and its results are not indexed (tracing/sandbox).
+
+    `initial_files` is an Effects record that a task applies before it starts. With `shifts_clock`, the user's
+    code reads false times.
+    """
+
+    initial_files: Content = NO_CONTENT
+    shifts_clock: bool = False
+
+
 class View(msgspec.Struct, frozen=True):
     """How one client sees files and the environment. It is sent to workers and never stored.
 
@@ -52,6 +63,7 @@ class View(msgspec.Struct, frozen=True):
     error_modes: ErrorModes | None = None
     account: Account | None = None
     staging_directory: str = ""
+    sandbox: Sandbox | None = None
 
 
 class ObservationKind(enum.IntEnum):

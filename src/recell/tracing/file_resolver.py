@@ -79,7 +79,8 @@ class ViewFileResolver:
         # Nothing reports a write to an ignored path, so a snapshot must not remember one.
         if isinstance(files, FileSnapshot) and self._ignored_paths:
             files = files.digests if any(is_covered(path, self._ignored_paths) for path in paths) else files
-        return dict(zip(paths, files.get_versions(paths), strict=True))
+        locations = list(map(locate_output, paths)) if state.sandbox else paths
+        return dict(zip(paths, files.get_versions(locations), strict=True))
 
     def _combine_digests(self, path: str, digests: dict[str, bytes]) -> bytes:
         digests = digests or self._get_assumed_digests(self.get_logical_path(path))

@@ -82,6 +82,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     library_prefixes: tuple[str, ...]
     account: Account | None = None
     staging_directory: str = ""
+    has_sandbox: bool = False
 
     def is_tracked(self, path: str) -> bool:
         path += "/"
@@ -165,6 +166,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         library_prefixes=tuple(_make_prefixes(list(internal_directories))),
         account=view.account,
         staging_directory=view.staging_directory,
+        has_sandbox=view.sandbox is not None,
     )
 
 

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Protocol
 
-from recell.formats.trace import View
+from recell.formats.trace import Sandbox, View
 from recell.tracing.access_log import Note, NoteKind
 
 AnyPath = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -51,6 +51,7 @@ class TracingState:
         self.url_versions: dict[tuple[NoteKind, str], str | None] = {}
         self.staging_directory = ""
         self.change_feed_path = ""
+        self.sandbox: Sandbox | None = None
         # See path_origins.py. The first are those of the latest observation, the others those of values.
         self.path_origins: dict[str, str] = {}
         self.value_origins: dict[str, str] = {}
@@ -161,6 +162,10 @@ def ignore_reads() -> Iterator[None]:
 
 def locate_output(path: str | os.PathLike[str]) -> str:
     """Return where an untraced thread finds `path`, which the current or latest task may have staged."""
+    if state.sandbox:
+        from recell.tracing.sandbox.files import locate_file
+
+        return locate_file(os.fspath(path))
     if not state.staging_directory:
         return os.fspath(path)
     with suspend_tracing():

@@ -33,8 +33,8 @@ def main() -> None:
         digests = FileDigests(store, ClusterFileWorkers(store))
         methods = {
             "stat": lambda paths: list(map(get_signature, map_on_threads(os.stat, paths))),
-            "client": lambda paths: FileSnapshot(FileDigests()).get_stamps(paths),
-            "workers": lambda paths: FileSnapshot(digests).get_stamps(paths),
+            "client": lambda paths: FileSnapshot(FileDigests(), awaits_timestamps=False).get_stamps(paths),
+            "workers": lambda paths: FileSnapshot(digests, awaits_timestamps=False).get_stamps(paths),
         }
         samples, answers = {}, set()
         for method in options.methods * options.repeats:

@@ -12,7 +12,8 @@ from recell.formats.merkle import CHUNK_SIZE, hash_stream
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.files import hashing
 from recell.tracing.files.diagnosis import describe_file_system
-from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.snapshot import MAX_EARLY_FILE_COUNT, FileSnapshot
+from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project
 
 
@@ -83,6 +84,21 @@ def test_file_settles_under_any_clock_offset(create_mount, clock_offset):
     description, is_ok = describe_file_system(str(mount.path))
     assert "whole-second" in description and ("behind" if clock_offset < 0 else "ahead") in description
     assert not is_ok
+
+
+@pytest.mark.parametrize("file_count", [1, MAX_EARLY_FILE_COUNT + 1])
+def test_write_whose_times_reach_the_server_late_is_noticed(create_mount, cluster, tmp_path, file_count):
+    mount = create_mount(is_moosefs=True)
+    cell = (
+        "import recell; read = recell.task(lambda index: int(open(f'mount/{index}').read()))\n"
+        f"print(set(read.map(range({file_count})).result()))"
+    )
+    with start_kernel(tmp_path, {}) as kernel:
+        for value in (1, 1, 2, 1, 3):
+            for path in (mount.source / str(index) for index in range(file_count)):
+                if not path.exists() or path.read_text() != str(value):
+                    path.write_text(str(value))
+            assert kernel.execute_cell(cell, "cell").text == f"{{{value}}}\n"
 
 
 def test_files_with_equal_times_and_reused_inode_numbers_differ(create_mount, tmp_path):

@@ -22,7 +22,10 @@ from recell.tracing.files.mounts import get_mount_table
 
 @dataclasses.dataclass
 class MountOptions:
-    """`cache_timeout` applies to attributes and names in the kernel. Times are in seconds."""
+    """`cache_timeout` applies to attributes and names in the kernel. Times are in seconds.
+
+    If `is_moosefs`, the mount is named as MooseFS's are, and new times of a file show only after 0.9 s.
+    """
 
     latency: float = 0.0
     cache_timeout: float = 0.0
@@ -30,6 +33,7 @@ class MountOptions:
     clock_offset: int = 0
     has_stable_inodes: bool = True
     has_page_cache: bool = True
+    is_moosefs: bool = False
 
 
 class NetworkMount:
@@ -74,6 +78,7 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
     import mfusepy
 
     set_thread_user = ctypes.CDLL(None).setfsuid
+    shown_statuses = {}
     log = os.open(log_path, os.O_WRONLY | os.O_APPEND)
 
     def send_request(operation: str, path: str) -> str:
@@ -89,6 +94,14 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
 
         def getattr(self, path, fh=None):
             status = os.lstat(send_request("getattr", path))
+            previous = shown_statuses.get(path, status)
+            if (
+                options.is_moosefs
+                and previous.st_size == status.st_size
+                and time.time() < status.st_ctime + 0.9
+            ):
+                status = previous
+            shown_statuses[path] = status
             names = ("st_mode", "st_ino", "st_nlink", "st_uid", "st_gid", "st_size")
             times = {name: convert_time(getattr(status, name + "_ns")) for name in ("st_mtime", "st_ctime")}
             return {name: getattr(status, name) for name in names} | times
@@ -165,7 +178,7 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
         Operations(),
         mount_path,
         foreground=True,
-        fsname=source,
+        fsname="mfs#" * options.is_moosefs + source,
         allow_other=True,
         use_ino=options.has_stable_inodes,
         direct_io=not options.has_page_cache,

@@ -182,7 +182,11 @@ class _Resolver:
         if all(signatures.values()) and self._digests.is_cheaper_to_read(signatures):
             return self._digests.hash_files(signatures)
         # Workers can check the many inputs of a cell. A client checks the directories of a task's inputs.
-        files = FileSnapshot(self._digests) if len(signatures) >= MIN_SHARD_LENGTH else self._digests
+        files = (
+            FileSnapshot(self._digests, awaits_timestamps=False)
+            if len(signatures) >= MIN_SHARD_LENGTH
+            else self._digests
+        )
         return dict(zip(signatures, files.get_versions(list(signatures)), strict=True))
 
     def _resolve_metadata(self) -> list[Observation]:

@@ -48,8 +48,6 @@ from recell.tracing.urls import VersionUnavailableError, fetch_version, get_url
 
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
 _STAMPED_KINDS = frozenset({*_CONTENT_KINDS, ObservationKind.PROBE})
-# The size of a record of about 200 files.
-_MIN_BACKGROUND_RECORD_SIZE = 20_000
 _SAMPLE_COUNT = 16
 
 
@@ -65,7 +63,9 @@ class Validator:
     ) -> None:
         self.used_assumptions: set[Observation] = set()
         self._view = view
-        self._files = files if isinstance(files, FileSnapshot) else FileSnapshot(files)
+        self._files = (
+            files if isinstance(files, FileSnapshot) else FileSnapshot(files, awaits_timestamps=False)
+        )
         self._reader = StatusReader()
         self._mapper = PathMapper(view)
         self._libraries = LibraryInputs(view)
@@ -82,7 +82,7 @@ class Validator:
 
     def find_record_changes(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
         """As `find_changes`, for an encoded record. `on_wait` is called while other processes check it."""
-        if len(frames[0]) >= _MIN_BACKGROUND_RECORD_SIZE and self._has_shared_files(frames):
+        if self._has_shared_files(frames):
             with ThreadPoolExecutor(1, "recell-validation") as pool:
                 changes = pool.submit(self.find_changes, decode_record(frames, list[Observation]))
                 on_wait()

@@ -49,6 +49,14 @@ class Mount(msgspec.Struct, frozen=True, array_like=True):
         return self.is_fuse and (self.type == "fuse.mfs" or self.source.startswith("mfs#"))
 
     @property
+    def timestamp_delay(self) -> float:
+        """Seconds after `close` within which a write that keeps the size changes the times on the server.
+
+        A MooseFS client sends the times of written files once a second.
+        """
+        return 1.1 if self.is_moosefs else 0.0
+
+    @property
     def is_coherent(self) -> bool:
         return self.type in _COHERENT_TYPES
 
@@ -81,6 +89,7 @@ class MountTable:
         mounts = self.by_path.values()
         self.has_name_caches = any(mount.caches_names or mount.type == "autofs" for mount in mounts)
         self.has_absence_caches = any(mount.is_fuse and not mount.is_moosefs for mount in mounts)
+        self.has_timestamp_delays = any(mount.timestamp_delay for mount in mounts)
         self.has_shared_mounts = self.has_name_caches or any(mount.is_shared for mount in mounts)
 
     def find_mount(self, real_path: str) -> Mount:

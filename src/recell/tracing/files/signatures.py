@@ -56,6 +56,10 @@ def get_change_time(signature: bytes) -> int:
     return int.from_bytes(signature[16:24], "little")
 
 
+def mark_unverifiable(signature: bytes) -> bytes:
+    return signature[:STATUS_SIGNATURE_SIZE] + _UNVERIFIABLE_SUFFIX
+
+
 def is_verifiable(signature: bytes) -> bool:
     return signature[STATUS_SIGNATURE_SIZE:] != _UNVERIFIABLE_SUFFIX
 

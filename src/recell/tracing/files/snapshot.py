@@ -12,6 +12,7 @@ journal/shared-file-checks.md compares the alternatives.
 import collections
 import contextlib
 import functools
+import itertools
 import posix
 import threading
 import time
@@ -23,6 +24,7 @@ from recell.tracing.file_digests import FileDigests
 from recell.tracing.files.activity import report_activity
 from recell.tracing.files.change_feed import ChangeFeed
 from recell.tracing.files.checks import (
+    LISTING_SEPARATOR,
     UNAVAILABLE,
     check_path,
     check_paths,
@@ -31,8 +33,9 @@ from recell.tracing.files.checks import (
     is_signature,
 )
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH, check_on_workers
-from recell.tracing.files.hashing import FileVersion
+from recell.tracing.files.hashing import FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
+from recell.tracing.files.signatures import is_verifiable, mark_unverifiable
 from recell.tracing.files.stamp_cache import StampCache
 from recell.tracing.files.status import StatusReader
 from recell.tracing.paths import is_utf8
@@ -42,12 +45,19 @@ from recell.tracing.scope import state, suspend_tracing
 # its entries, the others are checked too. Tasks finish a few at a time, and their inputs are then known.
 MIN_READ_AHEAD_COUNT = 64
 MIN_READ_AHEAD_FRACTION = 1 / 200
+MAX_EARLY_FILE_COUNT = 32
+MAX_EARLY_READ_SIZE = 16 * 2**20
 
 
 class FileSnapshot:
-    """Blocking and batched. Any thread may use it. It remembers nothing until the first `begin_period`."""
+    """Blocking and batched. Any thread may use it. It remembers nothing until the first `begin_period`.
 
-    def __init__(self, digests: FileDigests) -> None:
+    If `awaits_timestamps`, it also notices a finished write whose times have not reached the server yet. That
+    may take a second, which a worker saves, because a client checks its observations.
+    """
+
+    def __init__(self, digests: FileDigests, awaits_timestamps: bool = True) -> None:
+        self._awaits_timestamps = awaits_timestamps
         self.digests = digests
         self._cache: StampCache | None = None
         self._check_lock = threading.RLock()
@@ -61,11 +71,11 @@ class FileSnapshot:
         """Forget every stamp, and remember those on shared mounts from now on. No cell may be running."""
         if get_mount_table(0).by_path:
             self._cache = self._cache or StampCache(_open_change_feed())
-            self._cache.reset()
+            self._cache.reset(start_time := take_command_start())
             self._requested_counts, self._listings, self._disagreements = collections.Counter(), {}, set()
             self._generation = (
                 self._cache.generation,
-                take_command_start(),
+                start_time,
                 StatusReader(refreshes_fuse_names=True),
             )
 
@@ -160,16 +170,39 @@ class FileSnapshot:
                 aliases.update((f"{directory}/{name}", f"{location}/{name}") for name in names)
         stamps: dict[str, bytes] = {}
         for mount, names_by_directory in requests.items():
-            stamps |= self._check_shared_paths(mount, names_by_directory, start_time, reader)
+            is_delayed = (
+                mount.timestamp_delay and self._awaits_timestamps and LISTING_SEPARATOR not in paths[0]
+            )
+            check = self._check_after_delay if is_delayed else self._check_shared_paths
+            stamps |= check(mount, names_by_directory, start_time, reader)
         stamps |= {alias: stamps[path] for alias, path in aliases.items()}
         if cache and stamps:
             available = stamps
-            if UNAVAILABLE in stamps.values():
-                available = {path: stamp for path, stamp in stamps.items() if stamp != UNAVAILABLE}
+            if UNAVAILABLE in stamps.values() or not all(map(is_verifiable, stamps.values())):
+                available = {
+                    path: stamp
+                    for path, stamp in stamps.items()
+                    if stamp != UNAVAILABLE and is_verifiable(stamp)
+                }
             cache.add_stamps(available, reader.link_components | locator.link_components, generation)
         local_stamps = check_paths(local_paths, StatusReader(refreshes_fuse_names=True))
         stamps.update(zip(local_paths, local_stamps, strict=True))
         return stamps
+
+    def _check_after_delay(
+        self, mount: Mount, names_by_directory: dict[str, list[str]], start_time: float, reader: StatusReader
+    ) -> dict[str, bytes]:
+        """Wait until every earlier write shows in the signatures, unless hashing the files is faster."""
+        names = list(itertools.chain.from_iterable(names_by_directory.values()))
+        change_time = self._cache.get_last_change_time(names) if self._cache else start_time
+        reliable_time = change_time + mount.timestamp_delay
+        if time.monotonic() < reliable_time and len(names) <= MAX_EARLY_FILE_COUNT:
+            stamps = self._check_shared_paths(mount, names_by_directory, start_time, reader)
+            signatures = {path: stamp for path, stamp in stamps.items() if is_signature(stamp)}
+            if estimate_cost(signatures.values()) <= MAX_EARLY_READ_SIZE:
+                return stamps | {path: mark_unverifiable(stamp) for path, stamp in signatures.items()}
+        time.sleep(max(reliable_time - time.monotonic(), 0))
+        return self._check_shared_paths(mount, names_by_directory, max(start_time, reliable_time), reader)
 
     def _check_shared_paths(
         self, mount: Mount, names_by_directory: dict[str, list[str]], start_time: float, reader: StatusReader

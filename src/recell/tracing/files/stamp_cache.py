@@ -12,6 +12,7 @@ import os
 import posix
 import stat
 import threading
+import time
 from collections.abc import Collection, Iterable
 
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
@@ -34,6 +35,9 @@ class StampCache:
         # The files that may be open for writing, so that they can change with no further event.
         self._written_names: set[str] = set()
         self._unexamined_writes: list[str] = []
+        # On the monotonic clock: when any file may last have changed, and when each written name has.
+        self._invalidation_time = 0.0
+        self._write_times: dict[str, float] = {}
         # The running cell has a connection, or writes to a file that has several hard links.
         self._may_change_any_file = False
 
@@ -57,6 +61,16 @@ class StampCache:
             self._unindexed_paths += stamps
             self._link_components.update(link_components)
 
+    def get_last_change_time(self, names: Iterable[str]) -> float:
+        """Return the time of the last change that a check of the files with `names` has to notice."""
+        with self._lock:
+            self._apply_events()
+            times = self._write_times | dict.fromkeys(self._written_names, time.monotonic())
+            if self._may_change_any_file:
+                return time.monotonic()
+            written = times.keys() & {*names, *self._link_components} if times else ()
+            return max([self._invalidation_time, *map(times.__getitem__, written)])
+
     def discard_stamps(self, paths: Iterable[str]) -> None:
         """Forget exactly `paths`."""
         with self._lock:
@@ -76,15 +90,17 @@ class StampCache:
     def invalidate_all(self) -> None:
         with self._lock:
             self.generation += 1
+            self._invalidation_time = time.monotonic()
             self._stamps, self._unindexed_paths, self._paths_by_name = {}, [], {}
             self._directory_names, self._link_components = set(), set()
 
-    def reset(self) -> None:
-        """As `invalidate_all`, between two cells."""
+    def reset(self, start_time: float) -> None:
+        """As `invalidate_all` at `start_time`, between two cells."""
         with self._lock:
             self.invalidate_all()
             self._apply_events()
             self._feed.truncate()
+            self._invalidation_time, self._write_times = start_time, {}
 
     def _apply_events(self) -> None:
         for event in self._feed.take_events():
@@ -101,6 +117,8 @@ class StampCache:
                     self._may_change_any_file = True
                     self.invalidate_all()
                 case WorkEnded(is_volatile):
+                    self._write_times.update(dict.fromkeys(self._written_names, time.monotonic()))
+                    is_volatile |= self._may_change_any_file
                     open_paths = _list_open_outputs() if self._written_names else []
                     self._written_names = {path.rpartition("/")[2] for path in open_paths}
                     self._unexamined_writes, self._may_change_any_file = open_paths, False

@@ -38,12 +38,12 @@ def distribute_requests(store, method, requests, run_locally, on_finish, *option
         on_finish(*arguments)
         if signals and len(requests) > 1:
             os.kill(os.getpid(), signals.pop())
-    arguments = (store, method, requests, run_locally, finish_pack, *options)
+    # With the default concurrency, store nodes can finish every pack while this process is stopped.
+    arguments = (store, method, requests, run_locally, finish_pack, *(options or [2]))
     return distribution.distribute_requests(*arguments, **keywords)
 
 writer.distribute_requests = ingestion.distribute_requests = distribute_requests
 writer.PACK_SIZE = 2**21
-distribution.PACKS_PER_NODE = 2  # With the default, store nodes can finish every pack while this is stopped.
 main()
 """
 # Runs the command line. It stops itself before the first call of each method.

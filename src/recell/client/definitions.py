@@ -61,7 +61,7 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
         snapshot.modules,
         retries=task.retries,
         timeout=task.timeout,
-        cache=task.cache,
+        cache=task.cache and not view.sandbox,
     )
     identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))
     definition = TaskDefinition(identity, group, snapshot.components)

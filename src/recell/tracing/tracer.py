@@ -80,7 +80,7 @@ class Tracer:
                 with suspend_tracing():
                     policy = create_policy(view, [*get_library_prefixes(), self._staging_root])
                 self._backend.configure(policy, self._staging_prefix)
-            self._view = view
+            self._view, state.sandbox = view, view.sandbox
         return self
 
     def __enter__(self) -> "Tracer":

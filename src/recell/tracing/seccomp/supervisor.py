@@ -13,6 +13,7 @@ import msgspec
 from recell.tracing.access_log import AccessLog
 from recell.tracing.outputs.staging_area import remove_staging_root
 from recell.tracing.recorder import Recorder
+from recell.tracing.sandbox.handler import SandboxHandler, SandboxRecorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
@@ -46,6 +47,8 @@ class _Tracee:
         self._staging_root = staging_root
         self._handler: SyscallHandler | None = None
         self._handler_number = 0
+        # A notebook's sandbox serves every later call, also between observations. A task has its own.
+        self._sandbox: SandboxHandler | None = None
         self._untracked_calls: UntrackedCalls | tuple[()] = ()
 
     def observe_call(self, notification: Notification) -> int | None:
@@ -55,6 +58,8 @@ class _Tracee:
                 self.channel.thread_modes[notification[1]] = Mode.WRITE_DENIED
                 return -errno.EACCES
             mode = Mode.SUSPENDED
+        if self._sandbox:
+            return self._sandbox.handle_call(Call(notification, mode))
         if not (number := self.channel.observation_number[0]):
             self.channel.has_intercepted[0] = True
             return None
@@ -78,6 +83,8 @@ class _Tracee:
         if isinstance(request, Configure):
             self._configuration = request
             self._untracked_calls = UntrackedCalls(request.policy, self._process_id, self._memory_descriptor)
+            if request.policy.has_sandbox and not request.staging_prefix:
+                self._sandbox = self._sandbox or self._create_sandbox(f"{self._staging_root}/sandbox")
             self.channel.send_message(SUCCESS)
             return
         handler = self._get_handler(request.observation_number)
@@ -126,14 +133,22 @@ class _Tracee:
         if self._handler is None or observation_number != self._handler_number:
             self._handler_number = observation_number
             prefix = self._configuration.staging_prefix
-            recorder = Recorder(
-                self._configuration.policy, prefix and f"{prefix}{observation_number}", self._gate
-            )
-            transport: Transport = self.listener or self._ptrace
-            self._handler = SyscallHandler(recorder, transport, self.channel.thread_modes)
+            directory = prefix and f"{prefix}{observation_number}"
+            if directory and self._configuration.policy.has_sandbox:
+                self._handler = self._create_sandbox(directory)
+            else:
+                recorder = Recorder(self._configuration.policy, directory, self._gate)
+                self._handler = SyscallHandler(recorder, self._get_transport(), self.channel.thread_modes)
             with contextlib.suppress(ConnectionError):
                 self.channel.send_message(TOUCHED)
         return self._handler
+
+    def _create_sandbox(self, directory: str) -> SandboxHandler:
+        recorder = SandboxRecorder(self._configuration.policy, directory)
+        return SandboxHandler(recorder, self._get_transport(), self.channel.thread_modes)
+
+    def _get_transport(self) -> Transport:
+        return self.listener or self._ptrace
 
 
 class _EventLoop:

@@ -1,0 +1,162 @@
+"""The files of a notebook that executes in a sandbox: comparing them, and passing them on to its tasks."""
+
+import contextlib
+import os
+from collections.abc import Iterable, Sequence
+
+from recell.client.session import Session
+from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.records import load_record
+from recell.formats.trace import (
+    EffectKind,
+    Effects,
+    FileEffect,
+    Observation,
+    ObservationKind,
+    View,
+    encode_effects,
+)
+from recell.notebook.cell_index import SavedCell
+from recell.notebook.verification.comparison import compare_files
+from recell.notebook.verification.report import CellVerification
+from recell.tracing.effects import BatchedFiles, collapse_effects
+from recell.tracing.file_states import ABSENT
+from recell.tracing.paths import PathMapper, format_subject, is_covered, iterate_ancestors, strip_selector
+from recell.tracing.sandbox.files import (
+    describe_sandbox,
+    hash_files,
+    install_files,
+    locate_file,
+    send_command,
+)
+from recell.tracing.sandbox.protocol import Command
+
+DELETED = "deleted"
+
+
+def describe_effects(effects: Iterable[FileEffect], mapper: PathMapper) -> dict[str, str]:
+    """Return the state of each file that `effects` write or delete, by path."""
+    entries, deleted_trees = collapse_effects(effects, mapper)
+    return dict.fromkeys(deleted_trees - entries.keys(), DELETED) | {
+        path: get_digest(item.content).hex()
+        for path, item in entries.items()
+        if item.kind is EffectKind.WRITE
+    }
+
+
+def shorten_paths(states: dict[str, str], mapper: PathMapper) -> dict[str, str]:
+    return {format_subject(mapper.to_subject(path)): state for path, state in states.items()}
+
+
+class NotebookFiles:
+    """Its methods must be called by a thread that sees the sandbox."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._uploads: dict[bytes, Content] = {}
+
+    def begin_cell(self, saved: SavedCell) -> None:
+        """Hide the outputs that `saved` found absent, so that the cell computes them."""
+        mapper, store = PathMapper(self._session.get_view()), self._session.store
+        written = {item.path for item in load_record(store, saved.entry.effects, Effects).files}
+        paths = [
+            mapper.require_path(item.subject)
+            for item in load_record(store, saved.entry.observations if written else b"", list[Observation])
+            if item.kind is ObservationKind.PROBE and item.state == ABSENT and item.subject in written
+        ]
+        install_files({}, paths, store, self._session.digests)
+        send_command(Command.BEGIN)
+
+    def finish_cell(self, saved: SavedCell, result: CellVerification) -> None:
+        """Add the differences of the files to `result`, and continue with the files of `saved`."""
+        session, mapper = self._session, PathMapper(self._session.get_view())
+        effects = load_record(session.store, saved.entry.effects, Effects).files
+        entries, deleted_trees = collapse_effects(effects, mapper)
+        expected = describe_effects(effects, mapper)
+        aliases = {os.path.realpath(path): path for path in expected}
+        changes = {
+            item.path if item.path in expected else aliases.get(os.path.realpath(item.path), item.path): item
+            for item in describe_sandbox().changes
+        }
+        paths = [path for path, item in changes.items() if item.kind in (EffectKind.WRITE, EffectKind.DELETE)]
+        paths += [path for path, state in expected.items() if state == DELETED and not os.path.lexists(path)]
+        actual = {
+            path: digest.hex() or DELETED for path, digest in hash_files(paths, session.digests).items()
+        }
+        log_paths = set(map(mapper.to_path, saved.record.logged_texts))
+        for path in sorted(actual.keys() - expected.keys()):
+            if actual[path] == DELETED:  # Whether there is anything to delete depends on earlier runs.
+                del actual[path]
+            elif saved.record.volatile_reasons or path in log_paths:  # An update in place is not saved.
+                result.uncompared.append(f"file {format_subject(mapper.to_subject(path))}")
+                del actual[path]
+        result.differences += compare_files(shorten_paths(expected, mapper), shorten_paths(actual, mapper))
+        # This also frees the private copy of each file that equals the real one.
+        open_files = _list_open_files()
+        entries = {path: item for path, item in entries.items() if locate_file(path) not in open_files}
+        obsolete_paths = [path for path in actual.keys() - expected.keys() if is_covered(path, deleted_trees)]
+        obsolete_paths += [path for path, state in expected.items() if state == DELETED]
+        install_files(entries, obsolete_paths, session.store, session.digests)
+
+    def find_changed_inputs(self, observations: set[Observation], view: View) -> set[Observation]:
+        """Return those of `observations` that may not hold in the sandbox."""
+        mapper, private_paths = PathMapper(view), {item.path for item in describe_sandbox().entries}
+        paths = {
+            item: path
+            for item in observations
+            if item.kind is ObservationKind.FILE
+            and (path := mapper.to_path(item.subject)) in private_paths
+            and path
+        }
+        digests = hash_files(list(paths.values()), self._session.digests)
+        changes = self._session.create_validator(view).find_changes(observations - paths.keys())
+        return {item for item, path in paths.items() if digests[path] != item.state}.union(changes)
+
+    def save_initial_files(
+        self, view: View, subject_lists: Sequence[Sequence[str] | None]
+    ) -> list[tuple[Content, bool]]:
+        """Return `Sandbox.initial_files` for tasks that use the paths in `subject_lists`. None means any.
+
+        Each comes with whether it has all private files.
+        """
+        entries = {item.path: item for item in describe_sandbox().entries}
+        children: dict[str, list[str]] = {}
+        for path in entries:
+            children.setdefault(os.path.dirname(path), []).append(path)
+        mapper, store = PathMapper(view), self._session.store
+
+        def select_paths(subjects: Sequence[str]) -> frozenset[str]:
+            selected = set()
+            for subject in subjects if entries else ():
+                if "/" in subject and (path := mapper.to_path(strip_selector(subject))):
+                    path = os.path.realpath(path)
+                    selected.update([path, *iterate_ancestors(path), *children.get(path, ())])
+            return frozenset(entries.keys() & selected)
+
+        all_paths = frozenset(entries)
+        selections = [all_paths if items is None else select_paths(items) for items in subject_lists]
+        distinct_selections = list(filter(None, set(selections)))
+        used_paths = frozenset[str]().union(*distinct_selections)
+        file_paths = [path for path in used_paths if entries[path].kind is EffectKind.WRITE]
+        effects = {path: FileEffect(entries[path].kind, path) for path in used_paths.difference(file_paths)}
+        sink = BatchedFiles(store, store.put_trees)
+        for path, digest in hash_files(file_paths, self._session.digests).items():
+            with contextlib.suppress(FileNotFoundError):  # The cell is still running.
+                if not digest or digest not in self._uploads:
+                    self._uploads[digest] = sink.put_file(entries[path].source)
+                effects[path] = FileEffect(EffectKind.WRITE, path, self._uploads[digest])
+        sink.flush()
+        records = [
+            encode_effects(Effects([effects[path] for path in sorted(effects.keys() & paths)]))
+            for paths in distinct_selections
+        ]
+        contents = dict(zip(distinct_selections, store.put(records), strict=True))
+        return [(contents.get(paths, NO_CONTENT), len(paths) == len(entries)) for paths in selections]
+
+
+def _list_open_files() -> set[str]:
+    locations = set()
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            locations.add(os.readlink(f"/proc/self/fd/{name}"))
+    return locations

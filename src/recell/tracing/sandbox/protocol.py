@@ -1,0 +1,29 @@
+"""What a process in a sandbox asks of its supervisor, in notes of the kind SANDBOX."""
+
+import enum
+
+import msgspec
+
+from recell.tracing.access_log import Write
+
+# The volatile reason of a task whose written files depend on their earlier content.
+UPDATE_REASON = "updated a private copy of a file"
+
+
+class Command(enum.StrEnum):
+    CONFIRM = "confirm"  # Do nothing. That it arrives shows that there is a sandbox.
+    REVEAL = "reveal"  # Drop the private state of the note's subject, if that is a real file or link.
+    DESCRIBE = "describe"  # Write a Description to the file that the subject names.
+    BEGIN = "begin"  # Take the present state as the one from which changes are counted.
+
+
+class Description(msgspec.Struct):
+    """`entries` are all that the sandbox has in place of the real files, by physical path, parents first.
+
+    `changes` were made since the last BEGIN, and `refusals` describe the operations that failed since then
+    because a sandbox cannot represent them.
+    """
+
+    entries: list[Write]
+    changes: list[Write]
+    refusals: list[str]

@@ -1,0 +1,53 @@
+"""Runs `recell workers` for a notebook that asked for batch jobs, once it has a task to execute.
+
+The request is an environment variable. It is thus process state that a restored cell sets again, and a run
+that executes no task submits no job.
+"""
+
+import json
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+
+from recell.formats.trace import View
+from recell.tracing.scope import suspend_thread
+
+# The arguments of `recell workers`, as a JSON list.
+REQUEST_VARIABLE = "RECELL_BATCH_WORKERS"
+WORKERS_COMMAND = (sys.executable, "-P", "-m", "recell", "workers")
+
+
+class BatchWorkers:
+    """The command ends when the request changes or this process exits."""
+
+    def __init__(self, notify: Callable[[str], None]) -> None:
+        self._notify = notify
+        self._request = ""
+        self._is_withdrawn = threading.Event()
+
+    def follow_request(self, view: View) -> None:
+        if (request := view.environ.get(REQUEST_VARIABLE, "")) != self._request:
+            self._is_withdrawn.set()
+            self._request, self._is_withdrawn = request, threading.Event()
+            if request:
+                arguments = json.loads(request), self._is_withdrawn
+                threading.Thread(target=self._run_command, args=arguments, daemon=True).start()
+
+    def _run_command(self, arguments: list[str], is_withdrawn: threading.Event) -> None:
+        suspend_thread()
+        # Without the variable, the jobs' own tasks ask for no further jobs.
+        command = ["env", "-u", REQUEST_VARIABLE, *WORKERS_COMMAND, *arguments, "--until-end-of-input"]
+        with subprocess.Popen(
+            command,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        ) as process:
+            while process.poll() is None and not is_withdrawn.wait(0.5):
+                continue
+            message = process.communicate()[1].strip()
+        if process.returncode:
+            self._notify(f"no batch workers can be started. {message[-500:]}")

@@ -21,7 +21,7 @@ from recell.notebook.continuation import Continuation, select_checkpoint
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.engine import Engine, Step, describe_volatility
-from recell.notebook.outputs import OutputConverter, OutputRecorder
+from recell.notebook.outputs import OutputConverter
 from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.restart import ProcessRestarter, RunProgress
@@ -35,7 +35,7 @@ from recell.tracing.paths import format_subject
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
-    from recell.notebook.cell_execution import CellCapture, CellExecution
+    from recell.notebook.cell_execution import CellCapture
     from recell.notebook.executor import Executor, RunningCell
     from recell.notebook.ipython.headless_shell import HeadlessShell
     from recell.notebook.replay.replayer import Replay
@@ -234,7 +234,7 @@ class NotebookRunner:
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         executor = self._executor
-        cell, error = self._run_source(report.index, source)
+        cell, error = self._run_source(report.index)
         self._messages[report.index] = self._shell.output_recorder.get_messages()
         is_expected = isinstance(error, Exception) and has_tag(
             self._cells[report.index - 1], "raises-exception"
@@ -280,27 +280,13 @@ class NotebookRunner:
         self._saves.start_save(step)
         return step
 
-    def _run_source(
-        self, index: int, source: CellSource
-    ) -> tuple["RunningCell | None", BaseException | None]:
-        """Run `source` in the shell. There is no RunningCell if it failed before its first statement."""
-        shell, executor, cell = self._shell, self._executor, None
+    def _run_source(self, index: int) -> tuple["RunningCell | None", BaseException | None]:
+        from recell.notebook.ipython.headless_cells import run_cell
 
-        def begin_cell() -> "CellExecution":
-            nonlocal cell
-            cell = executor.begin_cell(index, source, self._sources[index:])
+        def report_start(cell: "RunningCell") -> None:
             self._observer.handle_start(index, cell.tasks)
-            return cell.execution
 
-        shell.set_input_history([item.text for item in self._sources[: index - 1]])
-        shell.output_recorder, shell.begin_cell = OutputRecorder(), begin_cell
-        with shell.capture_streams():
-            try:
-                result = shell.run_cell(source.text, store_history=True)  # type: ignore[no-untyped-call]
-            finally:
-                if cell is not None:
-                    executor.stop_cell(cell)
-        return cell, result.error_before_exec or result.error_in_exec or shell.cell_error
+        return run_cell(self._shell, self._executor, self._sources, index, report_start)
 
     def _handle_failure(
         self, cell: "RunningCell | None", error: BaseException | None, report: CellReport

@@ -15,6 +15,8 @@ import os
 _descriptor = os.memfd_create('gain')
 def store(gain): os.pwrite(_descriptor, bytes([gain]), 0)
 def fetch(): return list(os.pread(_descriptor, 1, 0))
+class Model:
+    def __init__(self): self.weight = __import__('random').random()
 offsets = []
 def shift(offset): offsets.append(offset)
 """
@@ -160,6 +162,12 @@ def test_saved_execution_stands_if_all_of_its_objects_can_be_loaded(project):
     result = project.run([*start, "assert sensors.fetch() == [1]\nprint(token)"])
     assert result.statuses == ["restored", "replayed", "executed"]
     assert result.texts[2] == first_text
+
+
+def test_cheap_random_fit_is_not_replayed(project):
+    start = ["import sensors", "model = sensors.Model()\nweight = model.weight"]
+    project.run(start)
+    project.check([*start, "model.weight == weight"], executed=[3])
 
 
 def test_object_is_rebuilt_in_the_library_state_of_its_time(project):

@@ -1,5 +1,6 @@
 """Capturing the modules that a cell used, and its dependencies on their state and on process settings."""
 
+import itertools
 import sys
 
 from recell.fingerprint.environment import get_environment
@@ -7,13 +8,13 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.libraries.packages import is_audited
+from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.notebook.libraries.accessors import find_accessor_modules
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.local_modules import find_import_closure
 from recell.notebook.libraries.module_state import get_import_setting
-from recell.notebook.libraries.names import get_library
+from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.libraries.replaced_variables import find_reading_packages
 from recell.notebook.outputs import has_mime_type
 from recell.notebook.process.background_work import BACKGROUND_WORK
@@ -156,6 +157,7 @@ class CellLibraries:
             seen_changes,
             set(map(get_library, opaque_packages | (used_modules & {"ctypes"}))),
             record.used_libraries,
+            record.has_unseeded_draws and not opaque_packages and _has_watched_models(record, used_modules),
         )
 
     def _find_called_modules(self, record: CellRecord) -> set[str]:
@@ -218,3 +220,15 @@ class CellLibraries:
                 state = get_variable_state(variable.name, view.environ)
                 observations.add(Observation(ObservationKind.ENVIRONMENT_VARIABLE, variable.name, state))
         return list(observations)
+
+
+def _has_watched_models(record: CellRecord, module_names: set[str]) -> bool:
+    """Return whether each untrusted library named is fully watched, and `record` saved an object of it."""
+    packages = set(itertools.filterfalse(is_trusted, map(get_package, module_names))) - ENGINE_PACKAGES
+    variables = (
+        item for group in record.groups if not group.has_errors() for item in group.variables.values()
+    )
+    # The watch leaves out the caches and the native state of an audited package.
+    return not any(map(is_audited, packages)) and packages <= {
+        get_package(item.type_name) for item in variables
+    }

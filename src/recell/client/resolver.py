@@ -10,6 +10,7 @@ import msgspec
 from recell.client.abandoned_tasks import AbandonedTasks
 from recell.client.background import ResultProducers
 from recell.client.batch import Batch
+from recell.client.batch_workers import BatchWorkers
 from recell.client.failures import DeferredFailure, InputMismatchError
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
@@ -43,6 +44,7 @@ class Resolver:
         self.unlogged_failures: dict[int, list[DeferredFailure]] = {}
         self.private_worker = PrivateWorker(session.config, session.notify)
         self._abandoned = AbandonedTasks(self.private_worker)
+        self._batch_workers = BatchWorkers(session.notify)
         self._session = session
         self._store = session.store
         self._lineage = lineage
@@ -151,6 +153,7 @@ class Resolver:
             if not submission.pending_count:
                 submissions.discard(submission)
 
+        self._batch_workers.follow_request(group.view)
         fail_tasks = functools.partial(batch.set_error, indices)
         submissions = self._submissions.setdefault(batch, set())
         submission = self._queue.submit(group, calls, receive_outcomes, fail_tasks, self._session.notify)

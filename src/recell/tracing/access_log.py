@@ -32,6 +32,7 @@ class NoteKind(enum.IntEnum):
     OWN_ACCOUNT = 20  # only the user's own account can use the path as the task needs to
     BEGIN_REPLACEMENT = 21  # until END_REPLACEMENT, the path is examined only in order to replace it
     END_REPLACEMENT = 22
+    SANDBOX = 40  # `detail` is a command of sandbox/protocol.py
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):

@@ -83,6 +83,11 @@ def install_effects(
     or deleted is first copied to a backup if the store lacks its content. Returns the paths of those
     backups. Raises ContentMissingError if the store lacks a needed content.
     """
+    if view.sandbox:
+        from recell.tracing.sandbox.files import install_files
+
+        install_files(*collapse_effects(effects, PathMapper(view)), store, digests)
+        return []
     with suspend_tracing():
         backups = Backups(view, store, digests)
         publisher = Publisher(store, digests, (lambda paths: None) if is_fresh else backups.save_files)

@@ -41,13 +41,15 @@ _SYSTEM_SOCKET = re.compile(
 class Recorder:
     """Is told of each operation before it takes effect, by a tracked path from `paths.normalize_path`."""
 
+    overlay_class = Overlay
+
     def __init__(
         self, policy: PathPolicy, staging_directory: str = "", gate: UpdateGate | None = None
     ) -> None:
         self.policy = policy
         self._area = StagingArea(staging_directory, policy.staging_directory)
         self._account = policy.account if staging_directory else None
-        self.overlay = Overlay(self._area, self._account, self._authorize_materialization)
+        self.overlay = self.overlay_class(self._area, self._account, self._authorize_materialization)
         self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log)

@@ -36,6 +36,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
             environ=environ,
             replaced_variables=dict(state.replaced_variables),
             account=capture_account(),
+            sandbox=state.sandbox,
         )
 
 

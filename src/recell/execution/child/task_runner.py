@@ -37,6 +37,8 @@ from recell.tracing.error_modes import call_with_error_modes
 from recell.tracing.file_digests import FileDigests
 from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.outputs.staging_area import moved_directories
+from recell.tracing.sandbox.clock import is_clock_shifted, shift_clock
+from recell.tracing.sandbox.tasks import prepare_task
 from recell.tracing.scope import state
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
@@ -99,6 +101,8 @@ class TaskRunner:
             set_file_resolver(self._files)
         self.foreign_patches = list_foreign_patches(group.preload_modules)
         self.is_reusable &= not self.foreign_patches
+        if group.view.sandbox and group.view.sandbox.shifts_clock:
+            shift_clock()
         self._state = ProcessState(group)
 
     def run_task(self, inputs: BatchInputs, arguments: Sequence[Argument]) -> TaskRecord:
@@ -119,6 +123,8 @@ class TaskRunner:
         posix.umask(self._umask)
         try:
             with tracer.observe(group.view, stage_writes=True):
+                if group.view.sandbox:
+                    prepare_task(group.view, self._store, self._store)
                 if self._function is None:
                     self._function = load_function(inputs.get_frames(group.function))
                 function = self._function.prepare_call()
@@ -160,7 +166,7 @@ class TaskRunner:
         if self._random_use.detect_use():
             record.flags |= NONDETERMINISTIC
         self._state.restore_warning_filters()
-        if context.finalizers or self._state.has_changed():
+        if context.finalizers or self._state.has_changed() or is_clock_shifted():
             self.is_reusable = False
         elif details.log and details.log.touched_files:
             value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.

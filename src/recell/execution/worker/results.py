@@ -144,7 +144,7 @@ class ResultWriter:
             record.duration,
             record.flags,
         )
-        if written and not is_foreign(group.view.account):
+        if written and not is_foreign(group.view.account) and not group.view.sandbox:
             offers += [
                 _Offer(task_id, write.source, PathMapper(group.view).require_path(write.path), effect.content)
                 for write, effect in zip(trace.writes, written, strict=True)

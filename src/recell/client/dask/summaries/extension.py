@@ -8,12 +8,13 @@ from recell.client.batch import Batch
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Node
 from recell.client.dask.planning.stages import Part, Source, Stage
-from recell.client.dask.summaries.index import Summary, look_up_tasks, publish_summaries
+from recell.client.dask.summaries.index import Summary, publish_summaries
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
 from recell.client.dask.summaries.reuse import split_key
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref
 from recell.client.session import get_session
+from recell.client.task_entries import look_up_tasks
 from recell.formats.batches import split_by_length
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc

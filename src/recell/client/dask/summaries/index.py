@@ -16,15 +16,13 @@ from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.results import forbid_waiting
 from recell.client.session import Session, get_session
 from recell.cluster.imports import wait_for_task_entries
-from recell.cluster.store_client import StoreClient
-from recell.cluster.variants import lookup_variants
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.objects import encode_value
 from recell.fingerprint.snapshot import FINGERPRINT_VERSION
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest, hash_parts
-from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError, SerializationError, StorageFullError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record
@@ -57,6 +55,8 @@ class Summary:
 def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[Summary]:
     """Return a Summary for each of `segments` that can have one. A segment follows its ancestors."""
     session = get_session()
+    if session.get_view().sandbox:  # A verification must see every task, and publishes nothing.
+        return []
     session.resume()
     summaries = _create_summaries(session, segments, emulates_threads)
     entry_lists = session.store.run(_look_up_summaries(session, summaries)) if summaries else []
@@ -114,20 +114,6 @@ def retain_summaries(summaries: Sequence[Summary]) -> None:
     """Make the running cell reference `summaries`, so that GC keeps them and an export includes them."""
     if rows := [(item.fingerprint, item.variant, item.content) for item in summaries if item.content]:
         get_session().add_task_table(TaskTable(SUMMARY_TABLE_NAME, *map(list, zip(*rows, strict=True))))
-
-
-async def look_up_tasks(
-    client: StoreClient, tasks: Sequence[tuple[Digest, bytes]], *namespaces: str
-) -> list[Entry | None]:
-    """Return the saved entry of each (fingerprint, variant), which protects it from GC. An import's wins."""
-    found: list[Entry | None] = [None] * len(tasks)
-    for name in dict.fromkeys([*namespaces, SHARED_NAMESPACE]):
-        await wait_for_task_entries(client, name)
-        indices = [index for index, entry in enumerate(found) if entry is None]
-        names = [(make_key(EntryKind.TASK, tasks[index][0], name), tasks[index][1]) for index in indices]
-        for index, entry in zip(indices, await lookup_variants(client, names), strict=True):
-            found[index] = entry if entry and not entry.flags & DIGEST_ONLY else None
-    return found
 
 
 def _list_checkpoint_summaries(

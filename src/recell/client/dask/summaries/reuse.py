@@ -12,11 +12,12 @@ from recell.client.dask.graph.nodes import Graph, Node, Operation
 from recell.client.dask.local.fallback import explain_process_use
 from recell.client.dask.local.mutation import OperandReport, read_report
 from recell.client.dask.local.process_use import SharedProcess
-from recell.client.dask.summaries.index import Summary, look_up_tasks
+from recell.client.dask.summaries.index import Summary
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
+from recell.client.task_entries import look_up_tasks
 from recell.execution.messages import TaskGroup
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest

@@ -83,6 +83,19 @@ class Owner:
     def __del__(self):
         Owner.released.append(1)
 
+class Pointer:
+    def __del__(self):
+        pass
+
+class Scratch(threading.local):
+    pass
+
+class Search:
+    def __init__(self):
+        self.scratch = Scratch()
+    def __reduce__(self):
+        return Search, ()
+
 def amend(value, items=(), **attributes):
     vars(value).update(attributes)
     for key, item in items:
@@ -114,6 +127,7 @@ def copy_variables(**variables):
         ("amend(Guarded(5), [('a', 9)])", "dict(value), value.limit"),
         ("amend(np.ones(2).view(Measured), unit='K')", "value.unit, value.tolist()"),
         ("amend(Locked(), count=3)", "value.count, value.lock.locked()"),
+        ("amend(Search(), scratch=amend(Scratch(), trial_count=3))", "vars(value.scratch)"),
         ("amend(Dated(2000, 1, 2), note='a')", "value.note, value.day"),
     ],
 )
@@ -172,6 +186,12 @@ def test_no_trial_copy_releases_a_resource(library):
     with pytest.raises(SerializationError):
         copy_variables(value=value)
     assert library.Owner.released == []
+
+
+def test_resource_that_a_pickle_leaves_out_is_not_sent_to_a_task(library):
+    value = library.Catalog([], library.amend(library.Pointer(), address=2**40))
+    with pytest.raises(SerializationError, match=r"does not preserve Catalog\.registry"):
+        serialize(value)
 
 
 def test_native_code_cannot_write_while_a_copy_loads(cluster, tmp_path):

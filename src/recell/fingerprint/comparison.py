@@ -139,7 +139,7 @@ class Comparison:
             return _label_items((code.co_code, code.co_names, value.__defaults__, value.__closure__))
         if cls in _LOCK_TYPES:
             return {}
-        if cls is _thread._local:
+        if issubclass(cls, _thread._local):
             return {"<attributes>": value.__dict__}
         if cls is Reduction or cls is Reference:
             return _list_reduction_parts(value)

@@ -82,6 +82,8 @@ def _repair_payload(
             mismatches = _find_mismatches(encoder := encode(context))
         except SerializationError:
             return None
+        if encoder.findings.has_finalizers:  # The pickle left out the owner of a resource, such as a pointer.
+            return None
         if not any(item.is_certain for item in mismatches):
             return encoder, mismatches
 

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
-from recell.fingerprint.instance_state import has_trusted_pickle
+from recell.fingerprint.instance_state import find_pickling_base, has_trusted_pickle
 from recell.fingerprint.local_references import reduce_extension_reference
 from recell.fingerprint.modules import find_attribute, is_user_module
 from recell.fingerprint.registry import (
@@ -125,6 +125,15 @@ def _reduce_exception(error: Any, encoder: Encoder) -> Reduction:
     if not has_trusted_pickle(cls) and encoder.context.namespace is not None:
         encoder.findings.unchecked_objects.append(error)
     return reduction._replace(state=reduction.state or None)
+
+
+@register_reducer("_thread._local", subclasses=True)
+def _reduce_thread_local(value: Any, encoder: Encoder) -> Reduction | Reference:
+    """Saves the attributes of the calling thread, unless a subclass has a constructor or a pickle."""
+    cls = type(value)
+    if cls.__init__ is not object.__init__ or find_pickling_base(cls) is not object:
+        return reduce_unchecked(value, encoder)
+    return Reduction(type(value), (), dict(value.__dict__) or None)
 
 
 @register_reducer(bytearray)

@@ -2,6 +2,7 @@
 
 # ruff: noqa: SIM905
 
+import builtins
 import collections
 import enum
 import functools
@@ -11,6 +12,8 @@ import types
 from typing import Any
 
 from recell.fingerprint.classes import IMMUTABLE_TYPE_FLAG
+from recell.fingerprint.instance_state import find_native_base
+from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import NAMESPACE, Accessor
@@ -63,24 +66,45 @@ def select_accessor(parent: Node, key: Any, value: Any) -> Accessor | None:
     if cls is types.BuiltinMethodType:
         return containers.FIELDS if type(value.__self__) in (dict, list, set, collections.deque) else None
     if (cls is tuple and ATOM_TYPES.issuperset(map(type, value))) or (
-        issubclass(cls, dict) and dict.__contains__(value, "__builtins__")
+        issubclass(cls, dict) and (dict.__contains__(value, "__builtins__") or value is vars(builtins))
     ):
         return None
     if cls.__name__ == "ndarray" and value.nbytes <= _MAX_COPIED_ARRAY_SIZE and not value.dtype.hasobject:
         return containers.ARRAY
-    return find_accessor(cls)
+    return find_accessor(cls) or (containers.DIGEST if _has_picklable_native_fields(cls) else None)
 
 
-def has_unreadable_state(value: Any) -> bool:
-    """Return whether `value`, which has no accessor, is an iterator or a connection that use can change."""
+def has_unreadable_state(value: Any, holding_package: str) -> bool:
+    """Return whether `value`, which has no accessor, is a live iterator, a connection or native code.
+
+    A package can load its native code without leaving an extension module in `sys.modules`.
+    """
     cls = type(value)
+    if cls is types.BuiltinFunctionType:
+        is_method = "." in value.__qualname__
+        return not is_method and get_package(value.__module__ or holding_package) == holding_package
     if cls is types.GeneratorType:
         return value.gi_frame is not None
     if cls is io.TextIOWrapper or cls is io.BufferedReader:
-        return value is not sys.__stdin__ and not value.closed and value.readable()
+        is_standard_input = value in (sys.__stdin__, getattr(sys.__stdin__, "buffer", None))
+        return not is_standard_input and not value.closed and value.readable()
     package = get_class_package(cls)
     return package in ("sqlite3", "mmap") or (
         package in ("builtins", "itertools") and "__next__" in vars(cls)
+    )
+
+
+@functools.cache
+def _has_picklable_native_fields(cls: Any) -> bool:
+    """Return whether `cls` is a mutable extension type that pickles its fields, as `decimal.Context` does."""
+    attributes = vars(cls)
+    return bool(
+        cls.__flags__ & IMMUTABLE_TYPE_FLAG
+        and cls.__hash__ in (None, object.__hash__)
+        and not attributes.keys().isdisjoint(("__reduce__", "__getstate__"))
+        and attributes.keys().isdisjoint(("__call__", "__get__", "__next__"))
+        and find_native_base(cls) is cls
+        and not issubclass(cls, BaseException)
     )
 
 

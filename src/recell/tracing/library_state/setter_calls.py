@@ -3,9 +3,8 @@
 import collections
 import functools
 import logging
-import os
 import sys
-from typing import Any
+from typing import Any, NoReturn
 
 from recell.fingerprint.atoms import is_flat
 from recell.fingerprint.classes import is_user_class
@@ -21,13 +20,25 @@ from recell.tracing.library_state.owners import is_unaudited_code
 
 # These call a setter on behalf of their caller.
 _FORWARDING_MODULES = ("logging.config", "recell.tracing.hooks.patching", "recell.tracing.hooks.signals")
-# Stands for a setting that cannot be described, and so equals that of no other process.
-_PROCESS_TOKEN = os.urandom(16).hex()
+
+
+class _UnknownSetting:
+    """Stands for a setting that cannot be described. A change that contains it has no digest."""
+
+    def __init__(self) -> None:
+        # An instance without attributes would be saved by name, as a sentinel.
+        self.message = "the setting has no description"
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(self.message)
+
+
+_UNKNOWN_SETTING = _UnknownSetting()
 
 # By module, the calls that the notebook or an unaudited package has made.
 call_counts = collections.Counter[str]()
 # By module, a description of each of those calls. The standard library's are together, under "".
-call_descriptions = collections.defaultdict[str, list[str]](list)
+call_descriptions = collections.defaultdict[str, list[object]](list)
 _configured_loggers: set[logging.Logger] = set()
 
 
@@ -46,14 +57,16 @@ def read_standard_library_settings() -> Items:
     """
     return {
         "calls": tuple(call_descriptions[""]),
-        "loggers": tuple(sorted(map(_describe_logger, filter(_is_user_logger, read_logger_settings())))),
+        "loggers": tuple(
+            sorted(map(_describe_logger, filter(_is_user_logger, read_logger_settings())), key=str)
+        ),
     }
 
 
 def record_generator_use(packages: set[str]) -> None:
     """Count the use of `packages` as a change if one has a native random generator that was seeded."""
     if "polars" in packages and call_counts["polars"]:
-        call_descriptions["polars"].append(_PROCESS_TOKEN)
+        call_descriptions["polars"].append(_UNKNOWN_SETTING)
 
 
 def _call_setter(module_name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
@@ -75,7 +88,7 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
         key = "" if get_package(module_name) in sys.stdlib_module_names else module_name
         is_literal = is_flat((*arguments, *keywords.values()))
         call_descriptions[key].append(
-            f"{original.__name__}{arguments}{keywords}" if is_literal else _PROCESS_TOKEN
+            f"{original.__name__}{arguments}{keywords}" if is_literal else _UNKNOWN_SETTING
         )
     return result
 
@@ -85,7 +98,8 @@ def _is_user_logger(logger: logging.Logger) -> bool:
     return logger in _configured_loggers or (logger.name in sys.modules and is_user_module(logger.name))
 
 
-def _describe_logger(logger: logging.Logger) -> str:
+def _describe_logger(logger: logging.Logger) -> tuple[object, ...]:
+    is_unknown = bool(logger.filters)
     parts: list[object] = [
         logger.name,
         logger.level,
@@ -96,5 +110,5 @@ def _describe_logger(logger: logging.Logger) -> str:
     for handler in logger.handlers:
         formatter = handler.formatter or logging.Formatter()
         parts += [handler, formatter._fmt, formatter.datefmt]
-        parts += [_PROCESS_TOKEN] * any(map(is_unaudited_code, (handler, formatter, *handler.filters)))
-    return repr(parts + [_PROCESS_TOKEN] * len(logger.filters))
+        is_unknown |= any(map(is_unaudited_code, (handler, formatter, *handler.filters)))
+    return (repr(parts), *[_UNKNOWN_SETTING] * is_unknown)

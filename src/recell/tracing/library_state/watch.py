@@ -86,13 +86,15 @@ class LibraryWatch:
         for package in set(packages) - ENGINE_PACKAGES:
             self._sections.setdefault(package, [])
         self._collect_new_modules()
-        packages = sorted(self._unwatched_names.keys() & self._sections.keys() - ENGINE_PACKAGES)
+        # An object's path identifies it in other processes, so it must not depend on the order of imports.
+        packages = self._unwatched_names.keys() & self._sections.keys() - ENGINE_PACKAGES
+        packages = sorted(package for package in packages if not _is_importing(sys.modules.get(package)))
         if packages:
             self._collect_ignored_objects()
         # An object that two packages reference belongs to the first.
         for package in sorted(packages, key=is_audited, reverse=True):
             names = self._unwatched_names.pop(package, [])  # Reading an object may import a module.
-            nodes = [node for name in names for node in self._create_module_nodes(name)]
+            nodes = [node for name in sorted(names) for node in self._create_module_nodes(name)]
             self._add_nodes(nodes, INITIAL_EPOCH)
 
     def add_probe(self, package: str, read_items: Callable[[], Items]) -> None:
@@ -158,7 +160,7 @@ class LibraryWatch:
         if not issubclass(type(module), types.ModuleType) or id(module) in self.nodes:
             return []
         node = Node(module, NAMESPACE, package, None, name, INITIAL_EPOCH)
-        if getattr(node.items.get("__spec__"), "_initializing", False):
+        if _is_importing(module):
             self._seen_names.discard(name)
             return []
         own_name = node.items.get("__name__")
@@ -204,7 +206,7 @@ class LibraryWatch:
             try:
                 if accessor := select_accessor(parent, key, value):
                     children.append(self._register_node(Node(value, accessor, package, parent, key, epoch)))
-                elif has_unreadable_state(value):
+                elif has_unreadable_state(value, package):
                     self._opaque_packages.add(package)
             except Exception:  # A metaclass or proxy can refuse any access.
                 self._opaque_packages.add(package)
@@ -223,3 +225,8 @@ class LibraryWatch:
             self.array_nodes.setdefault(id(find_memory_owner(value)), node)
         self.nodes[id(value)] = node
         return node
+
+
+def _is_importing(module: object) -> bool:
+    is_module = issubclass(type(module), types.ModuleType)
+    return is_module and getattr(get_attribute_dict(module).get("__spec__"), "_initializing", False)

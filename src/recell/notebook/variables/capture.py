@@ -9,10 +9,13 @@ from recell.formats.content import NO_CONTENT
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
+from recell.formats.module_names import get_package
+from recell.notebook.libraries.names import is_trusted
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
 from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
+from recell.notebook.variables.native_references import find_natively_held
 from recell.notebook.variables.parts import hash_variable_parts
 from recell.notebook.variables.value_description import (
     ValueDescription,
@@ -99,6 +102,7 @@ def capture_variables(
     for name in external_values:
         if descriptions[name].variable.error and name not in inherited:
             del descriptions[name]
+    _link_native_holders(descriptions, [previous, present, external_values, variables])
     changes.objects = {name: description.objects for name, description in descriptions.items()}
 
     def is_modified(name: str) -> bool:
@@ -147,6 +151,24 @@ def capture_variables(
         groups = [(binding.group, state.list_members(binding)) for binding in changes.mutated_bindings]
         changes.earlier_groups = sorted(groups, key=lambda item: item[1])
     return changes
+
+
+def _link_native_holders(descriptions: dict[str, ValueDescription], roots: list[object]) -> None:
+    """Let the unserializable values of untrusted libraries share the objects that native code holds."""
+    holders = [
+        item
+        for item in descriptions.values()
+        if item.variable.error and not all(is_trusted(get_package(name)) for name in item.variable.modules)
+    ]
+    objects = {
+        key: value
+        for item in (descriptions.values() if holders else ())
+        if not (item.variable.error or item.variable.is_definition)
+        for key, value in item.objects.items()
+    }
+    held_objects = find_natively_held(objects, [descriptions, roots]) if objects else {}
+    for holder in holders:
+        holder.objects |= held_objects
 
 
 def _are_aliases(first: ValueDescription, second: ValueDescription) -> bool:

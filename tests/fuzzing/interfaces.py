@@ -44,7 +44,8 @@ def run_with_kernel(project, cells):
         executions = [
             kernel.collect_execution(kernel.send_cell(project.instrument_cell(cell))) for cell in cells
         ]
-        executed, _ = project.take_counts()
+        # The log also has the replays of restored cells.
+        executed = [index for index in project.take_counts()[0] if executions[index - 1].status != "restored"]
         kernel.execute_cell(Path(variables.__file__).read_text())
         description = kernel.execute_cell(
             "import json; print(json.dumps(describe_variables(dict(globals()))))"

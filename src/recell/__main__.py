@@ -9,7 +9,7 @@ from recell.formats.command_start import record_command_start
 def main() -> None:
     # Restored and executed cells must iterate over a set of strings in the same order.
     subcommand = _find_subcommand(sys.argv[1:])
-    if subcommand in ("run", "plan") and os.environ.get("PYTHONHASHSEED") != "0":
+    if subcommand in ("run", "plan", "verify") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
     if subcommand == "run":
         record_command_start()

@@ -113,3 +113,61 @@ external = Client(ExternalCluster(dashboard_address="127.0.0.1:0", **options))
     assert "`client = Client()`" in first.process.stderr + str(first.outputs)
     second = project.run()
     assert (second.executed, second.texts[2]) == ([2, 3], "4.0\n")
+
+
+def test_get_client_needs_an_open_client(project):
+    check_failure = "with pytest.raises(ValueError, match='No global client'): get_client()"
+    project.run(
+        [
+            f"import pytest\nfrom distributed import Client, get_client\n{check_failure}",
+            "client = Client()\nassert get_client().submit(abs, -1).result() == Client.current().run(int, 1)['recell://']",
+            f"client.close()\n{check_failure}",
+        ]
+    )
+
+
+def test_maintenance_methods(project):
+    project.run(
+        [
+            CLIENT,
+            """
+import os, distributed
+async def add(x, y):
+    return x + y
+assert client.sync(add, 1, y=2) == 3
+client.amm.start()
+client.rebalance()
+client.run(lambda: os.environ.update(REGION="north"), workers=None)
+future = client.submit(lambda: os.environ["REGION"])
+distributed.fire_and_forget(future)
+assert future.result() == "north"
+""",
+        ]
+    )
+
+
+def test_lock_excludes_tasks_and_survives_a_checkpoint(project):
+    cells = [
+        CLIENT,
+        "import time, distributed\nfrom pathlib import Path\nlock = distributed.Lock('counter')",
+        """
+def increment(index, lock=None):
+    with lock or distributed.Lock('counter'):
+        count = int(Path('count').read_text())
+        time.sleep(0.1)
+        Path('count').write_text(str(count + 1))
+Path('count').write_text('0')
+client.gather(client.map(increment, range(4), lock=lock) + client.map(increment, range(4)))
+assert Path('count').read_text() == '8'
+""",
+        """
+with lock:
+    assert lock.locked() and not distributed.Lock('counter').acquire(blocking=False)
+semaphore = distributed.Semaphore(max_leases=2)
+with semaphore, semaphore:
+    assert not semaphore.acquire(timeout='50ms')
+assert (lock.locked(), semaphore.get_value()) == (False, 0)
+""",
+    ]
+    project.run(cells)
+    assert project.run(cells).statuses[:3] == ["restored", "restored", "executed"]

@@ -35,6 +35,8 @@ from recell.server.batch.worker_jobs import JobScaler, WorkerSettings, compute_j
 @click.option("--interval", type=DURATION, default="10s", help="Time between scaling decisions.")
 @click.option("--print-script", is_flag=True, help="Print the job script and exit.")
 @click.option("--cancel", is_flag=True, help="Cancel the jobs of this cluster and environment, and exit.")
+@click.option("--name-suffix", default="", hidden=True)
+@click.option("--until-end-of-input", is_flag=True, hidden=True)
 def command(
     scheduler_name: str,
     slots: int,
@@ -54,6 +56,8 @@ def command(
     interval: float,
     print_script: bool,
     cancel: bool,
+    name_suffix: str,
+    until_end_of_input: bool,
 ) -> None:
     """Submit worker jobs to SLURM or PBS as tasks queue up.
 
@@ -69,7 +73,7 @@ def command(
         raise InvalidInputError(f"--min-jobs ({min_jobs}) exceeds --max-jobs ({max_jobs})")
     config, scheduler = load_config(cluster_file), SCHEDULERS[scheduler_name]
     resources = JobResources(
-        name=compute_job_name(config),
+        name=compute_job_name(config) + name_suffix,
         cpu_count=slots * threads,
         memory_bytes=memory,
         time_limit=int(time_limit),
@@ -99,4 +103,4 @@ def command(
             scheduler, resources, settings, ScalingPolicy(slots, min_jobs, max_jobs), click.echo
         )
         click.echo(f"Keeping {min_jobs} to {max_jobs} jobs named {resources.name}.")
-        uvloop.run(scaler.run(config, interval))
+        uvloop.run((scaler.run_until_end_of_input if until_end_of_input else scaler.run)(config, interval))

@@ -1,6 +1,10 @@
 """What `distributed.Client()` returns in a recell kernel."""
 
+import asyncio
+import inspect
+import weakref
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self
 
 from dask.base import compute
@@ -8,8 +12,8 @@ from dask.delayed import delayed
 
 from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster, ClusterHandle
 from recell.client.dask.evaluation import submit_keys
-from recell.client.dask.futures import Future, gather_futures, replace_futures
-from recell.client.dask.local.semantics import set_has_client
+from recell.client.dask.futures import Future, gather_futures, parse_timeout, replace_futures
+from recell.client.dask.local.semantics import has_client, set_has_client
 from recell.client.dask.scheduler import dask_get
 from recell.client.dask.waiting import find_futures
 from recell.client.executor import Executor
@@ -21,10 +25,26 @@ _SCHEDULING_HINTS = frozenset(
     {"allow_other_workers", "batch_size", "fifo_timeout", "key", "priority", "resources", "workers"}
 )
 
+# Closing a Client that was opened beside another leaves that other one as the default.
+_inner_clients: "weakref.WeakSet[AttachedClient]" = weakref.WeakSet()
+
+
+class _MemoryManager:
+    """`Client.amm`. Results are in the store, so there is no worker memory to manage."""
+
+    def start(self) -> None:
+        """Do nothing."""
+
+    stop = run_once = start
+
+    def running(self) -> bool:
+        return False
+
 
 class AttachedClient(ClusterHandle):
     """The task and collection methods of `distributed.Client`, with their parameter names."""
 
+    amm = _MemoryManager()
     cluster = AttachedCluster()
 
     def submit(self, func: Callable[..., Any], *args: Any, **kwargs: Any) -> Future:
@@ -83,7 +103,34 @@ class AttachedClient(ClusterHandle):
     def get_executor(self, pure: bool = True, retries: int | None = None, **hints: Any) -> Executor:
         return Executor(cache=pure, retries=retries or 0)
 
-    def scheduler_info(self, **hints: Any) -> dict[str, Any]:
+    def sync(self, func: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        """Call `func`, and wait for its result if it is a coroutine function."""
+        keywords = {name: kwargs[name] for name in kwargs if name not in ("asynchronous", "callback_timeout")}
+        if not inspect.iscoroutine(result := func(*args, **keywords)):
+            return result
+        timeout = parse_timeout(kwargs.get("callback_timeout"))
+        with ThreadPoolExecutor(1) as thread:  # The kernel's thread already runs an event loop.
+            return thread.submit(asyncio.run, asyncio.wait_for(result, timeout)).result()
+
+    def run_on_scheduler(self, function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        return self.sync(function, *args, **kwargs)
+
+    def run(self, function: Callable[..., Any], *args: Any, **kwargs: Any) -> dict[str, Any]:
+        """Call `function` once, in the kernel, from which tasks get their environment and options."""
+        keywords = {
+            name: kwargs[name] for name in kwargs if name not in ("nanny", "on_error", "wait", "workers")
+        }
+        return {SCHEDULER_ADDRESS: self.sync(function, *args, **keywords)}
+
+    def register_worker_callbacks(self, setup: Callable[[], Any]) -> dict[str, Any]:
+        return self.run(setup)
+
+    def rebalance(self, *arguments: Any, **hints: Any) -> None:
+        """Do nothing: the store places and replicates results."""
+
+    replicate = rebalance
+
+    def scheduler_info(self, *arguments: Any, **hints: Any) -> dict[str, Any]:
         return {"type": "Scheduler", "address": SCHEDULER_ADDRESS, "workers": self.cluster.workers}
 
     def nthreads(self) -> dict[str, int]:
@@ -93,7 +140,8 @@ class AttachedClient(ClusterHandle):
 
     def close(self, *arguments: Any, **options: Any) -> None:
         """Leave the shared cluster running."""
-        set_has_client(False)
+        if self not in _inner_clients:
+            set_has_client(False)
 
     shutdown = close
 
@@ -112,6 +160,14 @@ class AttachedClient(ClusterHandle):
 
     def __repr__(self) -> str:
         return "<Client: attached to recell>"
+
+
+def open_client() -> AttachedClient:
+    client = AttachedClient()
+    if has_client():
+        _inner_clients.add(client)
+    set_has_client(True)
+    return client
 
 
 def _create_task(

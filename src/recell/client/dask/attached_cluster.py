@@ -45,7 +45,8 @@ class AttachedCluster(ClusterHandle):
     def scale(self, *arguments: Any, **options: Any) -> None:
         get_session().notify("scale() and adapt() do not resize the shared cluster; see `recell workers`")
 
-    adapt = scale
+    def adapt(self, *arguments: Any, **options: Any) -> None:
+        self.scale()
 
     def get_client(self) -> Any:
         return importlib.import_module("distributed").Client(self)

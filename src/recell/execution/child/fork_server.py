@@ -18,12 +18,15 @@ from typing import NamedTuple, NoReturn
 import msgspec
 
 from recell.execution.child import channel
+from recell.execution.child.distributed_locks import redirect_locks
 from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import serve_batches
+from recell.execution.child.thread_pools import list_thread_pools, reset_thread_pool
 from recell.formats.frame_stack import call_with_large_stack
 from recell.formats.memory import retain_freed_buffers
 from recell.formats.module_names import get_package
+from recell.libraries.import_hooks import call_after_import
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
 
@@ -54,6 +57,7 @@ class ForkServer:
         signal.siginterrupt(signal.SIGTERM, False)
         retain_freed_buffers()
         install_hooks()
+        call_after_import("distributed", redirect_locks)
         cache_library_states()
         # Listing them in a task process would copy every page that holds one of the names.
         self._loaded_modules = " ".join(sys.modules)
@@ -95,8 +99,11 @@ class ForkServer:
         if _prctl and not (index in self._supervisors and self._supervisors[index].is_running()):
             self._supervisors[index] = Supervisor.start()
         gc.freeze()  # A collection in the child would copy every page that holds a preloaded object.
+        pools = list_thread_pools()
         process_id = os.fork()
         if process_id == 0:
+            for pool in pools:
+                reset_thread_pool(pool)
             self._run_child(descriptors, self._supervisors.get(index))
         with contextlib.suppress(OSError):
             os.setpgid(process_id, process_id)

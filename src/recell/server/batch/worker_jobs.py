@@ -1,6 +1,7 @@
 """Runs workers as batch jobs, in numbers that follow the task queue."""
 
 import asyncio
+import contextlib
 import os
 import shlex
 import sys
@@ -94,6 +95,17 @@ class JobScaler:
                     raise
                 self._report(f"{error}; retrying")
             await asyncio.sleep(interval)
+
+    async def run_until_end_of_input(self, config: ClusterConfig, interval: float) -> None:
+        """Scale for as long as a notebook holds standard input open, then cancel the pending jobs."""
+        task, loop = asyncio.create_task(self.run(config, interval)), asyncio.get_running_loop()
+        loop.add_reader(sys.stdin.fileno(), task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+        loop.remove_reader(sys.stdin.fileno())
+        await loop.shutdown_default_executor()  # A submission may be in progress.
+        if job_ids := list(self._scheduler.list_jobs(self._resources.name)):
+            self._scheduler.cancel_pending_jobs(self._resources.name, job_ids)
 
     async def _scale_jobs(self, store: StoreClient) -> None:
         jobs = await asyncio.to_thread(self._scheduler.list_jobs, self._resources.name)

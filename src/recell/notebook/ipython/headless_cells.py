@@ -7,6 +7,7 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.ipython.headless_shell import HeadlessShell
 from recell.notebook.outputs import OutputRecorder
+from recell.notebook.widget_state import attach_widget_states
 
 
 def run_cell(
@@ -36,4 +37,5 @@ def run_cell(
         finally:
             if cell is not None:
                 executor.stop_cell(cell)
+    attach_widget_states(shell.output_recorder.get_messages())
     return cell, result.error_before_exec or result.error_in_exec or shell.cell_error

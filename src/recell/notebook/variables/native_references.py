@@ -11,13 +11,16 @@ import gc
 import itertools
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 
-# These lead to the whole heap, whose search takes up to a second.
+# These lead to the whole heap, whose search takes seconds.
 _DEFINITION_TYPES = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType)
+
+# The ids that a search of the whole heap could not account for. It is not repeated for them.
+_confirmed_ids: set[int] = set()
 
 
 def find_natively_held(objects: dict[int, object], roots: list[object]) -> dict[int, object]:
@@ -27,15 +30,18 @@ def find_natively_held(objects: dict[int, object], roots: list[object]) -> dict[
     """
     counts = collections.Counter[int]()
     held_ids = list(objects)
-    for referent_ids in _iterate_referent_ids([objects, roots]):
+    for referent_ids in _iterate_referent_ids(
+        [objects, roots], lambda: not _confirmed_ids.issuperset(held_ids)
+    ):
         counts.update(filter(objects.__contains__, referent_ids))
         # The argument of `getrefcount` is one more reference.
         if not (held_ids := [key for key in held_ids if sys.getrefcount(objects[key]) > counts[key] + 1]):
             return {}
+    _confirmed_ids.update(held_ids)
     return {key: objects[key] for key in held_ids}
 
 
-def _iterate_referent_ids(roots: list[object]) -> Iterator[list[int]]:
+def _iterate_referent_ids(roots: list[object], needs_whole_heap: Callable[[], bool]) -> Iterator[list[int]]:
     """Yield, level by level, the id of the target of each reference, including those of this search."""
     visited: dict[int, Any] = {id(roots): roots, id(sys): sys}
     level_ids, definition_ids = [id(roots)], [id(sys)]
@@ -46,9 +52,9 @@ def _iterate_referent_ids(roots: list[object]) -> Iterator[list[int]]:
             deferred_ids = {key for key in level_ids if issubclass(type(visited[key]), _DEFINITION_TYPES)}
             definition_ids += deferred_ids
             if not (level_ids := [key for key in level_ids if key not in deferred_ids]):
-                level_ids, definition_ids = definition_ids, []
-    gc.collect()  # The references of garbage are the last to account for.
-    yield []
+                gc.collect()  # Garbage holds references that no search finds.
+                yield []
+                level_ids, definition_ids = definition_ids if needs_whole_heap() else [], []
 
 
 def _visit_referents(level_ids: list[int], visited: dict[int, Any]) -> tuple[list[int], list[int]]:

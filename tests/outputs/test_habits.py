@@ -130,3 +130,17 @@ def test_overwritten_raster_is_no_input_but_its_sidecar_files_are(project, drive
     assert project.run().executed == []
     project.write_file("out.tif.aux.xml", "<PAMDataset/>")
     assert project.run().statuses[1] == "executed"
+
+
+def test_removing_a_large_tree_follows_no_link_and_is_restored(project):
+    def create_tree():
+        for index in range(40):
+            project.write_file(f"out/{index % 7}/{index}", "old")
+        (project.directory / "out/link").symlink_to("../kept")
+
+    project.write_file("kept/file", "kept")
+    cells = ["import os, shutil; shutil.rmtree('out'); os.makedirs('out/1'); open('out/1/1', 'w').close()"]
+    for executed in ([1], []):
+        create_tree()
+        assert project.run(cells).executed == executed
+        assert sorted(path.name for path in list_inodes(project.directory)) == ["1", "analysis.ipynb", "file"]

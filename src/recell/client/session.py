@@ -110,7 +110,7 @@ class Session:
         if get_task_context():
             authorize_nested_publication(view, effects[0].path)
         try:
-            backup_paths = install_effects(effects, view, self.store, self.digests, is_fresh)
+            backup_paths = install_effects(effects, view, self.store, self.digests, is_fresh, self.files)
         finally:
             self.files.invalidate(
                 filter(None, map(PathMapper(view).to_path, (item.path for item in effects)))

@@ -52,9 +52,8 @@ class WrittenFiles:
 
     def describe_task_conflicts(self) -> list[str]:
         """Return a volatile reason if a task saw another process's version of a file of another task."""
-        changed = self._cell_change_times
         return _describe_paths(
-            path for path, when in list(self._mismatches.items()) if changed.get(path, -math.inf) < when
+            path for path, when in list(self._mismatches.items()) if self._get_change_time(path) < when
         )
 
     def describe_cell_conflicts(
@@ -67,7 +66,7 @@ class WrittenFiles:
         paths = [
             path
             for kind, path, when in self._find_mismatches(observations, view)
-            if log.change_times.get(path, -math.inf) < when
+            if self._get_change_time(path) < when
             and (kind is ObservationKind.FILE or log.probe_times.get(path, -math.inf) > when)
         ]
         if log.overwritten_paths or log.closed_versions:
@@ -90,6 +89,10 @@ class WrittenFiles:
                 )
                 if item.state != ABSENT or max(deletion_times) <= when:
                     yield item.kind, path, when
+
+    def _get_change_time(self, path: str) -> float:
+        keys = (path, *(parent + "/" for parent in iterate_ancestors(path)))
+        return max(self._cell_change_times.get(key, -math.inf) for key in keys)
 
     def _get_mapper(self, view: View) -> PathMapper:
         if id(view) not in self._mappers:

@@ -33,6 +33,7 @@ class NoteKind(enum.IntEnum):
     BEGIN_REPLACEMENT = 21  # until END_REPLACEMENT, the path is examined only in order to replace it
     END_REPLACEMENT = 22
     SANDBOX = 40  # `detail` is a command of sandbox/protocol.py
+    TREE_REMOVAL = 23  # the entries below the path are about to be removed by untraced calls
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):
@@ -71,7 +72,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     one that it took for absent because it could not enter the working directory.
     For a cell, `overwritten_paths` were changed by another process after the cell closed them, and
     `closed_versions` has the versions that the others may have (outputs/close_watch.py). `probe_times` has
-    the monotonic time of the first probe of each path, and `change_times` that of its last change.
+    the monotonic time of the first probe of each path, and `change_times` that of its last change,
+    where a key that ends in "/" stands for the entries of a tree.
     `failure` is the error that prevented completing the log.
     """
 

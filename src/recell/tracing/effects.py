@@ -10,6 +10,7 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.trace import EffectKind, FileEffect, View
 from recell.tracing.access_log import AccessLog, Write
 from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.handoff import remove_entries
@@ -76,6 +77,7 @@ def install_effects(
     store: ContentStore,
     digests: FileDigests,
     is_fresh: bool = False,
+    snapshot: FileSnapshot | None = None,
 ) -> list[str]:
     """Bring the files of `view` to the state that applying `effects` in order leaves.
 
@@ -89,8 +91,9 @@ def install_effects(
         install_files(*collapse_effects(effects, PathMapper(view)), store, digests)
         return []
     with suspend_tracing():
-        backups = Backups(view, store, digests)
-        publisher = Publisher(store, digests, (lambda paths: None) if is_fresh else backups.save_files)
+        files = snapshot or FileSnapshot(digests)
+        backups = Backups(view, store, files)
+        publisher = Publisher(store, files, None if is_fresh else backups)
         publisher.publish_entries(*collapse_effects(effects, PathMapper(view)))
     return backups.paths
 

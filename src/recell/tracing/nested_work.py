@@ -1,5 +1,6 @@
 """Combines what a cell or task read and wrote with what the tasks that it submitted did."""
 
+import itertools
 import os
 from collections.abc import Iterable, Sequence
 
@@ -10,6 +11,7 @@ from recell.tracing.environment_variables import get_variable_state
 from recell.tracing.file_states import ABSENT
 from recell.tracing.identity import WORKING_DIRECTORY, observe_identity
 from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, unpack_observations
+from recell.tracing.outputs.trees import list_kept_paths, map_requests
 from recell.tracing.path_origins import match_origin
 from recell.tracing.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.resolution import Trace, observe_location
@@ -88,14 +90,27 @@ def merge_effects(
         return [*nested, *effects]
     mapper = PathMapper(view)
 
-    def follows_deletion(path: str) -> bool:
-        is_deleted = path not in own_paths and is_covered(path, deleted_trees)
-        return is_deleted and os.path.lexists(mapper.require_path(path))
+    paths = [
+        effect.path
+        for effect in nested
+        if effect.kind != EffectKind.DELETE
+        and effect.path not in own_paths
+        and is_covered(effect.path, deleted_trees)
+    ]
+    leaves = list(set(paths) - {path.rpartition("/")[0] for path in paths})
 
+    def select_existing(subjects: list[str]) -> set[str]:
+        return set(
+            itertools.compress(
+                subjects, map_requests(os.path.lexists, list(map(mapper.require_path, subjects)))
+            )
+        )
+
+    with suspend_tracing():
+        existing = list_kept_paths(select_existing(leaves)).intersection(paths)
+        existing |= select_existing(list(set(paths).difference(leaves, existing)))
     earlier: list[FileEffect] = []
     later: list[FileEffect] = []
-    with suspend_tracing():
-        for effect in nested:
-            is_later = effect.kind != EffectKind.DELETE and follows_deletion(effect.path)
-            (later if is_later else earlier).append(effect)
+    for effect in nested:
+        (later if effect.kind != EffectKind.DELETE and effect.path in existing else earlier).append(effect)
     return [*earlier, *effects, *later]

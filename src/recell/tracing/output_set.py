@@ -24,11 +24,13 @@ class OutputSet:
 
     `change_times` has the monotonic time of the last change of each, by the path that the work used.
     `on_change` is called with each path that is about to change, or with "" if any may.
+    `list_writes` puts a directory of each file system that has written files in `directories_by_device`.
     """
 
     def __init__(self, overlay: Overlay, temporary_prefix: str) -> None:
         self.change_times: dict[str, float] = {}
         self.on_change: Callable[[str], None] = lambda path: None
+        self.directories_by_device: dict[int, str] = {}
         self._assigned_modes: set[tuple[int, int]] = set()
         self._temporary_prefix = temporary_prefix
         self._overlay = overlay
@@ -43,7 +45,9 @@ class OutputSet:
     def resolve_directory(self, path: str) -> str:
         """Return the physical path of the directory `path`."""
         if path not in self._physical_directories:
-            physical_path = os.path.realpath(path)
+            physical_path = self.resolve_parents(path) if path.strip("/") else path
+            if os.path.islink(self._overlay.locate(physical_path)):
+                physical_path = os.path.realpath(path)
             if not os.path.isdir(self._overlay.locate(physical_path)):
                 return physical_path
             self._physical_directories[path] = physical_path
@@ -140,6 +144,7 @@ class OutputSet:
                 writes.append(Write(EffectKind.SYMLINK, path, os.readlink(location)))
             elif status and stat.S_ISREG(status.st_mode):
                 mode = self._get_mode(status, location != physical_path)
+                self.directories_by_device[status.st_dev] = os.path.dirname(path)
                 writes.append(Write(EffectKind.WRITE, path, location, mode))
         return writes
 

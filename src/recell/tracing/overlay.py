@@ -21,11 +21,16 @@ class Overlay:
     Paths are absolute, with no symbolic links among their parents. The methods that mirror system calls
     raise the OSError that the call would raise for `account`. `before_real_change` is called with each
     path that is about to be changed outside the area, and may raise.
+
+    While `is_writing` is set, the present call is answered from the area alone. It then takes a staged
+    directory that was absent to have no real entries, which saves a round trip for each question about one.
     """
 
     def __init__(
         self, area: StagingArea, account: Account | None, before_real_change: Callable[[str], None]
     ) -> None:
+        self.is_writing = False
+        self._new_directories: set[str] = set()
         self._area = area
         self._account = account
         self._before_real_change = before_real_change
@@ -53,6 +58,12 @@ class Overlay:
         """Return the real path that holds the state of `path`."""
         if self._leaf_paths and (parents := self._leaf_paths.intersection(iterate_ancestors(path))):
             return self._locations[min(parents)] + path.removeprefix(min(parents))
+        if (
+            self.is_writing
+            and path not in self._locations
+            and path.rpartition("/")[0] in self._new_directories
+        ):
+            return self.directory + path
         return self._locations.get(path, path)
 
     def check_files(self) -> None:
@@ -134,6 +145,8 @@ class Overlay:
         os.makedirs(location, mode, exist_ok=is_concurrent)
         self._add_entry(path, location, is_leaf=False)
         self._add_creation_mode(os.stat(location), mode)
+        if not is_concurrent:
+            self._new_directories.add(path)
 
     def remove_entry(self, path: str, is_directory: bool) -> None:
         status = os.lstat(self.locate(path))
@@ -193,6 +206,7 @@ class Overlay:
                     path, (self.get_mode(os.stat(self.locate(path))) or 0o777) & 0o7777, exist_ok=True
                 )
                 del self._locations[path]
+                self._new_directories.discard(path)
                 parent, name = os.path.split(path)
                 self._changed_names[parent].remove(name)
 
@@ -247,6 +261,7 @@ class Overlay:
         parent, name = os.path.split(path)
         self._locations[path] = location
         self._deleted_paths.discard(path)
+        self._new_directories.discard(path)
         (self._leaf_paths.add if is_leaf else self._leaf_paths.discard)(path)
         self._changed_names.setdefault(parent, set()).add(name)
 

@@ -7,7 +7,7 @@ import re
 import stat
 import time
 
-from recell.formats.trace import EffectKind, ObservationKind
+from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import AccessLog, Note, NoteKind
 from recell.tracing.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.file_states import ABSENT, get_signature, get_status, read_link
@@ -31,6 +31,7 @@ _PATH_NOTE_KINDS = (
     NoteKind.ANCHOR,
     NoteKind.BEGIN_REPLACEMENT,
     NoteKind.END_REPLACEMENT,
+    NoteKind.TREE_REMOVAL,
 )
 _DNS_PORT = 53
 _SYSTEM_SOCKET = re.compile(
@@ -84,6 +85,9 @@ class Recorder:
                 self.record_link_read(path)
             elif note.kind == NoteKind.GLOB:
                 self.record_listing(path, note.detail)
+            elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
+                self.outputs.change_times[path + "/"] = time.monotonic()
+                self._close_watch.add_tree_removal(self.outputs.resolve_parents(path))
             elif note.kind == NoteKind.BEGIN_REPLACEMENT:
                 self._replaced_paths.add(path)
             elif note.kind == NoteKind.END_REPLACEMENT:
@@ -260,6 +264,7 @@ class Recorder:
 
     def finish_log(self) -> AccessLog:
         """Return the log. Call it once, after the last operation has taken effect."""
+        self.overlay.is_writing = False
         self._classify_updates()
         log = self.log
         log.writes = self.outputs.list_writes()
@@ -310,7 +315,7 @@ class Recorder:
         log.change_times = self.outputs.change_times
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
-        for directory in {os.path.dirname(item.path) for item in log.writes if item.kind is EffectKind.WRITE}:
+        for directory in self.outputs.directories_by_device.values():
             if not measure_free_space(directory):
                 log.mark_volatile(f"wrote to {directory}, whose file system is full")
                 break

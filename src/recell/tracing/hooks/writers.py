@@ -7,18 +7,61 @@ from typing import Any
 
 from recell.fingerprint.files import PortablePath
 from recell.tracing.access_log import Note, NoteKind
-from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.outputs.log_files import emit_log_record
-from recell.tracing.scope import Mode, ThreadMode, add_path_note, is_recording, make_absolute, state
+from recell.tracing.scope import (
+    Mode,
+    ThreadMode,
+    add_path_note,
+    is_recording,
+    make_absolute,
+    mark_volatile,
+    state,
+    suspend_tracing,
+)
+
+MIN_PARALLEL_REMOVAL_COUNT = 16
 
 
 def install_writer_hooks() -> None:
     wrap_permanently("logging", "FileHandler.emit", emit_log_record)
+    wrap_function("shutil", "rmtree", _empty_tree_first)
     wrap_function("rasterio", "open", _open_raster)
     wrap_function("rasterio.io", "BufferedDatasetWriter.close", _close_buffered_raster)
     wrap_function(
         "dask.dataframe.io.parquet.core", "ToParquetFunctionWrapper.__init__", _create_parquet_writer
     )
+
+
+def _empty_tree_first(original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+    """Remove a cell's tree from many threads, and leave its root and any error to `original`.
+
+    The removal of the root says all that the recorder needs. Observing each entry would cost several round
+    trips.
+    """
+    if state.staging_directory or state.sandbox or not is_recording() or kwargs.get("dir_fd") is not None:
+        return original(path, *args, **kwargs)
+    root = make_absolute(path) if os.fspath(path) else ""
+    with suspend_tracing():
+        from recell.tracing.outputs.trees import list_removals, remove_paths
+
+        try:
+            is_plain = os.path.basename(root.rstrip("/")) not in ("", ".", "..")
+            types = list_removals([root.rstrip("/")], [root.rstrip("/")]) if is_plain else {}
+        except OSError:
+            types = {}
+    if len(types) >= MIN_PARALLEL_REMOVAL_COUNT:
+        state.send_note(
+            Note(NoteKind.TREE_REMOVAL, os.fsdecode(path), "", os.path.normpath(make_absolute("")))
+        )
+        try:
+            call_untraced(remove_paths, types)
+        except OSError as error:
+            mark_volatile(f"could not remove {error.filename}")
+    result = original(path, *args, **kwargs)
+    if len(types) >= MIN_PARALLEL_REMOVAL_COUNT and call_untraced(os.path.lexists, root):
+        mark_volatile(f"could not remove {root}")
+    return result
 
 
 def _open_raster(original: Function, fp: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:

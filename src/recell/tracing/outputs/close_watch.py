@@ -29,7 +29,8 @@ from recell.tracing.scope import suspend_thread, suspend_tracing
 MAX_WATCH_COUNT = 1024
 
 _EVENT_HEADER = struct.Struct("iIII")  # watch descriptor, mask, cookie, size of the name
-_IN_ATTRIB, _IN_CLOSE_WRITE, _IN_MOVED_TO, _IN_CREATE, _IN_Q_OVERFLOW = 0x4, 0x8, 0x80, 0x100, 0x4000
+_IN_ATTRIB, _IN_CLOSE_WRITE, _IN_MOVED_FROM, _IN_MOVED_TO = 0x4, 0x8, 0x40, 0x80
+_IN_CREATE, _IN_DELETE, _IN_Q_OVERFLOW = 0x100, 0x200, 0x4000
 
 # Inode, size and modification time. The change time would also differ after the cell's own rename or chmod.
 _Version = tuple[int, int, int] | None
@@ -79,6 +80,12 @@ class CloseWatch:
             self._check_file(path)
             self._files.pop(path, None)
 
+    def add_tree_removal(self, root: str) -> None:
+        with self._events:
+            paths = [path for path in (*self._files, *self._watches) if path.startswith(root + "/")]
+        for path in paths:
+            self.forget_directory(path) if path in self._watches else self.add_removal(path)
+
     def add_link(self, source: str, destination: str) -> None:
         """Record that `destination` becomes another name of the file `source`, unless that fails."""
         with self._events:
@@ -117,7 +124,10 @@ class CloseWatch:
             return
         version = read_version(path)
         inode = version and version[0]
-        if mask & (_IN_CREATE | _IN_MOVED_TO):
+        # `version` may already be another process's. The order of events does not depend on that delay.
+        if mask & (_IN_DELETE | _IN_MOVED_FROM) or (mask & _IN_MOVED_TO and not file.replaced_versions):
+            self._overwritten_paths.add(path)
+        elif mask & (_IN_CREATE | _IN_MOVED_TO):
             file.versions -= file.replaced_versions
             file.inode = file.inode or inode
         elif mask & _IN_ATTRIB:  # `utime` gives the same bytes another version.
@@ -142,7 +152,7 @@ class CloseWatch:
                 oldest = self._watches.pop(next(iter(self._watches)))
                 self._directories.pop(oldest, None)
                 libc.inotify_rm_watch(descriptor, oldest)
-            mask = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_MOVED_TO | _IN_CREATE
+            mask = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_MOVED_FROM | _IN_MOVED_TO | _IN_CREATE | _IN_DELETE
             if (watch_descriptor := libc.inotify_add_watch(descriptor, os.fsencode(directory), mask)) >= 0:
                 self._watches[directory], self._directories[watch_descriptor] = watch_descriptor, directory
         return directory in self._watches

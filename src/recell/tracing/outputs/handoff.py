@@ -108,14 +108,17 @@ def remove_entries(paths: Iterable[str]) -> None:
 class Handoffs:
     """The entries that exist for `destinations`. As a context, it revokes on exit those that remain."""
 
-    def __init__(self, destinations: Collection[str]) -> None:
+    def __init__(self, destinations: Collection[str], new_directories: Collection[str]) -> None:
+        from recell.tracing.outputs.trees import list_kept_paths, map_requests  # Not in the supervisor.
+
         self._destinations = set(destinations)
         self._revoked_paths: list[str] = []
         self._directories: list[str] = []
         self._paths_by_hash: dict[str, list[str]] = {}
         has_name_caches = get_mount_table().has_name_caches
         parents = {path.rpartition("/")[0] for path in destinations}
-        for directory in {item for parent in parents for item in iterate_ancestors(parent + "/")}:
+
+        def list_entries(directory: str) -> None:
             with contextlib.suppress(OSError):
                 if has_name_caches:  # NFS forgets that a name was absent when its directory is opened.
                     os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
@@ -124,6 +127,8 @@ class Handoffs:
                     paths = self._paths_by_hash.setdefault(name.partition(".")[0], [])
                     paths.append(f"{handoff_directory}/{name}")
                 self._directories.append(handoff_directory)
+
+        map_requests(list_entries, list(list_kept_paths(parents).difference(new_directories)))
 
     def take_offer(self, destination: str, digest: Digest) -> str | None:
         """Return a complete file with `digest` for `destination`, which the caller must dispose of."""

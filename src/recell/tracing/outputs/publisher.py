@@ -11,19 +11,21 @@ owner, or whose directory the user may not change: it is overwritten in place, a
 import contextlib
 import os
 import posix
-import shutil
 import stat
-from collections.abc import Callable, Collection
+from collections.abc import Collection, Iterable
 
 from recell.formats.batches import split_by_size
 from recell.formats.content import ContentStore, get_digest, get_size
 from recell.formats.digest import Buffer, Digest
 from recell.formats.trace import EffectKind, FileEffect
 from recell.tracing.accounts import describe_user
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, list_directory, read_link
-from recell.tracing.files.mounts import Mount, find_device_mount
+from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, read_link
+from recell.tracing.files.checks import is_signature
+from recell.tracing.files.mounts import find_device_mount, get_mount_table
+from recell.tracing.files.signatures import get_file_size
+from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.threads import map_file_operation
+from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.handoff import (
     MAX_ATTEMPT_COUNT,
     Handoffs,
@@ -39,7 +41,13 @@ from recell.tracing.outputs.permissions import (
     create_file,
     read_permissions,
 )
-from recell.tracing.paths import iterate_ancestors
+from recell.tracing.outputs.trees import (
+    create_directories,
+    list_kept_paths,
+    list_removals,
+    map_requests,
+    remove_paths,
+)
 
 DOWNLOAD_BATCH_SIZE = 64 * 2**20
 MAX_BATCHED_FILE_SIZE = 4 * 2**20
@@ -48,50 +56,57 @@ _swept_directories: set[str] = set()
 
 
 class Publisher:
-    """`before_removal` receives the sizes, by path, of the regular files that are about to be lost."""
+    """`backups` is None for work that has just executed, whose files are usually new."""
 
-    def __init__(
-        self, store: ContentStore, digests: FileDigests, before_removal: Callable[[dict[str, int]], None]
-    ) -> None:
+    def __init__(self, store: ContentStore, files: FileSnapshot, backups: Backups | None) -> None:
         self._store = store
-        self._digests = digests
-        self._before_removal = before_removal
-        self._mounts: dict[str, Mount] = {}
+        self._files = files
+        self._backups = backups
+        self._new_directories: set[str] = set()
         self._default_permissions: dict[tuple[str, int], Permissions] = {}
         self._large_files: list[tuple[str, os.stat_result, Digest]] = []
 
     def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
         """Make each path of `entries` what its effect describes, and remove all else in `deleted_trees`."""
         if deleted_trees:
-            self._remove_trees(sorted(deleted_trees), list_kept_paths(entries))
-        files = {path: effect for path, effect in entries.items() if effect.kind == EffectKind.WRITE}
-        others = sorted(item for item in entries.items() if item[0] not in files)
-        for path, effect in others:
-            if effect.kind == EffectKind.SYMLINK:
-                self._publish_link(path, effect.content[1:])
-            elif not os.path.isdir(path):
-                self._remove_trees([path] if os.path.isfile(path) else [], set())
-                os.makedirs(path, effect.mode & 0o777 | 0o700 if effect.mode else 0o777, exist_ok=True)
+            self._remove_trees(deleted_trees, list_kept_paths(entries))
+        files, directories, links = (
+            {path: effect for path, effect in entries.items() if effect.kind == kind}
+            for kind in (EffectKind.WRITE, EffectKind.MAKE_DIRECTORY, EffectKind.SYMLINK)
+        )
+        # Reused files are usually in place, and one batched check then settles their directories too.
+        equal_paths = self._find_equal_files(files) if files and self._backups else set()
+        files = {path: effect for path, effect in files.items() if path not in equal_paths}
+        modes = {
+            path: item.mode & 0o777 | 0o700 if item.mode else 0o777 for path, item in directories.items()
+        }
+        self._create_directories((path.rpartition("/")[0] for path in links), modes)
+        for path, effect in sorted(links.items()):
+            self._publish_link(path, effect.content[1:])
+        parents = {path.rpartition("/")[0] for path in files}
+        self._create_directories((parents | directories.keys()) - list_kept_paths(equal_paths), modes)
         if files:
             self._publish_files(files)
-        for path, effect in reversed(others):  # A directory may become read-only.
+        for path, effect in sorted(directories.items(), reverse=True):  # A directory may become read-only.
             if effect.mode & EXACT_MODE:
                 adjust_mode(path, effect.mode, os.stat(path))
+
+    def _create_directories(self, paths: Iterable[str], modes: dict[str, int]) -> None:
+        self._new_directories |= create_directories(paths, modes, lambda path: self._remove_trees([path], ()))
 
     def _publish_link(self, path: str, target: bytes) -> None:
         if read_link(path) != target:
             self._remove_trees([] if os.path.islink(path) else [path], set())
-            os.makedirs(os.path.dirname(path), exist_ok=True)
             os.symlink(os.fsdecode(target), temporary_path := _make_temporary_path(path))
             os.replace(temporary_path, path)
 
     def _publish_files(self, effects: dict[str, FileEffect]) -> None:
         sizes = {path: get_size(effect.content) for path, effect in effects.items()}
-        with Handoffs(effects) as handoffs:
-            replaced = self._find_different_files(effects)
-            for directory in {path.rpartition("/")[0] or "/" for path in replaced}:
-                _prepare_directory(directory)
-                self._mounts[directory] = find_device_mount(os.stat(directory).st_dev)
+        with Handoffs(effects, self._new_directories) as handoffs:
+            replaced = self._examine_destinations(effects)
+            directories = {path.rpartition("/")[0] or "/" for path in replaced}
+            map_requests(_sweep_directory, list(directories - self._new_directories - _swept_directories))
+            _swept_directories.update(directories)
             offers = {
                 path: offer
                 for path in replaced
@@ -117,30 +132,47 @@ class Publisher:
                 frame_lists = self._store.get([effects[path].content for path in paths])
                 data = {path: frames[0] for path, frames in zip(paths, frame_lists, strict=True)}
                 # Threads only contend for the GIL unless they wait for a server or move many bytes.
-                is_local = all(mount.is_local for mount in self._mounts.values())
-                quick_paths = {path: None for path in batch if is_local and (path in data or path in offers)}
-                for path in quick_paths:
-                    publish_file(path)
-                map_file_operation(publish_file, [path for path in batch if path not in quick_paths])
-        self._digests.add_installed_files(self._large_files)
+                map_requests(publish_file, [path for path in batch if path in data or path in offers])
+                map_file_operation(
+                    publish_file, [path for path in batch if not (path in data or path in offers)]
+                )
+        self._files.digests.add_installed_files(self._large_files)
 
-    def _find_different_files(self, effects: dict[str, FileEffect]) -> dict[str, os.stat_result | None]:
-        """Return the paths that lack their content, with the status of any regular file there."""
-        statuses = dict(zip(effects, map_file_operation(get_status, list(effects)), strict=True))
-        existing = {path: status for path, status in statuses.items() if status}
-        candidates = [path for path in existing if existing[path].st_size == get_size(effects[path].content)]
-        for path, version in zip(candidates, self._digests.get_versions(candidates), strict=True):
-            if version and version.digest == get_digest(effects[path].content):
-                if effects[path].mode & EXACT_MODE:
-                    adjust_mode(path, effects[path].mode, existing[path])
-                del statuses[path], existing[path]
-        for path, status in list(existing.items()):
-            if os.path.islink(path) or not stat.S_ISREG(status.st_mode):
-                self._remove_trees([path], set())
-                statuses[path] = None
-                del existing[path]
-        self._before_removal({path: status.st_size for path, status in existing.items()})
-        return statuses
+    def _find_equal_files(self, effects: dict[str, FileEffect]) -> set[str]:
+        """Return the paths that already have their content, after giving them any exact mode."""
+        self._files.discard_stamps(effects)
+        stamps = {
+            path: stamp
+            for path, stamp in zip(effects, self._files.get_stamps(list(effects)), strict=True)
+            if is_signature(stamp) and get_file_size(stamp) == get_size(effects[path].content)
+        }
+        versions = zip(stamps, self._files.find_versions(list(stamps), list(stamps.values())), strict=True)
+        paths = {path for path, item in versions if item and item.digest == get_digest(effects[path].content)}
+        map_requests(
+            lambda path: adjust_mode(path, effects[path].mode, os.stat(path)),
+            [path for path in paths if effects[path].mode & EXACT_MODE],
+        )
+        return paths
+
+    def _examine_destinations(self, effects: dict[str, FileEffect]) -> dict[str, os.stat_result | None]:
+        """Return the paths to publish, with the status of a regular file there. Remove other entries."""
+        paths = [path for path in effects if path.rpartition("/")[0] not in self._new_directories]
+        existing = {
+            path: item
+            for path, item in zip(paths, map_requests(_get_link_status, paths), strict=True)
+            if item
+        }
+        candidates = {
+            path: effects[path]
+            for path in existing
+            if existing[path].st_size == get_size(effects[path].content)
+        }
+        equal_paths = self._find_equal_files(candidates) if candidates and self._backups is None else set()
+        replaced = {path: item for path, item in existing.items() if stat.S_ISREG(item.st_mode)}
+        self._remove_trees(existing.keys() - replaced.keys() - equal_paths, ())
+        if self._backups:
+            self._backups.save_files(list(replaced))
+        return {path: replaced.get(path) for path in effects if path not in equal_paths}
 
     def _publish_file(
         self,
@@ -211,6 +243,14 @@ class Publisher:
             remaining = memoryview(data or b"")
             while remaining:
                 remaining = remaining[os.write(descriptor, remaining) :]
+            if (
+                data
+                and get_mount_table().has_shared_mounts
+                and find_device_mount(os.fstat(descriptor).st_dev).is_moosefs
+            ):
+                # Unless set after a flush, the time can change seconds later, while a task reads the file.
+                os.close(os.dup(descriptor))
+                os.utime(descriptor)
         finally:
             os.close(descriptor)
 
@@ -222,8 +262,6 @@ class Publisher:
                 apply_permissions(read_permissions(path), source)
         adjust_mode(source, effect.mode, replaced)
         if get_size(effect.content) < MAX_BATCHED_FILE_SIZE:
-            if self._mounts[path.rpartition("/")[0] or "/"].is_moosefs:
-                os.utime(source)  # Otherwise the time can change seconds later, while a task reads the file.
             os.replace(source, path)
             return
         with open(source, "rb", buffering=0) as file:
@@ -233,38 +271,11 @@ class Publisher:
             os.replace(source, path)
             self._large_files.append((path, os.fstat(file.fileno()), get_digest(effect.content)))
 
-    def _remove_trees(self, roots: list[str], kept_paths: set[str]) -> None:
-        statuses = list_removals(roots, kept_paths)
-        self._before_removal(
-            {path: item.st_size for path, item in statuses.items() if stat.S_ISREG(item.st_mode)}
-        )
-        for path, status in reversed(statuses.items()):
-            with contextlib.suppress(FileNotFoundError):
-                (shutil.rmtree if stat.S_ISDIR(status.st_mode) else os.unlink)(path)
-
-
-def list_kept_paths(paths: Collection[str]) -> set[str]:
-    """Return `paths` and their parents."""
-    directories = {path.rpartition("/")[0] for path in paths}
-    return {*paths, *(parent for directory in directories for parent in iterate_ancestors(directory + "/"))}
-
-
-def list_removals(roots: list[str], kept_paths: set[str]) -> dict[str, os.stat_result]:
-    """Return the entries of the trees `roots` that are not among `kept_paths`, parents first."""
-    statuses: dict[str, os.stat_result] = {}
-    while roots:
-        found = zip(roots, map_file_operation(_get_link_status, roots), strict=True)
-        level = {path: status for path, status in found if status}
-        roots = [
-            os.path.join(path, name)
-            for path, status in level.items()
-            if stat.S_ISDIR(status.st_mode)
-            for name, is_directory in list_directory(path).items()
-            if not name.startswith(TEMPORARY_PREFIX)
-            and (is_directory or os.path.join(path, name) not in kept_paths)
-        ]
-        statuses |= {path: status for path, status in level.items() if path not in kept_paths}
-    return statuses
+    def _remove_trees(self, roots: Collection[str], kept_paths: Collection[str]) -> None:
+        types = list_removals(roots, kept_paths)
+        if self._backups:
+            self._backups.save_files([path for path, file_type in types.items() if file_type == stat.S_IFREG])
+        remove_paths(types)
 
 
 def _probe_permissions(path: str, mode: int) -> Permissions:
@@ -289,12 +300,8 @@ def _make_temporary_path(path: str) -> str:
     return f"{path.rpartition('/')[0]}/{TEMPORARY_PREFIX}{posix.geteuid()}-{os.urandom(8).hex()}"
 
 
-def _prepare_directory(directory: str) -> None:
-    """Create `directory`, and once per process remove the temporary files that killed clients left there."""
-    if not os.path.isdir(directory):
-        os.makedirs(directory, exist_ok=True)
-    elif directory not in _swept_directories:
-        prefix = f"{TEMPORARY_PREFIX}{posix.geteuid()}-"
-        with contextlib.suppress(PermissionError):
-            remove_entries(f"{directory}/{name}" for name in os.listdir(directory) if name.startswith(prefix))
-    _swept_directories.add(directory)
+def _sweep_directory(directory: str) -> None:
+    """Remove the temporary files that killed clients left in `directory`."""
+    prefix = f"{TEMPORARY_PREFIX}{posix.geteuid()}-"
+    with contextlib.suppress(OSError):
+        remove_entries(f"{directory}/{name}" for name in os.listdir(directory) if name.startswith(prefix))

@@ -41,13 +41,13 @@ class CellFiles:
         if not cell.entry.effects:
             return
         from recell.tracing.effects import collapse_effects
-        from recell.tracing.outputs.publisher import list_kept_paths, list_removals
+        from recell.tracing.outputs.trees import list_kept_paths, list_removals
 
         entries, deleted_trees = collapse_effects(self._load_effects([cell]), self._create_mapper())
         kept_paths = list_kept_paths(entries)
-        removals = list_removals(list(deleted_trees), kept_paths)
+        removals = list_removals(deleted_trees, kept_paths)
         # A later cell must not write through a link that should be gone.
-        has_links = any(stat.S_ISLNK(status.st_mode) for status in removals.values())
+        has_links = stat.S_IFLNK in removals.values()
         if removals and (has_links or not self.postpones_deletions):
             self.install_effects([cell])
             return

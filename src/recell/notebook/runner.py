@@ -31,6 +31,7 @@ from recell.notebook.reporting.reruns import UneditedReruns
 from recell.notebook.saving.background_saves import BackgroundSaves
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.state import State
+from recell.notebook.widget_state import build_widget_metadata
 from recell.tracing.paths import format_subject
 
 if TYPE_CHECKING:
@@ -87,7 +88,7 @@ class NotebookRunner:
             RunReport(name, cells=[CellReport(index + 1) for index in range(len(document.sources))])
         )
         self.report = self.progress.report
-        self._cells = document.code_cells
+        self._cells, self._metadata = document.code_cells, document.data["metadata"]
         self._sources = [
             CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
         ]
@@ -96,6 +97,7 @@ class NotebookRunner:
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
         self._messages: dict[int, list[Message]] = {}
         self._commit_time = 0.0
+        self._last_index = len(self._sources)
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
         session.on_notice = self._handle_notice
@@ -132,6 +134,7 @@ class NotebookRunner:
                 self._cells[index - 1].update(
                     outputs=converter.convert_messages(messages, index), execution_count=index
                 )
+            self._metadata |= build_widget_metadata(itertools.chain(*self._messages.values()))
         if subjects := sorted(
             {format_subject(re.sub("(?<!:)//", "/", item.subject)) for item in engine.index.used_assumptions}
         ):
@@ -170,7 +173,7 @@ class NotebookRunner:
         steps, has_failed = self._engine.steps, False
         while True:
             step_count = len(steps)
-            is_last = has_failed or step_count == len(self._sources)
+            is_last = has_failed or step_count == self._last_index
             self._saves.finish_saves(None if is_last else self._sources[step_count].predict_names()[0])
             if is_last and len(steps) == step_count:
                 return
@@ -239,6 +242,8 @@ class NotebookRunner:
         is_expected = isinstance(error, Exception) and has_tag(
             self._cells[report.index - 1], "raises-exception"
         )
+        if isinstance(error, SystemExit) and error.code in (0, None):  # As in papermill, the run succeeds.
+            is_expected, self._last_index = True, report.index
         if cell is not None:
             cell.report_tasks(report)
         self.report.import_s = executor.runtime.imports.duration

@@ -1,5 +1,7 @@
 # Writes to restored pandas objects
 
+The prediction described here was replaced by linked block references: see [replay-policy.md](replay-policy.md).
+
 ## Problem
 
 pandas writes in place unless another live frame or series references the block. An array from `.values` is no such reference, so whether

@@ -1,5 +1,7 @@
 # Observing library state
 
+Changes are no longer written back, only detected: see [replay-policy.md](replay-policy.md).
+
 ## Problem
 
 Library state was recognized by function name. `library.calibrate(3)` and the removal of a patching import gave stale answers.

@@ -1,5 +1,7 @@
 # Restoring process state
 
+The setup statements described here were replaced by replays: see [replay-policy.md](replay-policy.md).
+
 ## Problem
 
 A restored cell may have changed state outside its variables. Executing such a cell again is right, but the first cell of most

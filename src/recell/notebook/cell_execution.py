@@ -14,8 +14,8 @@ from recell.notebook.dependencies import resolve_reads
 from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
+from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import is_secret
-from recell.notebook.random_state import take_unseeded_draws
 from recell.notebook.records import CellRecord, Message, Read, get_owner_module
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.stopwatch import preparation_time

@@ -26,9 +26,9 @@ from recell.notebook.libraries.tracker import LibraryTracker, RepeatedImports
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.process.library_options import LibraryOptions
 from recell.notebook.process.plot_backend import PlotBackend
+from recell.notebook.process.random_state import create_random_states
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.process.warning_filters import WarningFilters
-from recell.notebook.random_state import create_random_states
 from recell.notebook.records import get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.isolation import execute_in_isolation

@@ -17,6 +17,7 @@ def install() -> None:
     call_after_import("dask", _configure_dask)
     call_after_import("dask.array.random", _expose_random_state)
     call_after_import("distributed", _hook_distributed)
+    call_after_import("dask_jobqueue", _hook_jobqueue)
     call_after_import("xarray.backends.writers", _guard_zarr_writes)
     call_after_import("xarray.backends.api", _guard_zarr_writes)  # Older releases define `to_zarr` here.
 
@@ -64,6 +65,13 @@ def _hook_distributed(distributed: Any) -> None:
     make_clients_volatile(distributed)
     if _get_version(sys.modules["dask"]) >= MIN_DASK_VERSION:
         hook_distributed(distributed)
+
+
+def _hook_jobqueue(jobqueue: Any) -> None:
+    from recell.client.dask.hooks.distributed import hook_jobqueue
+
+    if _get_version(sys.modules["dask"]) >= MIN_DASK_VERSION:
+        hook_jobqueue(jobqueue)
 
 
 def _guard_zarr_writes(writers: Any) -> None:

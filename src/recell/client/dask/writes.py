@@ -4,10 +4,12 @@ Such a task is the only writer of its chunks, and they are its written files: st
 hit. Every other write runs in the client's thread, after all tasks have finished.
 """
 
+import functools
 import inspect
 import itertools
 import os
 import sys
+from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -24,6 +26,7 @@ from recell.client.dask.graph.nodes import (
     evaluate_node,
     list_read_constants,
 )
+from recell.tracing.file_states import list_directory
 from recell.tracing.scope import ignore_reads, suspend_tracing
 
 _RETURN_OPERAND = Operation(msgspec.msgpack.encode([OPERAND, 0]), (), Profile(Kind.LOCAL), is_data=False)
@@ -62,7 +65,8 @@ def distribute_writes(graph: Graph, writes: list[Write]) -> None:
     constants: dict[int, Constant] = {}
     writers: dict[Node, Node] = {}
     with suspend_tracing():
-        writes = list(filter(_creates_whole_chunks, writes))
+        list_names = functools.cache(list_directory)
+        writes = [write for write in writes if _creates_whole_chunks(write, list_names)]
     for node, target, index, _ in writes:
         values: list[Any] = []
         function, *arguments = [encode_literal(item, values) for item in (write_chunks, target, index)]
@@ -107,7 +111,7 @@ def _decode_write(node: Node) -> tuple[Any, Any]:
     return call["out"], fuse_slice(region, index) if region and index else region or index
 
 
-def _creates_whole_chunks(write: Write) -> bool:
+def _creates_whole_chunks(write: Write, list_names: Callable[[str], Container[str]]) -> bool:
     """A task does not replace a chunk, because installing its file would first back the old one up."""
     target, index = write.target, write.index
     if not is_local_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
@@ -123,7 +127,8 @@ def _creates_whole_chunks(write: Write) -> bool:
             return False
         positions.append(range(start // chunk_length, -(-stop // chunk_length)))
     keys = (_get_chunk_name(target, position) for position in itertools.product(*positions))
-    return not any(os.path.lexists(f"{write.path}/{key}") for key in keys)
+    names = list_names(str(write.path))  # A new array has few, which spares a request for each chunk.
+    return not any(key.partition("/")[0] in names and os.path.lexists(f"{write.path}/{key}") for key in keys)
 
 
 def _get_chunk_name(array: Any, position: tuple[int, ...]) -> str:

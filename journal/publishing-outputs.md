@@ -39,6 +39,29 @@ with 32 threads on that mount, a file took 17 ms with a temporary name, 12.5 ms 
 with no rename at all, and 2.6 ms when spread over 32 directories. So a client publishes about 55 files a second into one directory
 and 400 into many. Workers on 24 machines would have reached about 500 in one directory (extrapolated). The main job writes 2 a second.
 
+## A Zarr store on a shared file system
+
+On real machines, a store of 400 small chunks was far slower than the table above suggests. It has 800 directories, and I had put only the
+operations on files on threads. The same MooseFS set-up reproduced it, with workers under a service account. Each figure is one whole
+`recell run` under a profiler, with the client's requests to the master.
+
+| Run | At first | Parallel client | And fewer requests by tasks |
+| --- | --- | --- | --- |
+| First | 32 s, 12,200 | 26 s, 8,200 | 14 s, 7,600 |
+| Restored into an empty directory | 21 s, 12,300 | 4.8 s, 6,000 | 6.0 s |
+| Restored with every file in place | 15 s, 8,400 | 2.7 s, 3,800 | 3.0 s |
+| Executed again with `mode="w"` | 78 s, 30,500 | 28 s, 12,300 | 17 s, 11,600 |
+| Restored over the other version | 26 s, 19,600 | 9.4 s, 15,100 | 9.6 s |
+
+- The client checks reused files in one batch, as it does inputs, and a file in place settles its directories. It creates a directory
+  without asking first, and asks nothing about the entries of one that it created.
+- `rmtree` took 38 s, because the supervisor examined each entry and the cell then saved its tasks' chunks again as its own. A cell's tree is
+  now emptied by untraced threads, and only its root is observed: 2.7 s.
+- A task asked 18 times whether paths below its own new directory exist, and now makes 5 requests. The directory counts as empty only for
+  calls that write. For a read, or an append, it would hide a sibling's file.
+
+What remains is mostly one lookup per chunk and pass in the array's top directory, which the kernel serializes.
+
 ## Staging space
 
 Staging beside the destination would give its free space, but costs a round trip for each operation and needs write permission. So
@@ -63,7 +86,11 @@ alternating runs at a load of 38 to 49 on 32 cores. Each row lacks one change.
 | Small files are downloaded on a local disk too | 6.5–7.6 s | 21–25 s | 6 s | 4.4–5.0 s |
 | Descriptors are scanned for open outputs, instead of requesting a read lease | 5.8–6.4 s | 27–30 s | 6 s | 2.8 s |
 
-That is 2.3 to 2.7 times joblib's time, against a target of 2. In a profile of one worker, about a third of the samples are in the three
+That is 2.3 to 2.7 times joblib's time, but the load slows joblib more. On a quiet machine with 32 cores, three alternating runs gave 4.5–5.6 s,
+against 7.3–7.6 s for 9b181f8 and 0.93–1.09 s for joblib: 4.9 times, where the target is 2. Restoring the deleted files took 3.0–3.3 s, against
+26–27 s.
+
+In a profile of one worker, about a third of the samples are in the three
 exchanges between a task and its supervisor: the open, the injected descriptor and the log. The floor for the client is one rename per
 file, and it spends 140 µs. `SECCOMP_ADDFD_FLAG_SEND` would save one exchange, and was not tried.
 

@@ -26,4 +26,5 @@ A cell writes in place, so its own bytes are known only at `close`.
 
 `tests/outputs/test_shared_paths.py` has seven pairs of writer and reader, each with an overwrite, a replacement and a deletion. The first
 version failed 4 of the 21. It did not check a parent task's own reads, and after a rename it kept accepting the destination's earlier
-state, in case the rename had failed. Six other sequences check that the work's own changes raise no conflict.
+state, in case the rename had failed. Under load one more failed, because the file was deleted before the supervisor had handled its `close`;
+deletions and renames are now taken from the order of events too. Six other sequences check that the work's own changes raise no conflict.

@@ -51,6 +51,7 @@ class SyscallHandler:
 
     def handle_call(self, call: Call) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
+        self._overlay.is_writing = call.syscall.operation == "mkdir"
         try:
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
@@ -186,6 +187,8 @@ class SyscallHandler:
         flags = 0 if call.syscall.flags_index is None else call.options[call.syscall.flags_index] & 0xFF
         if not (paths := self._read_path_pair(call)):
             return None
+        is_staged_file = self._is_staged(paths[0]) and os.path.isfile(self.recorder.outputs.locate(paths[0]))
+        self._overlay.is_writing = is_staged_file and not flags
         if flags & ~RENAME_NOREPLACE:
             self._stop_staging(f"exchanged {paths[0]} and {paths[1]}")
         if flags:
@@ -227,6 +230,7 @@ class SyscallHandler:
             if flags & os.O_CREAT:
                 self._handle_mknod(call)
             return None
+        self._overlay.is_writing = bool(flags & os.O_CREAT and flags & os.O_TRUNC and not flags & os.O_EXCL)
         if flags & os.O_CREAT and self._lacks_parent(path):
             return -errno.ENOENT
         replaced_path, is_overwriting = None, call.thread_id in self._overwriting_programs

@@ -82,7 +82,8 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
         signature = get_version_signature(item.path, status, reader)
         return FileVersion(digests, signature, is_settled and is_verifiable(signature))
 
-    if sum(item.size for item in ranges) > RANGE_SIZE:
+    # On small files, threads mostly contend for the GIL.
+    if sum(item.size for item in ranges) > max(RANGE_SIZE, len(ranges) * OPEN_COST):
         return map_on_threads(hash_range, ranges, MAX_HASH_THREADS)
     return map_file_operation(hash_range, ranges)
 

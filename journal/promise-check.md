@@ -160,6 +160,37 @@ users, and attached about 80% of the imports. The map and value sizes were tempo
 The one report was `explained-failure`: a paused client died of SIGHUP in the second when the shell that had launched the run exited.
 A stopped `sleep` dies the same way under that launcher, so the cause is outside recell. The later runs used `setsid`.
 
+## Files, Zarr, the kernel and bad disks
+
+The first five runs saw only values. Output publishing, entry history, worker caches and input checks were then rewritten, so the check
+gained a second kind of user and six rules. The first kind's workload, seeds and limits are unchanged. Two failures became explicable, each
+only with its recorded fault: a run on a full store, and an `fsck` finding on a corrupted node before the final reading.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Who rewrites an input from another machine? | An independent writer: its changes would overlap runs and make them volatile, which hides a stale hit. Not built. | An uncached task that ignores the dataset's path. The reader starts as soon as it returns. A rewrite that failed or ran twice may land later, so its versions stay allowed. |
+| When is another user's text a wrong answer? | Always: any program reads it during a race. Only in a run that was alone: with 60 users, few provably are. | In a run that was alone, or in any restored cell. The cell records the operation that executed it. |
+| Where does a Dask call get its nonce? | `os.urandom`: each `compute()` then gets its own sample, by design. | The clock. |
+| How is a worker's cache corrupted? | In place: that also changes pages that a task has mapped, which a bad disk does not. | By a rename of a damaged copy with the same times. |
+
+The defect that ignores a full staging disk went unreported at first: the supervisor starts with `-S` and never imports `sitecustomize`.
+In the second local run, `gc-progress` at first judged nothing, because the fault was recorded under its node id. The count in the summary showed it.
+
+| | One machine | One machine, with store damage and flapping | Rehearsal | Full (854ad8f) |
+| --- | --- | --- | --- | --- |
+| Machines, users, seconds | 1, 5, 150 | 1, 5, 150 | 11, 8, 50 | 24, 60, 300 |
+| Operations | 698 | 656 | 298 | 7,755 |
+| Reads of a dataset; stale files | 182; 0 | 192; 0 | 35; 4 | 979; 4 |
+| Executions that read another's text; restores of those | 13; 0 | 13; 0 | 3; 0 | 62; 2 |
+| `gc` finished under flapping | | 5 of 5 | | 7 of 17 |
+| Blobs missing in the final `fsck` | 0 | 0 | 0 | 4 |
+
+Each ran once. One machine showed none of findings 8 to 11. The full run had 3 MooseFS machines, 6 with stores, 9 with workers and 6 with
+users, 108 cores in all. Inputs were on a second mount with a 60 s attribute cache. It had 11 node kills and 15 pauses, 3 partitions, 70 s of
+flapping, 10 rounds of bit flips in one store's packs and one in its index, 226 rounds in workers' caches, and a full disk on one store and one
+worker. The first `fsck` afterwards repaired about 200 corrupt copies. Cycles reclaimed only 585 entries, so the run is a weak test of deletion.
+In the rehearsal, one 4.5 MB file was still in a hidden handoff directory at the end; the full run left none.
+
 ## Findings
 
 1. **A clock step expired live sessions.** The collector compared a session's deadline, from another node's wall clock, with its own.
@@ -195,3 +226,16 @@ A stopped `sleep` dies the same way under that launcher, so the cause is outside
 7. **`test_power_loss[skip_fsync]` did not always trigger `one-result`.** Once, both topics kept an entry whose blob was lost, so their readers
    raised `ResultDivergedError` before they saw a second value. The scenario now also saves a topic of inline results. Its assertions are the
    same, and it caught the defect in 6 of 6 runs on each of two interpreters.
+8. **MooseFS reports an overwrite up to a second late.** A kernel that repeated its cells right after another machine had overwritten
+   inputs in place reused the old results. The attribute cache was not the cause. On a default mount of 3.0.117, a forced `statx` showed
+   the new times 0.08 to 1.04 s after `close`, even with `fsync`, while a read already gave the new bytes. A truncating write showed at once.
+9. **A rewrite within one timestamp tick hid a race on an output path.** Four runs on two machines wrote texts of equal size to one path.
+   One read another's text and was saved. The file's version at `close` was its inode, size and modification time, which MooseFS keeps in
+   whole seconds, and inotify does not see other machines. This cause was read from the code.
+10. **GC deleted the blobs of a variant that was archived during a cycle.** Two entries of Dask input blocks had lost both their result and
+    their observations, and no node had logged those blobs as corrupt. The sweep marks a surviving key, and the trace reads it again later.
+    A variant that moves to its own key in between is seen by neither. A simulation reproduces that loss, even for an open session. No reader
+    in the run needed the two entries.
+11. **Concurrent `gc` commands queued, one cycle each.** Under load a cycle took 5 to 55 s, and commands arrived faster. The ten failures
+    had waited until over a minute after the flapping, and ended under later faults. Four reported 120 s of unavailability at the start of a
+    partition, although other cycles had finished during that time. The queue also kept the flapping node out for 70 s after it was healthy.

@@ -11,6 +11,7 @@ import pytest
 from recell.server.batch.scaling import ScalingPolicy
 from recell.server.batch.schedulers import JobResources, Slurm
 from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
+from tests.support.notebooks import Project
 from tests.support.slurm import is_slurm_available, run_slurm
 
 CLIENT_SCRIPT = """
@@ -170,3 +171,45 @@ def test_slurm_jobs_drain_before_the_time_limit_and_are_replaced(slurm, create_c
         run_each_task_once(cluster_file, tmp_path, count=6, duration=1.5)
         wait_until(lambda: set(list_job_states()) <= {"COMPLETED", "CANCELLED"})
     assert list_job_states().count("COMPLETED") >= 2
+
+
+def test_slurm_cluster_of_a_notebook_starts_workers_also_when_its_cell_is_restored(
+    slurm, create_cluster, tmp_path
+):
+    pytest.importorskip("dask_jobqueue")
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=0).issue_credential("alice"))
+    project.name = "alice/jobs"
+    setup = (
+        "from dask_jobqueue import SLURMCluster\nfrom distributed import Client\n"
+        "cluster = SLURMCluster(cores=2, processes=2, memory='2GiB', walltime='20', queue='main')\n"
+        "cluster.scale(2)\nclient = Client(cluster)"
+    )
+    assert project.run([setup, "client.submit(abs, -1).result()"]).texts[1] == "1\n"
+    job_id, *resources = subprocess.check_output(
+        ["squeue", "--noheader", "--format=%i %c %m %l"], text=True
+    ).split()
+    assert resources == ["2", "2G", "20:00"]
+    Slurm().cancel_jobs([job_id])
+    wait_until(lambda: list_job_states() == ["CANCELLED"])
+    assert (project.run().executed, list_job_states()) == ([], ["CANCELLED"])
+    edited = project.run([setup, "client.submit(abs, -2).result()"])
+    assert (edited.executed, edited.texts[1]) == ([2], "2\n")
+
+
+def test_pbs_cluster_of_a_notebook_keeps_its_resources(cluster, tmp_path):
+    pytest.importorskip("dask_jobqueue")
+    source = (
+        "from dask_jobqueue import PBSCluster\nprint(PBSCluster(cores=4, memory='8GiB', walltime='02:00:00', "
+        "account='P1', job_script_prologue=['module load hdf5']).job_script())"
+    )
+    script = Project(tmp_path).run([source]).texts[0]
+    for expected in (
+        "ncpus=4:mem=8192mb",
+        "walltime=02:00:00",
+        "-A P1",
+        "module load hdf5",
+        sys.executable,
+        "--owner-only",
+    ):
+        assert expected in script

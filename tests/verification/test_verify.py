@@ -190,3 +190,21 @@ def test_intermediate_that_is_written_only_if_absent_is_computed_again(tmp_path)
     verify_project(project)
     (project.log_directory / "factor").write_text("3")
     assert verify_project(project, exit_code=1)["first_difference"]["name"] == "cache"
+
+
+def test_cells_after_a_successful_exit_are_left_out(tmp_path):
+    project = Project(tmp_path)
+    project.run(["x = 1", "raise SystemExit(0)", "y = 2"])
+    assert len(verify_project(project)["cells"]) == 2
+
+
+def test_date_is_explained_although_both_fresh_executions_happen_on_one_day(tmp_path):
+    """The changed factor stands for the days that have passed since the run."""
+    project = Project(tmp_path)
+    (project.log_directory / "factor").write_text("2")
+    readings = ["datetime.date.today().year", "datetime.datetime.now().year", "int(time.strftime('%Y'))"]
+    cells = [f"print({reading} + {READ_FACTOR})" for reading in readings]
+    task = f"recell.task(lambda: {readings[1]} + {READ_FACTOR}).submit().result()"
+    project.run(["import datetime, time, recell", *cells, task])
+    (project.log_directory / "factor").write_text("3")
+    assert list_differing_cells(verify_project(project)) == [2, 3, 4, 5]

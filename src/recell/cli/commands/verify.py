@@ -8,7 +8,7 @@ from recell.cli.output import print_json
 from recell.formats.errors import InvalidInputError
 from recell.notebook.checkpoints import find_checkpoint
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.document import has_tag
+from recell.notebook.verification.alignment import list_executed_sources
 from recell.notebook.verification.report import Request, Verification
 from recell.notebook.verification.verifier import verify_checkpoint
 
@@ -41,7 +41,7 @@ def command(
         raise InvalidInputError(f"--sample is {sample}; expected a fraction from 0 to 1")
     session, document, name = open_notebook(notebook, name, parameters)
     checkpoint = find_checkpoint(session, name)
-    sources = ["" if has_tag(cell, "skip-execution") else cell["source"] for cell in document.code_cells]
+    sources = list_executed_sources(document, checkpoint, session.store)
     request = Request(session.directory, checkpoint.revision, sources, sample)
     verification = verify_checkpoint(checkpoint, request, lambda text: click.echo(text, err=True))
     if as_json:

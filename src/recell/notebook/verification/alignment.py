@@ -3,10 +3,14 @@
 import itertools
 from collections.abc import Sequence
 
+from recell.formats.content import ContentStore
+from recell.formats.records import load_record
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint
+from recell.notebook.document import Document, has_tag
 from recell.notebook.jupyter.magic_cells import is_magic_cell
+from recell.notebook.records import Message
 from recell.notebook.verification.report import Difference
 
 
@@ -20,6 +24,16 @@ def list_saved_cells(checkpoint: StoredCheckpoint) -> list[tuple[str, SavedCell]
     positions = checkpoint.notebook.cell_positions
     count = len(checkpoint.cells if positions is None else positions)
     return [item for item in checkpoint.list_cells(count) if _has_code(item[0])] if count else []
+
+
+def list_executed_sources(document: Document, checkpoint: StoredCheckpoint, store: ContentStore) -> list[str]:
+    """Return the code of each cell as a run executes it, up to the `sys.exit` that ended `checkpoint`."""
+    sources = ["" if has_tag(cell, "skip-execution") else cell["source"] for cell in document.code_cells]
+    for cell in checkpoint.cells[-1:] if checkpoint.notebook.cell_positions is None else ():
+        messages = load_record(store, cell.record.outputs, list[Message])
+        if any(message.content.get("ename") == "SystemExit" for message in messages):
+            return sources[: len(checkpoint.cells)]
+    return sources
 
 
 def find_source_difference(checkpoint: StoredCheckpoint, sources: Sequence[str]) -> Difference | None:

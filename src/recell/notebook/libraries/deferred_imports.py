@@ -15,6 +15,7 @@ from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.module_names import get_package
+from recell.notebook.libraries.array_type_probes import defer_dask_probe
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.unfiltered_thread import call_unfiltered
 
@@ -47,6 +48,7 @@ class DeferredImports:
         self._used_packages: set[str] = set()
         self._pending: dict[str, list[str]] = {}
         wrap_function("importlib.machinery", "SourceFileLoader.exec_module", self._execute_module)
+        defer_dask_probe()
 
     def add_import(self, module_name: str) -> None:
         package = _get_import_group(module_name)
@@ -55,7 +57,10 @@ class DeferredImports:
             self.complete_imports([package])
 
     def is_pending(self, module_name: str) -> bool:
-        return _get_import_group(module_name) in self._pending
+        """Return whether `module_name` awaits import, as part of a deferred package that is in use."""
+        group = _get_import_group(module_name)
+        is_package_loaded = group in _DEFERRED_PACKAGES and group in sys.modules
+        return group in self._pending or (is_package_loaded and module_name not in sys.modules)
 
     def complete_imports(self, module_names: Iterable[str]) -> None:
         """Perform the pending imports of the packages that `module_names` belong to."""

@@ -34,6 +34,7 @@ class EarlyImports:
             for module_name in self._iterate_modules():
                 if is_finished():
                     return
+                self._runtime.imports.add_import(module_name)
                 self._runtime.imports.complete_imports([module_name])
 
     def import_in_cell(self, is_finished: Callable[[], bool]) -> None:
@@ -59,7 +60,8 @@ class EarlyImports:
 
     def _iterate_modules(self) -> Iterator[str]:
         for source in self._sources:
-            for variable in filter(None, map(self._state.get_variable, sorted(source.predict_names()[0]))):
+            names = self._state.find_global_closure(source.predict_names()[0])
+            for variable in filter(None, map(self._state.get_variable, sorted(names))):
                 yield from filter(self._runtime.imports.is_pending, variable.modules)
 
     def _is_cell_quiescent(self) -> bool:

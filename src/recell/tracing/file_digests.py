@@ -25,7 +25,7 @@ from recell.tracing.files.hashing import (
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.signatures import get_file_size, get_version_signature, is_verifiable
 from recell.tracing.files.status import StatusReader
-from recell.tracing.files.threads import map_file_operation as map_file_operation
+from recell.tracing.files.threads import map_file_operation
 from recell.tracing.files.timestamps import READ_RATE
 
 # Hashing fewer bytes than this is faster than a round trip to the index and a replicated write.

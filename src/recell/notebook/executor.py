@@ -41,7 +41,7 @@ from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.runtime import Runtime
-from recell.notebook.state import Origin
+from recell.notebook.state import Origin, State
 from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
@@ -89,13 +89,15 @@ class Executor:
         start_unfiltered_thread()
         self._tracer = start_tracer(supervisor)
 
-    def import_libraries(self, sources: Sequence[CellSource], is_finished: Callable[[], bool]) -> None:
-        """Between cells, perform the deferred imports that `sources` may need, until `is_finished()`."""
+    def import_libraries(
+        self, sources: Sequence[CellSource], predicted_state: State, is_finished: Callable[[], bool]
+    ) -> None:
+        """Between cells, import what `sources` would need in `predicted_state`, until `is_finished()`."""
         state = self._engine.state
         if not any(map(self.runtime.replayer.needs_setup, state.library_origins)):
             with contextlib.suppress(ContentMissingError):  # The first cell that executes handles it.
                 self.runtime.synchronize_process(state)
-                EarlyImports(self.runtime, state, sources).import_between_cells(is_finished)
+                EarlyImports(self.runtime, predicted_state, sources).import_between_cells(is_finished)
 
     def begin_cell(
         self, index: int, source: CellSource, later_sources: Sequence[CellSource] = ()

@@ -22,6 +22,7 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.engine import Engine, Step, describe_volatility
 from recell.notebook.outputs import OutputConverter
+from recell.notebook.prediction import predict_state
 from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.restart import ProcessRestarter, RunProgress
@@ -231,9 +232,10 @@ class NotebookRunner:
         """The first cell that has never executed will execute, and probably those below it."""
         remaining = self._sources[len(self._engine.steps) :]
         if sources := list(itertools.dropwhile(lambda item: item.digest not in self._new_codes, remaining)):
+            state = predict_state(self._engine, remaining[: -len(sources)], is_finished)
             executor = self._executor
             with self._shell.capture_streams():
-                executor.import_libraries(sources, is_finished)
+                executor.import_libraries(sources, state, is_finished)
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         executor = self._executor

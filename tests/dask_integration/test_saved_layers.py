@@ -11,11 +11,13 @@ import xarray as xr
 from recell.client.dask.layers import packing
 from recell.fingerprint.values import deserialize, hash_value, serialize
 from recell.fingerprint.variables import deserialize_variables, serialize_variables
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from tests.support.dask_workloads import (
     ARRAY_STEPS,
     IMPORTS,
     XARRAY_ANALYSES,
     write_netcdf_files,
+    write_zarr_store,
 )
 
 NAMESPACE = {"__name__": "__main__"}
@@ -76,6 +78,15 @@ def test_identity_ignores_file_times_and_where_a_chain_was_saved(session, tmp_pa
     second = (reload_value(xr.open_mfdataset("data/*.nc")).tas + 1).max("time").data
     assert first.name != second.name
     assert save_value(first).normalized_pickle == save_value(second).normalized_pickle
+
+
+def test_computing_an_array_leaves_no_reference_that_changes_its_identity(session, tmp_path):
+    path = write_zarr_store(tmp_path)
+    with pause_cyclic_gc():
+        computed, unused = (xr.open_zarr(path, consolidated=False).tas.data for _ in range(2))
+        computed.sum().compute()
+        computed.map_blocks(np.flip).persist()
+        assert save_value(computed).normalized_pickle == save_value(unused).normalized_pickle
 
 
 def test_different_arrays_have_different_identities(session):

@@ -127,6 +127,14 @@ def _estimate_block_size(layer: Any) -> int:
     return costs.UNKNOWN_SIZE if math.isnan(size) else max(int(size), 1)
 
 
+def _add_argument(tasks: dict[DaskKey, Any], key: DaskKey, argument: Any) -> DaskKey:
+    """Define `key` as a task's `argument`, and return it."""
+    if isinstance(argument, TaskRef):
+        argument = Alias(key, argument.key)
+    tasks[key] = argument if isinstance(argument, GraphNode) else DataNode(key, argument)
+    return key
+
+
 class BlockProvider(Protocol):
     """The keys whose values are already saved (summaries/)."""
 
@@ -285,7 +293,7 @@ class GraphSource:
         return operation, keys
 
     def _add_container(self, container: Any) -> DaskKey:
-        return self._add_argument(f"recell-container-{id(container)}", container)
+        return _add_argument(self._tasks, f"recell-container-{id(container)}", container)
 
     def _create_operation(
         self, task: Any, add_container: Callable[[Any], DaskKey] | None
@@ -309,19 +317,12 @@ class GraphSource:
             )
         return operation, list(keys)
 
-    def _add_argument(self, key: DaskKey, argument: Any) -> DaskKey:
-        """Define `key` as a task's `argument`, and return it."""
-        if isinstance(argument, TaskRef):
-            argument = Alias(key, argument.key)
-        self._tasks[key] = argument if isinstance(argument, GraphNode) else DataNode(key, argument)
-        return key
-
     def _expand_subgraph(self, tasks: Any, output_key: DaskKey, input_keys: Any, *inputs: Any) -> DaskKey:
         scope = object()
         for key, task in tasks.items():
             self._tasks[key, scope] = task.substitute({name: (name, scope) for name in task.dependencies})
         for key, argument in zip(input_keys, inputs, strict=True):
-            self._add_argument((key, scope), argument)
+            _add_argument(self._tasks, (key, scope), argument)
         return output_key, scope
 
     def _translate_blockwise(self, layer: Any) -> Callable[[DaskKey], Definition]:
@@ -337,7 +338,7 @@ class GraphSource:
     def _create_key_builder(self, layer: Any, argument: Any, indices: Any) -> Callable[[DaskKey], DaskKey]:
         """Return a function from an output key of `layer` to the key of its `argument`."""
         if indices is None:
-            shared_key = self._add_argument(object(), argument)
+            shared_key = _add_argument(self._tasks, object(), argument)
             return lambda key: shared_key
         key_positions = {index: position for position, index in enumerate(layer.output_indices, 1)}
         positions = [
@@ -349,12 +350,15 @@ class GraphSource:
                 return lambda key: (argument, *key[1:])
             return lambda key: (argument, *[position and key[position] for position in positions])
 
+        # A cycle through `self` would keep references to the graph's objects, which would then be exposed.
+        tasks = self._tasks
+
         def build_generated_key(key: DaskKey) -> DaskKey:
             coordinates = tuple([position and key[position] for position in positions])
             generated_key = (argument, coordinates)
-            if generated_key not in self._tasks:
+            if generated_key not in tasks:
                 value = layer.io_deps[argument].get(coordinates, coordinates)
-                self._add_argument(generated_key, parse_input(value))
+                _add_argument(tasks, generated_key, parse_input(value))
             return generated_key
 
         return build_generated_key

@@ -62,7 +62,9 @@ def observe_process(shared: SharedProcess | None) -> Iterator[None]:
     try:
         yield
     finally:
-        variables = {os.fsdecode(name) for name, _ in environment.items() ^ _read_environment().items()}
+        present = _read_environment()
+        changes = environment.items() ^ present.items() if environment != present else ()
+        variables = {os.fsdecode(name) for name, _ in changes}
         # The client sets the variables that a library sets on import when it imports that library.
         is_changed = settings != _read_settings() or not variables <= state.replaced_variables.keys()
         parts = ProcessPart.SETTINGS * is_changed

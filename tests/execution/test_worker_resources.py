@@ -108,7 +108,10 @@ def test_tasks_succeed_when_cache_files_cannot_be_written(harness):
         pytest.skip("mounting a tmpfs needs privileges")
     harness.stack.callback(subprocess.run, ["umount", "--lazy", harness.scratch])
     harness.start_worker()
-    reduction = "print(recell.task(lambda blocks: sum(map(max, blocks))).submit(create_block.map(range(20))).result())"
+    reduction = (
+        "print(recell.task(lambda blocks: sum(map(max, blocks)))"
+        ".submit(create_block.map(range(20))).result())"
+    )
     assert harness.run_script(f"check_blocks('larger than the disk', 20); {reduction}") == "190"
     assert shutil.disk_usage(harness.scratch).free > 2**21
     for path in harness.list_cache_files():

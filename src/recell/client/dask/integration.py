@@ -5,6 +5,7 @@ import re
 import sys
 from typing import Any
 
+from recell.libraries.patching import patch_function
 from recell.tracing.import_hooks import call_after_import
 
 # With older releases a task's changes to its arguments would be lost, so Dask's own schedulers stay in use.
@@ -33,8 +34,15 @@ def _configure_dask(dask: Any) -> None:
         return
     # Defaults survive `dask.config.refresh()`. The other shuffle methods need one disk or Dask's own workers.
     dask.config.update_defaults({"scheduler": dask_get, "dataframe": {"shuffle": {"method": "tasks"}}})
+    patch_function("dask._task_spec", "GraphNode._verify_values", _verify_values, is_optional=True)
     if _get_version(dask) < (2027, 1):
         dask.persist = dask.base.persist = _delegate_persist(dask.base, dask_get)
+
+
+def _verify_values(original: Any, node: Any, values: Any) -> None:
+    """Dask copies the keys of all results for each node, so unpacking many results takes quadratic time."""
+    if not all(key in values for key in node.dependencies):
+        original(node, values)
 
 
 def _delegate_persist(base: Any, delegate: Any) -> Any:

@@ -51,26 +51,67 @@ def test_waiting_cell_does_not_depend_on_the_imported_library(project):
     assert (result.statuses[3], result.texts[4]) == ("restored", "3.0\n")
 
 
-def test_edited_cells_library_is_imported_while_workers_check_files(project):
-    for index in range(600):
-        project.write_file(f"data/{index}.txt", str(index))
-    cells = [IMPORTS, "value = sum(int(open(f'data/{index}.txt').read()) for index in range(600))"]
-    project.run(cells)
-    project.write_notebook([*cells, "print(value, plt.rcParams['lines.linewidth'])"])
-    # The files count as remote, and their check ends only after the import has begun.
-    launcher = """
+def run_with_remote_check(project, cells, awaited_module):
+    """Run `cells`, with a check of data/ that ends only once the import of `awaited_module` has begun."""
+    project.write_notebook(cells)
+    launcher = f"""
 import sys, threading, time
 from recell.__main__ import main
 from recell.tracing.validation import Validator
 
 def find_changes(self, observations, original=Validator.find_changes):
-    while "validation" in threading.current_thread().name and "matplotlib" not in sys.modules:
+    while "validation" in threading.current_thread().name and {awaited_module!r} not in sys.modules:
         time.sleep(0.01)
     return original(self, observations)
 
 Validator.find_changes = find_changes
-Validator._has_shared_files = lambda self, frames: print("remote") or True
+Validator._has_shared_files = lambda self, frames: b"data/" in bytes(frames[0]) and not print("remote")
 main()
 """
     [notebook] = project.directory.glob("*.ipynb")
-    assert project.run_python("-c", launcher, "run", str(notebook)).stdout == "remote\n179700 1.5\n"
+    return project.run_python("-c", launcher, "run", str(notebook)).stdout
+
+
+def test_edited_cells_library_is_imported_while_workers_check_files(project):
+    for index in range(600):
+        project.write_file(f"data/{index}.txt", str(index))
+    cells = [IMPORTS, "value = sum(int(open(f'data/{index}.txt').read()) for index in range(600))"]
+    project.run(cells)
+    cells.append("print(value, plt.rcParams['lines.linewidth'])")
+    assert run_with_remote_check(project, cells, "matplotlib") == "remote\n179700 1.5\n"
+
+
+@pytest.mark.parametrize("size", [3, 40])
+def test_modules_of_variables_below_the_checked_cell_are_imported(project, size):
+    project.write_file("data/size.txt", "3")
+    cells = [
+        "import scipy",
+        "size = int(open('data/size.txt').read())",
+        "from scipy.sparse import eye\nmatrix = eye(size)",
+    ]
+    project.run(cells)
+    project.write_file("data/size.txt", str(size))
+    output = run_with_remote_check(project, [*cells, "print(matrix.sum())"], "scipy.sparse")
+    assert output.startswith("remote\n") and output.endswith(f"\n{size}.0\n")
+
+
+def test_module_is_not_imported_before_the_setting_that_preceded_it(project):
+    project.write_file("data/size.txt", "3")
+    cells = [
+        "import os, scipy, pandas",
+        "size = int(open('data/size.txt').read())",
+        "os.environ['SCIPY_ARRAY_API'] = '1'",
+        "import scipy._lib._array_api as array_api",
+    ]
+    project.run(cells)
+    cells.append("print(array_api.SCIPY_ARRAY_API, pandas.NA)")
+    assert run_with_remote_check(project, cells, "pandas") == "remote\n1 <NA>\n"
+
+
+def test_xarray_imports_dask_array_only_once_it_is_used(project):
+    cells = ["import sys, numpy as np, xarray as xr", "field = xr.DataArray(np.ones(4))\nprint(field)"]
+    assert project.run([*cells, "print('dask.array' in sys.modules)"]).texts[2] == "False\n"
+    project.check([*cells, "print(field + 1, field.chunk(2).chunks, field.chunk(2).sum().compute())"])
+    project.check(
+        [*cells, "xr.DataArray(np.ones(2))\nimport dask\nprint(dask.array.ones(3).sum().compute())"]
+    )

@@ -2,6 +2,8 @@
 
 import dataclasses
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -44,6 +46,8 @@ def start_run(create_cluster, tmp_path, monkeypatch):
             f"import defects\ndefects.patch_process({defect!r})\n"
         )
         monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
+        # Python only prints an error of sitecustomize, such as the absence of a patch's target.
+        assert subprocess.run([sys.executable, "-c", ""], capture_output=True, text=True).stderr == ""
         cluster = create_cluster(workers=workers)
         workload = Workload({MAIN_SITE: cluster.path}, tmp_path / "work", history)
         return LocalRun(cluster, workload, FaultInjector(cluster, "127.0.0.1", history, seed=0))

@@ -1,5 +1,6 @@
 """Seeded defects in the handling of files. `defects.patch_process` applies one to every Python process."""
 
+import os
 import shutil
 
 
@@ -14,10 +15,10 @@ def keep_existing_outputs() -> None:
     """The client does not replace a file that exists."""
     from recell.tracing.outputs.publisher import Publisher
 
-    find_files = Publisher._find_different_files
-    Publisher._find_different_files = lambda self, effects: {
-        path: None for path, status in find_files(self, effects).items() if status is None
-    }
+    publish_entries = Publisher.publish_entries
+    Publisher.publish_entries = lambda self, entries, deleted_trees: publish_entries(
+        self, {path: effect for path, effect in entries.items() if not os.path.isfile(path)}, deleted_trees
+    )
 
 
 def _patch_supervisor(statements: str) -> None:

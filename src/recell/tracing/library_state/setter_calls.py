@@ -48,6 +48,7 @@ def install_setter_hooks() -> None:
         for name in names.split():
             # A version without the function has no such setting.
             patch_function(module_name, name, functools.partial(_call_setter, module_name), is_optional=True)
+    patch_function("logging", "getLogger", _get_logger)
 
 
 def read_standard_library_settings() -> Items:
@@ -91,6 +92,14 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
             f"{original.__name__}{arguments}{keywords}" if is_literal else _UNKNOWN_SETTING
         )
     return result
+
+
+def _get_logger(original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+    """User code that obtains a logger may assign to its attributes, such as `propagate`."""
+    logger = original(*arguments, **keywords)
+    if dict.get(sys._getframe(2).f_globals, "__name__") == "__main__":
+        _configured_loggers.add(logger)
+    return logger
 
 
 def _is_user_logger(logger: logging.Logger) -> bool:

@@ -115,6 +115,7 @@ def run_sequence(seed, edit_count, is_opaque=False):
                 counts.update(
                     edits=1, cells=len(cells), executed=len(outcome.reasons), needless=len(needless)
                 )
+    print(f"finished seed={seed}: {json.dumps(counts)}", file=sys.stderr)
     return counts
 
 

@@ -28,3 +28,13 @@ A cell writes in place, so its own bytes are known only at `close`.
 version failed 4 of the 21. It did not check a parent task's own reads, and after a rename it kept accepting the destination's earlier
 state, in case the rename had failed. Under load one more failed, because the file was deleted before the supervisor had handled its `close`;
 deletions and renames are now taken from the order of events too. Six other sequences check that the work's own changes raise no conflict.
+
+## Whole-second times
+
+The version was first the inode, size and modification time. On real MooseFS, 1 of 62 racing executions saved another machine's bytes, which had
+the same size and were written in the same second. Where times are whole seconds, the version now includes a digest of the first and last MiB, and
+it is also compared at each read. Hashing whole files would make a loop of appends quadratic.
+
+With two MooseFS mounts and a rewrite 150 ms after the cell's write, 30 of 30 races were detected, and none of 30 undisturbed runs was rejected. A
+remote write before the `close` is handled remains unseen. A lock file beside each output would exclude other cells, for about three more round
+trips per file and a rerun after each killed machine. It was not built.

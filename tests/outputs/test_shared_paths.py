@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.network_file_system import can_mount, mount_network_file_system
 from tests.support.notebooks import Project
 
 DEFINITIONS = """
@@ -94,3 +95,17 @@ def test_changes_by_the_work_itself_are_no_conflict(project, sequence):
     result = project.run([definitions, f"{OWN_SEQUENCES[sequence]}\nprint({READ_IN_TASK})"])
     assert "runs every time" not in result.get_reason(2)
     assert project.run().executed == []
+
+
+@pytest.mark.skipif(not can_mount(), reason="mounting needs root and /dev/fuse")
+@pytest.mark.parametrize("final_text", ["99", "30"])
+def test_rewrite_from_another_machine_within_one_timestamp_tick_is_not_saved(cluster, tmp_path, final_text):
+    server = tmp_path / "logs"  # Its writes are not observed.
+    with mount_network_file_system(server, tmp_path / "mount", timestamp_resolution_ns=10**18) as mount:
+        source = (
+            f"from pathlib import Path; own, other = Path('{mount.path}/out'), Path('{server}/out')\n"
+            "own.write_text('30'); own.read_text(); other.write_text('99')\n"
+            f"print(own.read_text()); other.write_text('{final_text}');"
+        )
+        result = Project(tmp_path).run([source])
+    assert result.texts == ["99\n"] and "another process" in result.get_reason(1)

@@ -110,6 +110,8 @@ class Recorder:
         path = self.paths.follow_own_links(path)
         self.paths.add_input(path)
         self.inputs.add_read(path)
+        if self.outputs.is_determined(path) and self._close_watch:
+            self._close_watch.add_read(self.outputs.resolve_parents(path))
         if not self.inputs.has_read(path):
             self.log.probe_times.setdefault(path, time.monotonic())
 

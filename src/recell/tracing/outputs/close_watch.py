@@ -7,33 +7,38 @@ saved as its own. Detecting that needs the file's version at the moment when the
 then shows as another version.
 
 Without inotify no version is known, and nothing is detected. Neither is a process on another machine that
-writes into the same inode while the cell still has it open.
+writes into the same inode while the cell still has it open, or before its `close` is handled.
 """
 
 import contextlib
 import functools
 import os
-import posix
 import select
+import stat
 import struct
 import threading
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+from recell.formats.digest import hash_parts
 from recell.formats.system_calls import check_result, libc
 from recell.tracing.access_log import AccessLog
+from recell.tracing.files.status import fetch_status
 from recell.tracing.paths import is_covered
 from recell.tracing.scope import suspend_thread, suspend_tracing
 
 # All processes of a user share a limit, which was 8,192 before Linux 5.11.
 MAX_WATCH_COUNT = 1024
+# The bytes at each end of a file that tell apart two versions of one size from the same second.
+SAMPLE_SIZE = 2**20
 
 _EVENT_HEADER = struct.Struct("iIII")  # watch descriptor, mask, cookie, size of the name
 _IN_ATTRIB, _IN_CLOSE_WRITE, _IN_MOVED_FROM, _IN_MOVED_TO = 0x4, 0x8, 0x40, 0x80
 _IN_CREATE, _IN_DELETE, _IN_Q_OVERFLOW = 0x100, 0x200, 0x4000
 
-# Inode, size and modification time. The change time would also differ after the cell's own rename or chmod.
-_Version = tuple[int, int, int] | None
+# Inode, size, a digest if times are whole seconds, and modification time. The change time would also differ
+# after the cell's own rename or chmod.
+_Version = tuple[int, int, bytes, int] | None
 
 
 @dataclass
@@ -74,10 +79,15 @@ class CloseWatch:
             for alias in self._links.pop(file.inode, set()) - {path}:
                 self._files.pop(alias, None)
 
+    def add_read(self, path: str) -> None:
+        with self._events:
+            if (file := self._files.get(path)) and file.versions:
+                self._check_file(path)
+
     def add_removal(self, path: str) -> None:
         """Record that `path` is removed, or changed in a way that cannot be followed."""
+        self.add_read(path)
         with self._events:
-            self._check_file(path)
             self._files.pop(path, None)
 
     def add_tree_removal(self, root: str) -> None:
@@ -131,7 +141,7 @@ class CloseWatch:
             file.versions -= file.replaced_versions
             file.inode = file.inode or inode
         elif mask & _IN_ATTRIB:  # `utime` gives the same bytes another version.
-            if version and any(known and known[:2] == version[:2] for known in file.versions):
+            if version and any(known and known[:3] == version[:3] for known in file.versions):
                 file.versions.add(version)
         elif not file.open_count or file.inode not in (None, inode):
             self._overwritten_paths.add(path)
@@ -206,10 +216,16 @@ def _start_event_reader(process_id: int) -> _EventReader:
 
 def read_version(path: str) -> _Version:
     try:
-        status = posix.lstat(path)
+        status = fetch_status(path, follow_symlinks=False)
     except OSError:
         return None
-    return status.st_ino, status.st_size, status.st_mtime_ns
+    sample_digest = b""
+    if status.st_ctime_ns % 10**9 == 0 and stat.S_ISREG(status.st_mode):
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            head = file.read(SAMPLE_SIZE)
+            file.seek(max(status.st_size - SAMPLE_SIZE, len(head)))
+            sample_digest = hash_parts(head, file.read(SAMPLE_SIZE))
+    return status.st_ino, status.st_size, sample_digest, status.st_mtime_ns
 
 
 def find_overwritten_paths(log: AccessLog, task_paths: Iterable[str]) -> set[str]:

@@ -57,6 +57,7 @@ SAMPLES = {
     "pytz": ("pytz", "m.timezone('Europe/Paris')", "v"),
     "recell": ("recell.formats.arguments", "m.InputSlot(1)", "v"),
     "toolz": ("toolz", "m.compose(str, m.curry(pow)(2))", "v(3)"),
+    "cytoolz": ("cytoolz", "m.compose(str, m.curry(pow)(2))", "v(3)"),
     "xarray.core": ("xarray", "m.DataArray([1.0, 2.0], dims='x').rolling(x=2)", "v.sum()"),
     "xarray.backends.file_manager": ("xarray", "m.open_dataset(path)", "v.t.values"),
     "itertools": ("itertools", "(c := m.count(5, 2), next(c))[0]", "next(v)"),

@@ -12,7 +12,8 @@ EXACT_TYPES = frozenset(
     """
     _io.BytesIO _io.StringIO array builtins collections datetime decimal fractions functools ipaddress
     operator os pathlib random re time types typing uuid zoneinfo
-    cftime cycler dask dateutil matplotlib mpl_toolkits numpy pandas pyarrow pytz recell toolz xarray.core
+    cftime cycler cytoolz dask dateutil matplotlib mpl_toolkits numpy pandas pyarrow pytz recell toolz
+    xarray.core
     xarray.backends.file_manager
     """.split()
 )

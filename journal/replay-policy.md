@@ -59,6 +59,7 @@ indexes, xarray's caches and the data of local modules stayed, because without t
 
 | Question | Rejected | Built |
 | --- | --- | --- |
+| A cell's cost | Wall time: on a busy machine a cheap cell became expensive, and lost its safe treatment | Wall time without imports, loads, replays and the wait for a CPU |
 | Identity of a seen change | The cell's identity: editing a threshold beside `logging.basicConfig()` would rerun every cell | A digest of the net change. It is never written back. |
 | Identity of a possible change | | Random per execution. A cell that raises runs every time, and then reran six later cells of an unchanged notebook, so it gets a digest of its inputs. |
 | Which doubts to replay | Every library that the cell can reach. xarray reaches its plugins, so any xarray cell replayed an earlier use of xclim. | Those reached without passing through the core |
@@ -72,8 +73,8 @@ indexes, xarray's caches and the data of local modules stayed, because without t
 ## Wrong guesses
 
 - That the watch already covered what setup statements had. Of 19 ways to configure the shell or the standard library, nine were
-  missed at first: among them `%matplotlib agg`, `sys.argv`, `tempfile.tempdir` and `copyreg.pickle`. Six now have probes or lineages.
-  `sys.modules`, a logger's `level` attribute and a core function's defaults do not. A function assigned to a local module was missed too.
+  missed at first: among them `%matplotlib agg`, `sys.argv`, `tempfile.tempdir` and `copyreg.pickle`. Seven now have probes or lineages.
+  `sys.modules` and a core function's defaults do not. A function assigned to a local module was missed too.
 - That `%matplotlib inline` changes nothing, because the first figure loads the backend anyway. If that figure is inside a style
   context, the context turns interactive mode off again and no figure appears. The handbook showed two such wrong outputs.
 - That the variables of a cell suffice to verify its replay. A generator has no content, so printed text is compared as well.

@@ -62,6 +62,11 @@ SETTINGS = {
         "1 2",
         "import sqlite3\nsqlite3.connect(':memory:').execute('select ?', [1j]).fetchall()",
     ),
+    "logger_attribute": (
+        "import logging\nlogging.getLogger('model').level = {}",
+        "10 20",
+        "import logging\nlogging.getLogger('model').level",
+    ),
     "date_epoch": (
         "import matplotlib.dates\nmatplotlib.dates.set_epoch('{}-01-01')",
         "1900 2000",

@@ -2,7 +2,6 @@
 
 import ast
 import os
-import time
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
@@ -75,7 +74,7 @@ class CellExecution:
         take_imports()
         take_unseeded_draws()
         runtime.shell.namespace.set_listener(self.tracker)
-        self._start_time = time.monotonic() - preparation_time.duration
+        self._start_time = preparation_time.read_clock()
 
     def prepare_statement(self, statement: ast.stmt) -> AbstractContextManager[None]:
         return self._runtime.freezer.prepare_statement(statement)
@@ -86,7 +85,7 @@ class CellExecution:
 
     def measure_cost(self, has_pending_tasks: bool) -> None:
         """Is called when the wait for the cell's tasks ends."""
-        duration = time.monotonic() - preparation_time.duration - self._start_time
+        duration = preparation_time.read_clock() - self._start_time
         self.is_cheap = duration < MAX_CHEAP_DURATION and not has_pending_tasks
 
     def stop_observing(self) -> None:

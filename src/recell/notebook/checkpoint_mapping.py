@@ -40,7 +40,7 @@ class CheckpointMapping(Mapping[str, Any]):
     def __getitem__(self, name: str) -> Any:
         if name not in self._variables:
             raise KeyError(name)
-        names = sorted(self._state.find_global_closure([name]) & self._variables.keys())
+        names = self._state.sort_for_loading(self._state.find_global_closure([name]) & self._variables.keys())
         modules = {module for required_name in names for module in self._variables[required_name].modules}
         for required_name in [
             *(item for module in modules for item in self._state.list_names(module)),

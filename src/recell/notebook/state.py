@@ -153,6 +153,10 @@ class State:
                     pending += variable.global_names
         return closure
 
+    def sort_for_loading(self, names: Iterable[str]) -> list[str]:
+        """Return `names` with each function after its globals. Loading a compiled function reads them."""
+        return sorted(names, key=lambda name: (len(self.find_global_closure([name])), name))
+
     def list_holders(self, key: str) -> list[str]:
         """Return the saved variables that contain the class or library object with `key`."""
         variables = self.get_variables().items()

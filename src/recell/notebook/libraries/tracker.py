@@ -11,6 +11,7 @@ from typing import Protocol
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
+from recell.libraries.core import is_core
 from recell.libraries.packages import (
     AUDITED_PACKAGES,
     ENGINE_PACKAGES,
@@ -86,6 +87,7 @@ class LibraryTracker:
         self._listener: ChangeListener | None = None
         self._module_count = 0
         self._used_packages: set[str] = set()
+        self._recent_packages: set[str] = set()  # Those of the last cell, whose values were saved since.
         self._named_packages: set[str] = set()
         self._patch_links: dict[str, set[str]] = {}
         self._library_imports: list[str] = []
@@ -155,15 +157,21 @@ class LibraryTracker:
         return found
 
     def start_listening(self, listener: ChangeListener) -> None:
-        """Report changes to `listener`, except those of the imports that loading values has performed."""
-        if len(sys.modules) != self._module_count:
-            self.objects.commit_changes(self.watch.find_changes(), IMPORT_EPOCH)
+        """Report changes to `listener`, except those that loading and saving values have made."""
+        has_new_modules = len(sys.modules) != self._module_count
+        packages = (
+            None
+            if has_new_modules
+            else itertools.filterfalse(is_core, self._recent_packages | self._used_packages - ENGINE_PACKAGES)
+        )
+        self.objects.commit_changes(self.watch.find_changes(packages), IMPORT_EPOCH)
         self._listener = listener
 
     def stop_listening(self, commits_changes: bool) -> None:
         listener, packages = self._listener, self._used_packages
         self._listener, self._used_packages, self._module_count = None, set(), len(sys.modules)
         if commits_changes and packages and listener is not None:
+            self._recent_packages = packages - ENGINE_PACKAGES
             record_generator_use(packages)
             is_confined = packages <= SELF_CONTAINED_PACKAGES and packages.isdisjoint(_REFLECTIVE_PACKAGES)
             with suspend_tracing():

@@ -197,7 +197,8 @@ class LiveVariables:
 
     def load_variables(self, names: Iterable[str], overwritten_names: Iterable[str] = ()) -> None:
         """Load the groups of `names` into the namespace, except the members in `overwritten_names`."""
-        bindings = dict.fromkeys(self.state.bindings[name] for name in names if name in self.state.bindings)
+        bound_names = self.state.sort_for_loading(filter(self.state.bindings.__contains__, names))
+        bindings = dict.fromkeys(self.state.bindings[name] for name in bound_names)
         for binding in (pending := list(bindings)):
             for name in find_class_variables(self.state, self._list_variables([binding])):
                 if self.state.bindings[name] not in bindings:

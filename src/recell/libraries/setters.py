@@ -32,6 +32,7 @@ SETTERS = {
     "scipy.fft": "register_backend set_global_backend",
     "signal": "alarm setitimer signal",
     "sys": "addaudithook",
+    "threading": "stack_size",
     "time": "tzset",
     "urllib.request": "install_opener",
 }

@@ -7,9 +7,7 @@ from recell.libraries.core import is_core
 from recell.notebook.replay.lineage import INTERPRETER
 
 # Modules of the standard library that keep state where the watch does not look.
-_UNWATCHED_MODULES = frozenset(
-    {"ctypes", "gettext", "mimetypes", "signal", "sqlite3", "threading", "tracemalloc"}
-)
+_UNWATCHED_MODULES = frozenset({"ctypes", "gettext", "mimetypes", "signal", "sqlite3", "tracemalloc"})
 
 
 def get_library(package: str) -> str:

@@ -48,6 +48,7 @@ _AUDITED_ACCESSORS = {
     "weakref.WeakValueDictionary": containers.WEAK_REGISTRY,
     "pint.ApplicationRegistry": UNIT_REGISTRY,
     "pint.GenericPlainRegistry": UNIT_REGISTRY,
+    "pint.LazyRegistry": UNIT_REGISTRY,
     "itertools.count": containers.COUNTER,
     "logging.Logger": containers.LOGGER,
 }

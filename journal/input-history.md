@@ -49,6 +49,30 @@ Single runs on a loaded machine: `recell run` of an unchanged notebook took 0.67
 - **Refusing a duplicate of an archived variant.** After its selector is evicted, that variant would execute on every run.
   The publication now puts the saved entry back in the list, from where it is archived again.
 
+## An error found afterwards: GC missed a moving entry
+
+On 24 machines, fsck found two task entries whose blobs GC had deleted. The design stamped an entry's new key, which keeps
+the key, and assumed that this keeps the blobs. But a sweep only marks a surviving key, and the trace reads it again later. An
+entry that was archived in between had left that key, and its new key did not exist during the sweep. Discarding an entry
+moves it to a RETIRED key, and had the same race.
+
+| Option | Outcome |
+| --- | --- |
+| Trace the records that the sweep scanned | Misses a move from a later page of the scan to an earlier one. Not built. |
+| Mark the receiving key | A key is traced once, and a RETIRED key may have been traced already. Not built. |
+| Have the client stamp the blobs | A request for each blob of every archived result. Not built. |
+| A deletion barrier: mark the references of each entry that leaves a key | Chosen. It sits where lists are written, so it covers any later kind of move. |
+
+| Other changes during a cycle | Why they are safe |
+| --- | --- |
+| An archived variant returns to its list | It is copied, and its variant key is stamped. |
+| A selector is added | Its example belongs to another entry, which may have been replaced, so the client now confirms that record. |
+| A layer summary is published | Its new blobs are stamped. Its old tables are reached from the previous summary, whose key the lookup stamped. |
+| An export pins a run | The run was a root of the cycle, or was committed by a session. |
+| An import publishes entries | Ingestion confirms every blob under a session. |
+
+`tests/gc/test_moving_entries.py` makes each move before each phase. Without the barrier, 8 of its 12 cases lose blobs.
+
 ## Limits
 
 A key keeps 16 selectors. A cell whose set of inputs both grows and is corrected in place can collect several complete

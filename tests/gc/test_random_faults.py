@@ -8,13 +8,16 @@ import pytest
 
 from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
 from recell.cluster.catalog_tables import SESSIONS
+from recell.cluster.gc.driver import TraversalDriver
+from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
-from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
+from tests.support.gc_simulation import SimulatedUser, compute_fingerprint, create_gc_cluster
 from tests.support.simulation.faults import FaultInjector
 from tests.support.simulation.loop import simulated
 
 SEED_COUNT = int(os.environ.get("RECELL_TEST_GC_SEEDS", 12))
 NAMES = ["first", "second", "third"]
+HISTORY_KEYS = [make_key(EntryKind.TASK, compute_fingerprint(("history", index))) for index in range(24)]
 
 
 class Workload:
@@ -36,6 +39,22 @@ class Workload:
         await user.run_notebook(
             self.random.choice(NAMES), *(tuple(range(start, start + 8)) for start in starts)
         )
+
+    async def move_variants(self, user):
+        """Publish a new or archived variant, then archive or retire the others, which stamps no blob."""
+        key, *other_keys = self.random.sample(HISTORY_KEYS, 3)
+        version = self.random.randrange(30)
+        await user.catalog.open_session()
+        try:
+            await user.store.lookup(other_keys)
+            result = await user.put_result(int.from_bytes(key) + version)
+            (entries,) = await user.store.publish([(key, Entry(compute_fingerprint(version), result))])
+            entries = [entry for entry in entries if not entry.flags]
+            if self.random.random() < 0.2:
+                await user.store.discard([(key, entries[0])])
+            await user.archive_variants(key, *(entry.variant for entry in entries))
+        finally:
+            await user.catalog.close_session()
 
     async def prune_notebook(self, user):
         await user.catalog.prune(self.random.choice(NAMES), self.random.choice([0, 0, 1]))
@@ -64,7 +83,7 @@ class Workload:
 async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(seed):
     async with create_gc_cluster(seed, store_count=3 + seed % 2) as cluster:
         workload = Workload(cluster)
-        actions = [workload.run_notebook, workload.export_notebook] * 2
+        actions = [workload.run_notebook, workload.export_notebook, workload.move_variants] * 2
         actions += [workload.prune_notebook, SimulatedUser.collect_garbage]
         users = [await SimulatedUser.connect(cluster) for _ in actions]
         tasks = asyncio.gather(*map(workload.repeat_action, actions, users))
@@ -91,3 +110,24 @@ async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(se
         assert (await user.collect_garbage()).live_bytes == 0
         for node in cluster.nodes.values():
             assert node.storage.engine.scan_digests() == node.storage.engine.scan_records() == []
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@simulated
+async def test_entries_that_move_throughout_each_phase_keep_their_blobs(monkeypatch, seed):
+    run_phase = TraversalDriver.run_phase
+
+    async def run_phase_and_move(self, phase):
+        moves = [asyncio.create_task(workload.move_variants(user)) for user in users]
+        await asyncio.wait(moves, timeout=cluster.random.choice([0, 0.02, None]))
+        await asyncio.gather(run_phase(self, phase), *moves)
+
+    async with create_gc_cluster(seed) as cluster:
+        workload = Workload(cluster)
+        admin, *users = [await SimulatedUser.connect(cluster) for _ in range(3)]
+        for _ in range(4):
+            with monkeypatch.context() as patch:
+                patch.setattr(TraversalDriver, "run_phase", run_phase_and_move)
+                await admin.collect_garbage(cluster.random.choice([0, 0, 100]))
+            assert await admin.find_problems() == []
+            cluster.clock_offset += 1000

@@ -11,10 +11,11 @@ from recell.cluster.gc import messages
 from recell.cluster.gc.client import call_collector
 from recell.cluster.gc.services import create_maintenance_services
 from recell.formats.checkpoint import Checkpoint, IndexedEntry, encode_checkpoint
-from recell.formats.content import Content, Payload, get_roots, pack_links
+from recell.formats.content import NO_CONTENT, Content, Payload, get_roots, pack_links
 from recell.formats.digest import hash_parts, split_digests
 from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
+from recell.formats.history import Archival, make_selector, make_variant_key
 from recell.formats.merkle import build_tree
 from recell.formats.records import decode_record, encode_record
 from recell.formats.task_tree import TaskTable
@@ -83,6 +84,11 @@ class SimulatedUser:
     async def run_task(self, task: int) -> Entry:
         saved = await self.lookup(EntryKind.TASK, task)
         return saved or await self.publish(EntryKind.TASK, task, Entry(b"", await self.put_result(task)))
+
+    async def archive_variants(self, key: bytes, *variants: bytes) -> None:
+        selector = make_selector(compute_fingerprint("inputs"), NO_CONTENT, is_complete=True)
+        link_keys = {variant: make_variant_key(key, variant) for variant in variants}
+        await self.store.archive([Archival(key, [selector], link_keys)])
 
     async def run_cell(self, tasks: tuple[int, ...]) -> IndexedEntry:
         """The cell's record links only its last result, so the others depend on the task tree."""

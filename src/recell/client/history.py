@@ -28,6 +28,7 @@ from typing import NamedTuple, TypeAlias
 import msgspec
 
 from recell.cluster.blocking_store import EventLoopStore
+from recell.cluster.reachability import find_missing_contents
 from recell.formats.content import Content
 from recell.formats.digest import hash_parts
 from recell.formats.entry import LINK, SELECTOR, Entry, Key
@@ -129,6 +130,14 @@ def archive_histories(store: EventLoopStore, keys: Sequence[Key], entry_lists: S
     # Archiving only makes later lookups cheaper, so a full store must not fail this one.
     with contextlib.suppress(StorageFullError):
         store.put_trees(planner.new_examples)
+        # A selector may outlive the entry whose record is its example, so GC must not have deleted that.
+        examples = {selector.observations for archival in archivals for selector in archival.selectors}
+        missing = set(store.run(find_missing_contents(store.client, list(examples))))
+        archivals = [
+            archival
+            for archival in archivals
+            if not any(selector.observations in missing for selector in archival.selectors)
+        ]
         store.run(store.client.archive(archivals))
 
 

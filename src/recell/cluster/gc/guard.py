@@ -1,10 +1,11 @@
 """The epoch stamps that order a primary's confirmations against GC's deletions."""
 
 import array
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 
+from recell.formats.entry import Entry
 from recell.formats.errors import SessionExpiredError
 
 GC_STATE_KEY = "gc/state"
@@ -37,6 +38,8 @@ class GcGuard:
 
     def __init__(self) -> None:
         self.state = GcState(epoch=0, horizon=0)
+        self.deletion_barriers: list[Callable[[list[Entry]], None]] = []
+        """One for each running GC cycle. They receive every entry that a client removes from a key."""
         self._floor = 0
         self._stamps: dict[int, set[bytes]] = {}
         self._slots = array.array("I")

@@ -28,6 +28,8 @@ OPTIONAL_BLOB = b"B"
 OPTIONAL_CHECKPOINT = b"C"
 # A key or digest for which fsck saw two replicas differ.
 SUSPECT = b"s"
+# The subject is another mark, which this node has yet to send to its primary.
+UNSENT = b"u"
 # The subjects of these marks are contents that must be decoded.
 RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE)
 

@@ -1,4 +1,11 @@
-"""One node's share of a traversal: it follows the references of the objects whose primary it is."""
+"""One node's share of a traversal: it follows the references of the objects whose primary it is.
+
+Clients keep writing during a GC cycle. A new entry is safe, because its writer has stamped its blobs. But an
+entry that is archived or retired moves to another key without that, possibly from a key that the cycle has
+yet to read to one that it has passed. A deletion barrier therefore marks the references of every entry that
+leaves a key. The move stamps the old key, so the cycle traces that key, and the entry is either still there
+or has met the barrier by then.
+"""
 
 import contextlib
 import io
@@ -67,6 +74,13 @@ class Traversal:
         self._problems: list[Problem] = []
         self._blob_tag = marks.BLOB if plan.reports_missing_blobs else marks.OPTIONAL_BLOB
         self._contents = ContentClient(store.client)
+        if not plan.request.is_dry_run:
+            store.guard.deletion_barriers.append(self._mark_removed_entries)
+
+    def close(self) -> None:
+        if not self.plan.request.is_dry_run:
+            self.store.guard.deletion_barriers.remove(self._mark_removed_entries)
+        self.marks.close()
 
     def check_placement(self) -> None:
         """Raise if a partition may have changed its primary, which would not have its marks."""
@@ -106,6 +120,7 @@ class Traversal:
         """Mark what each new mark references, until this node has no new marks."""
         while new_marks := self.marks.take_new(BATCH_SIZE):
             self.counts["traced_marks"] += len(new_marks)
+            await self.send_marks([mark[1:] for mark in new_marks if mark[:1] == marks.UNSENT])
             await self._trace_entries([mark[1:] for mark in new_marks if mark[:1] == marks.ENTRY])
             await self._trace_variants([mark for mark in new_marks if mark[:1] == marks.VARIANT])
             for tag in (marks.BLOB, marks.OPTIONAL_BLOB):
@@ -122,6 +137,10 @@ class Traversal:
             for batch in split_by_size(record_sizes, record_sizes.__getitem__, BATCH_BYTES):
                 await self._trace_records(batch)
             await self.store.storage.pacer.pause()
+
+    def _mark_removed_entries(self, entries: list[Entry]) -> None:
+        for entry in entries:
+            self.marks.add([marks.UNSENT + mark for mark in make_reference_marks(entry, marks.OPTIONAL_BLOB)])
 
     async def _trace_entries(self, keys: list[Key]) -> None:
         entry_lists = decode_records(self.store.storage.engine.get_records(keys))

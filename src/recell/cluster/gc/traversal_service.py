@@ -71,7 +71,7 @@ class TraversalService:
             if active.step is not None:
                 active.step.cancel()
                 active.step.add_done_callback(lambda step: step.cancelled() or step.exception())
-            active.traversal.marks.close()
+            active.traversal.close()
 
     def _add_marks(self, request: messages.MarkRequest, peer: Connection) -> None:
         self._get_active(request.traversal_id).traversal.marks.add(request.marks)

@@ -23,11 +23,15 @@ def make_retired_key(key: Key) -> Key:
 
 
 class EntryLists:
-    """`lists` has every key that an operation may read. `changed` collects the lists to write back."""
+    """`lists` has every key that an operation may read.
+
+    `changed` collects the lists to write back, and `removed` the entries that have left any of them.
+    """
 
     def __init__(self, lists: dict[Key, list[Entry]]) -> None:
         self.lists = lists
         self.changed: dict[Key, list[Entry]] = {}
+        self.removed: list[Entry] = []
 
     def add_entry(self, key: Key, entry: Entry) -> None:
         """Append `entry` unless its variant is saved. An archived variant returns to the end of the list."""
@@ -90,6 +94,8 @@ class EntryLists:
         self._set_list(key, list(filter(None, (new if item is old else item for item in self.lists[key]))))
 
     def _set_list(self, key: Key, entries: list[Entry]) -> None:
+        if previous := self.lists[key]:
+            self.removed += itertools.filterfalse(set(entries).__contains__, previous)
         self.lists[key] = self.changed[key] = entries
 
 

@@ -306,6 +306,9 @@ class Primary:
     ) -> None:
         """Any open session may have used, under another key, an entry that `receiving_keys` now hold."""
         self._tracker.guard.stamp(receiving_keys, self._tracker.guard.state.epoch)
+        if index.removed:
+            for barrier in self._tracker.guard.deletion_barriers:
+                barrier(index.removed)
         self._write_lists(index.changed)
         await self._confirm_operation(operation)
 

@@ -43,6 +43,17 @@ Four store nodes with etcd, on one loaded machine, with users running notebooks.
 The three changes (timeout, epochs, deferral) were not measured separately. A simulated test covers a cycle that takes
 several times the node's uptime, which no timeout could let finish.
 
+## Concurrent commands
+
+Those runs had one caller. With 60 users on 24 machines, only 7 of 17 commands finished while a node flapped. Cycles took 5 to
+24 s, and there were three causes. Each has a simulated test that fails without its change.
+
+| Cause | Change |
+| --- | --- |
+| Each command queued a whole cycle | Equal requests share a cycle that begins after they arrived. Joining the running one would miss a `prune` made just before. |
+| The 120 s ran from the first abort, also while the command waited behind cycles that succeeded | Time counts only while no traversal runs. Excluding all time inside a live call would also excuse a node that answers pings but cannot reach the coordinator. |
+| The flapping node stayed out until the queue was empty, 70 s after it had recovered | It may rejoin after each finished request. If it still flaps, that aborts the next cycle twice. |
+
 ## Limits
 
 Failures of different nodes still restart a cycle. A cycle sweeps only the blobs that the primary has received. A node

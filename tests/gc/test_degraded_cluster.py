@@ -9,7 +9,7 @@ from recell.cluster.reachability import find_missing_contents
 from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.messages import StreamKind
 from recell.formats.entry import EntryKind
-from recell.formats.errors import StorageFullError
+from recell.formats.errors import ClusterUnavailableError, StorageFullError
 from recell.storage.engine import RESERVED_BYTES
 from tests.gc.test_random_faults import NAMES, Workload
 from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
@@ -127,6 +127,78 @@ async def test_cycle_that_outlasts_a_flapping_nodes_uptime_finishes(monkeypatch,
         flapping.cancel()
         await cluster.recover()
         await user.verify_checkpoint(checkpoint)
+
+
+@pytest.mark.parametrize("node_index", range(4))
+@simulated
+async def test_every_concurrent_command_finishes_under_load_while_a_node_flaps(monkeypatch, node_index):
+    async with create_gc_cluster(node_index, store_count=4) as cluster:
+        workload = Workload(cluster)
+        writer, *admins = [await SimulatedUser.connect(cluster) for _ in range(9)]
+        load = asyncio.create_task(workload.repeat_action(workload.run_notebook, writer))
+        delay_phases(monkeypatch, 1)
+        flapping = asyncio.create_task(restart_repeatedly(cluster.nodes[f"store-{node_index}"]))
+
+        async def collect_twice(admin):
+            for _ in range(2):
+                await asyncio.sleep(cluster.random.uniform(0, 10))
+                await admin.collect_garbage()
+
+        await asyncio.wait_for(asyncio.gather(*map(collect_twice, admins)), 150)
+        flapping.cancel()
+        workload.is_running = False
+        await cluster.recover()
+        await load
+        assert await writer.find_problems() == []
+
+
+@simulated
+async def test_equal_requests_share_a_cycle_that_begins_after_them(monkeypatch):
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await user.run_notebook("deleted", DELETED_CELL)
+        delay_phases(monkeypatch, 1)
+        first = asyncio.create_task(user.collect_garbage())
+        await asyncio.sleep(2)
+        await user.catalog.prune("deleted", 0)
+        reports = await asyncio.gather(first, *map(user.collect_garbage, [86400, 0, 0, 0]))
+        assert [report.reclaimed_entries for report in reports] == [0, 0] + [len(DELETED_CELL) + 1] * 3
+
+
+@simulated
+async def test_retry_timeout_excludes_the_time_of_running_cycles(monkeypatch):
+    delays = [30, 30, 30]
+
+    async def abort_trace(self, roots=()):
+        await asyncio.sleep(delays.pop() if delays else 0)
+        raise ClusterUnavailableError("injected")
+
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        user.store.retry_timeout = 20
+        monkeypatch.setattr(TraversalDriver, "trace_marks", abort_trace)
+        with pytest.raises(ClusterUnavailableError, match="unavailable for 20 s"):
+            await user.collect_garbage()
+        assert not delays
+
+
+@simulated
+async def test_recovered_node_rejoins_between_queued_cycles(monkeypatch):
+    async with create_gc_cluster(store_count=4) as cluster:
+        user, node = await SimulatedUser.connect(cluster), cluster.nodes["store-3"]
+        await create_garbage(user)
+        delay_phases(monkeypatch, 2)
+        cycles = [asyncio.create_task(user.collect_garbage(keep_unused)) for keep_unused in range(6)]
+        for _ in range(2):
+            node.crash()
+            await asyncio.sleep(5)
+            node.start()
+            await asyncio.sleep(5)
+        assert not cluster.placement.members[node.id].is_up
+        await asyncio.wait(cycles, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.sleep(3)
+        assert cluster.placement.members[node.id].is_up
+        await asyncio.gather(*cycles)
 
 
 @simulated

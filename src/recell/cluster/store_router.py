@@ -20,6 +20,7 @@ from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
 
 RETRY_TIMEOUT = 120.0
+MAX_RETRY_DELAY = 0.5
 DISCOVERY_TIMEOUT = 20.0
 # Discovery ends this early if no address accepts a connection.
 REFUSAL_TIMEOUT = 3.0
@@ -32,7 +33,6 @@ _DISCOVERY_STAGGER = 0.25
 # Nodes listed as down are tried occasionally, because the routing table may be outdated.
 _SEED_PROBABILITY = 0.25
 _MIN_RETRY_DELAY = 0.01
-_MAX_RETRY_DELAY = 0.5
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -169,11 +169,13 @@ class StoreRouter:
         *,
         allow_readers: bool = False,
         first_addresses: Sequence[str | None] = (),
+        take_progress_time: Callable[[], float] = float,
     ) -> list[Result]:
         """Send each item to the primary of its name, and return the results in the order of `items`.
 
         `send_batch(address, items)` must be idempotent. With `allow_readers`, the items of an unavailable
         partition go to one of its live holders. `first_addresses` override the primaries for one attempt.
+        `take_progress_time()` returns the seconds of the last attempt that `retry_timeout` does not count.
         """
         results: list[Any] = [None] * len(items)
         failures: list[tuple[list[int], ClusterUnavailableError]] = []
@@ -199,6 +201,9 @@ class StoreRouter:
             await run_concurrently(send_group(*group) for group in groups.items())
             if not failures:
                 return results
+            progress_time = take_progress_time()
+            if failure_time is not None:
+                failure_time += progress_time
             failure_time = await self._wait_for_retry(failures[0][1], failure_time)
             remaining = [index for indexes, _ in failures for index in indexes]
             addresses = self._choose_addresses([names[index] for index in remaining], allow_readers)
@@ -233,7 +238,7 @@ class StoreRouter:
                 "check it with `recell cluster status`"
             ) from None
         if not self._is_closed:
-            delay = min(_MIN_RETRY_DELAY + (now - failure_time) / 2, _MAX_RETRY_DELAY)
+            delay = min(_MIN_RETRY_DELAY + (now - failure_time) / 2, MAX_RETRY_DELAY)
             await self._routes_changed.wait(delay * self._random.uniform(0.5, 1.0))
         if self._is_closed:
             raise ClusterError("The store client is closed") from None

@@ -1,9 +1,9 @@
 """GC, fsck and usage accounting as sequences of traversal phases."""
 
-import asyncio
+import contextlib
 import uuid
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
@@ -22,6 +22,7 @@ from recell.cluster.gc.messages import (
     Usage,
     UsageReport,
 )
+from recell.cluster.gc.request_queue import RequestQueue
 from recell.cluster.gc.roots import Roots, begin_cycle, read_roots, remove_expired_records
 from recell.cluster.gc.traversal import UNREADABLE_CHECKPOINT
 from recell.cluster.placement import Placement
@@ -43,15 +44,15 @@ class Collector:
         self._store = store
         self._coordinator = coordinator
         self._get_time = store.storage.engine.get_time
-        # fsck takes it too, because it would report what a concurrent cycle deletes as missing.
-        self._cycle_lock = asyncio.Lock()
+        self._queue = RequestQueue()
+        self._traversal_count = 0
         self._metrics = {"gc_cycles_total": 0.0, "gc_reclaimed_bytes_total": 0.0}
 
     def register(self, server: HandlerTable) -> None:
         server.register(messages.COLLECT, self._wrap_in_window(self._collect_garbage))
         server.register(messages.CHECK, self._wrap_in_window(self._check_store))
         server.register(messages.MEASURE_USAGE, self._wrap_in_window(self._measure_usage))
-        server.register(messages.PING, lambda request, peer: None)
+        server.register(messages.PING, lambda request, peer: self._traversal_count > 0)
 
     def get_metrics(self) -> dict[str, float]:
         return self._metrics
@@ -68,34 +69,38 @@ class Collector:
     async def _collect_garbage(self, request: GcRequest, peer: Connection) -> GcReport:
         if not request.keep_unused >= 0:
             raise InvalidInputError(f"keep_unused must be at least 0 seconds, got {request.keep_unused}")
-        async with self._cycle_lock:
-            placement = await self._fetch_indexed_placement()
-            if request.is_dry_run:
-                roots = await read_roots(self._coordinator)
-                horizon = roots.compute_horizon(roots.state.epoch + 1)
-            else:
-                await remove_expired_records(self._coordinator, self._get_time())
-                roots = await begin_cycle(self._coordinator)
-                horizon = roots.state.horizon
-            async with self._create_driver(placement, roots, request=request, horizon=horizon) as driver:
-                await driver.trace_marks(roots.list_marks())
-                _require_readable_checkpoints(roots, driver.problems)
-                for phase in SWEEP_PHASES:
-                    await driver.run_phase(phase)
-                    await driver.trace_marks()
-                if not request.is_dry_run:
-                    await self._record_cycle(peer, request, driver.counts["reclaimed_bytes"])
-                    await driver.run_phase(Phase.COMPACT)
+        return await self._queue.run_request(request, lambda: self._run_cycle(request, peer))
+
+    async def _run_cycle(self, request: GcRequest, peer: Connection) -> GcReport:
+        placement = await self._fetch_indexed_placement()
+        if request.is_dry_run:
+            roots = await read_roots(self._coordinator)
+            horizon = roots.compute_horizon(roots.state.epoch + 1)
+        else:
+            await remove_expired_records(self._coordinator, self._get_time())
+            roots = await begin_cycle(self._coordinator)
+            horizon = roots.state.horizon
+        async with self._create_driver(placement, roots, request=request, horizon=horizon) as driver:
+            await driver.trace_marks(roots.list_marks())
+            _require_readable_checkpoints(roots, driver.problems)
+            for phase in SWEEP_PHASES:
+                await driver.run_phase(phase)
+                await driver.trace_marks()
+            if not request.is_dry_run:
+                await self._record_cycle(peer, request, driver.counts["reclaimed_bytes"])
+                await driver.run_phase(Phase.COMPACT)
         return msgspec.convert({**driver.counts, "open_sessions": len(roots.session_epochs)}, GcReport)
 
     async def _check_store(self, request: None, peer: Connection) -> FsckReport:
-        async with self._cycle_lock:
-            placement = await self._fetch_indexed_placement()
-            roots = await read_roots(self._coordinator)
-            async with self._create_driver(placement, roots, reports_missing_blobs=True) as driver:
-                await driver.run_phase(Phase.VERIFY)
-                await driver.trace_marks(roots.list_marks())
-                await driver.run_phase(Phase.COMPARE_REPLICAS)
+        return await self._queue.run_request(request, self._run_check)
+
+    async def _run_check(self) -> FsckReport:
+        placement = await self._fetch_indexed_placement()
+        roots = await read_roots(self._coordinator)
+        async with self._create_driver(placement, roots, reports_missing_blobs=True) as driver:
+            await driver.run_phase(Phase.VERIFY)
+            await driver.trace_marks(roots.list_marks())
+            await driver.run_phase(Phase.COMPARE_REPLICAS)
         driver.counts["recovering_partitions"] = sum(not item.is_clean for item in placement.partitions)
         return msgspec.convert({**driver.counts, "problems": driver.problems}, FsckReport)
 
@@ -130,9 +135,18 @@ class Collector:
             )
         return placement
 
-    def _create_driver(self, placement: Placement, roots: Roots, **plan_fields: object) -> TraversalDriver:
+    @contextlib.asynccontextmanager
+    async def _create_driver(
+        self, placement: Placement, roots: Roots, **plan_fields: object
+    ) -> AsyncIterator[TraversalDriver]:
         plan = TraversalPlan(uuid.uuid4().hex, placement.version, bool(roots.attached_namespaces))
-        return TraversalDriver(self._store.client, placement, msgspec.structs.replace(plan, **plan_fields))
+        plan = msgspec.structs.replace(plan, **plan_fields)
+        async with TraversalDriver(self._store.client, placement, plan) as driver:
+            self._traversal_count += 1
+            try:
+                yield driver
+            finally:
+                self._traversal_count -= 1
 
     async def _record_cycle(self, peer: Connection, request: GcRequest, reclaimed_bytes: int) -> None:
         self._metrics["gc_cycles_total"] += 1

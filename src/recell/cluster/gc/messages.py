@@ -111,7 +111,8 @@ class MarkRequest(msgspec.Struct):
 COLLECT = Method("gc.collect", GcRequest, GcReport)
 CHECK = Method("gc.check", None, FsckReport)
 MEASURE_USAGE = Method("gc.measure_usage", None, UsageReport)
-PING = Method("gc.ping", None, None)
+# Returns whether the node directs a traversal that every node has begun.
+PING = Method("gc.ping", None, bool)
 
 BEGIN_TRAVERSAL = Method("gc.begin_traversal", TraversalPlan, None)
 END_TRAVERSAL = Method("gc.end_traversal", str, None)

@@ -20,6 +20,8 @@ from recell.formats.errors import ClusterUnavailableError
 FLAPPING_INTERVAL = 3600.0
 # The window stays open for this long after an aborted traversal, so that it spans the client's retries.
 RETRY_GRACE_PERIOD = 2.0
+# No node is deferred for this long after a finished request, so that a queue of requests cannot keep one out.
+REJOIN_PERIOD = 2.0
 
 
 class MaintenanceWindow:
@@ -30,6 +32,7 @@ class MaintenanceWindow:
         self._is_flapping: dict[NodeId, bool] = {}
         self._request_count = 0
         self._closing_time = -math.inf
+        self._rejoin_deadline = -math.inf
         tracker.callbacks.append(self._record_failures)
 
     @contextlib.contextmanager
@@ -38,6 +41,7 @@ class MaintenanceWindow:
         try:
             yield
             self._closing_time = -math.inf
+            self._rejoin_deadline = asyncio.get_running_loop().time() + REJOIN_PERIOD
         except ClusterUnavailableError:
             self._closing_time = asyncio.get_running_loop().time() + RETRY_GRACE_PERIOD
             raise
@@ -46,8 +50,11 @@ class MaintenanceWindow:
 
     def list_deferred_nodes(self) -> list[NodeId] | None:
         """Return `Heartbeat.deferred_node_ids`."""
-        if not self._request_count and asyncio.get_running_loop().time() >= self._closing_time:
+        now = asyncio.get_running_loop().time()
+        if not self._request_count and now >= self._closing_time:
             return None
+        if now < self._rejoin_deadline:
+            return []
         return [node_id for node_id, is_flapping in self._is_flapping.items() if is_flapping]
 
     def _record_failures(self) -> None:

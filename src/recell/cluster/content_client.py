@@ -28,6 +28,9 @@ from recell.formats.records import decode_record
 
 BATCH_SIZE = 4 * CHUNK_SIZE
 BATCH_CHUNK_COUNT = BATCH_SIZE // CHUNK_SIZE
+# A download's batch is divided among the store nodes, whose cost is largely per message.
+STREAM_CHUNK_COUNT = 16
+STREAM_CONCURRENCY = 4
 # A smaller batch is cheaper to send than to ask about, and cheaper to hash here than in a thread.
 MIN_LARGE_BATCH_SIZE = 256 * 1024
 # Threads slow down the hashing of smaller blobs, because each one releases and reacquires the GIL.
@@ -36,7 +39,7 @@ MIN_THREADED_BLOB_SIZE = 32 * 1024
 T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
 # Receives the index of the first chunk, and consecutive verified nodes.
-NodeWriter = Callable[[int, list[Node]], None]
+NodeWriter = Callable[[int, Iterable[Node]], None]
 
 
 class BlobStore(Protocol):
@@ -209,14 +212,15 @@ class ContentClient:
 
         def write_blobs(start: int, blobs: list[Blob | None]) -> None:
             # One at a time, so that a chunk is hashed and written while it is in the processor's cache.
-            for index, blob in enumerate(blobs, start):
-                write_nodes(index, [_require_node(decode_blob(blob) if blob else None, root.digest)])
+            nodes = (decode_blob(blob) if blob else None for blob in blobs)
+            write_nodes(start, (_require_node(node, root.digest) for node in nodes))
 
         async def stream_batch(start: int) -> None:
-            blobs = await self._get_blobs(digests[start : start + BATCH_CHUNK_COUNT])
+            blobs = await self._get_blobs(digests[start : start + STREAM_CHUNK_COUNT])
             await asyncio.to_thread(write_blobs, start, blobs)
 
-        async for _ in map_concurrently(stream_batch, range(0, len(digests), BATCH_CHUNK_COUNT)):
+        starts = range(0, len(digests), STREAM_CHUNK_COUNT)
+        async for _ in map_concurrently(stream_batch, starts, STREAM_CONCURRENCY):
             pass
 
     async def _list_chunks(self, root: Node, layout: ChunkedLayout) -> list[Digest]:

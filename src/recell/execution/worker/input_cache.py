@@ -5,7 +5,7 @@ import contextlib
 import functools
 import weakref
 from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import TypeAlias
 
 from recell.cluster.content_client import BATCH_SIZE, ContentClient
@@ -167,7 +167,10 @@ async def _select_intact(files: dict[Content, CacheFile]) -> dict[Content, Cache
     return await asyncio.to_thread(lambda: dict(intact)) if files else {}
 
 
-def _write_nodes(file: CacheFile, first_index: int, nodes: list[Node]) -> None:
-    write_nodes(file.path, first_index, nodes)
-    for index, node in enumerate(nodes, first_index):
-        file.extents[index] = Extent(node.digest, node.children, len(node.body))
+def _write_nodes(file: CacheFile, first_index: int, nodes: Iterable[Node]) -> None:
+    def record_extents() -> Iterator[Node]:
+        for index, node in enumerate(nodes, first_index):
+            file.extents[index] = Extent(node.digest, node.children, len(node.body))
+            yield node
+
+    write_nodes(file.path, first_index, record_extents())

@@ -13,7 +13,6 @@ MIN_UNINITIALIZED_SIZE = 32 * 1024
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
-_M_MMAP_MAX = -4
 _create_bytearray: Callable[[None, int], bytearray] = ctypes.PYFUNCTYPE(
     ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t
 )(("PyByteArray_FromStringAndSize", ctypes.pythonapi))
@@ -39,14 +38,3 @@ def retain_freed_buffers() -> None:
     if sys.platform == "linux" and (set_option := getattr(ctypes.CDLL(None), "mallopt", None)):
         set_option(_M_MMAP_THRESHOLD, 32 * 1024 * 1024)
         set_option(_M_TRIM_THRESHOLD, 64 * 1024 * 1024)
-
-
-def reserve_heap(size: int) -> None:
-    """Extend glibc's heap by `size` untouched bytes, so that arrays above the mmap threshold reuse memory."""
-    libc = ctypes.CDLL(None)
-    if sys.platform == "linux" and hasattr(libc, "mallopt"):
-        libc.mallopt(_M_TRIM_THRESHOLD, size + 64 * 1024 * 1024)
-        libc.mallopt(_M_MMAP_MAX, 0)
-        with contextlib.suppress(MemoryError):
-            allocate_uninitialized(size)
-        libc.mallopt(_M_MMAP_MAX, 65536)

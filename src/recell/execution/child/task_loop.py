@@ -16,7 +16,6 @@ from recell.execution.messages import TaskGroup
 from recell.execution.task_context import set_task_depth
 from recell.fingerprint.modules import is_user_module
 from recell.formats.errors import CorruptDataError
-from recell.formats.memory import reserve_heap
 from recell.tracing.seccomp.launcher import Supervisor
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
@@ -28,7 +27,6 @@ def serve_batches(
 ) -> None:
     """Run batches until the process is not reusable."""
     connection = socket.socket(fileno=descriptors.connection)
-    reserve_heap(256 * 2**20)
     store = WorkerStore(connection)
     set_process_store_factory(lambda: store)
     runner = TaskRunner(descriptors, supervisor, store)

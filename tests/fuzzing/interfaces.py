@@ -45,7 +45,8 @@ def run_with_kernel(project, cells):
             kernel.collect_execution(kernel.send_cell(project.instrument_cell(cell))) for cell in cells
         ]
         # The log also has the replays of restored cells.
-        executed = [index for index in project.take_counts()[0] if executions[index - 1].status != "restored"]
+        is_restored = [item.status_lines and item.status == "restored" for item in executions]
+        executed = [index for index in project.take_counts()[0] if not is_restored[index - 1]]
         kernel.execute_cell(Path(variables.__file__).read_text())
         description = kernel.execute_cell(
             "import json; print(json.dumps(describe_variables(dict(globals()))))"

@@ -5,8 +5,9 @@ to its attributes. A self-contained value names a class by its present digest an
 module's attribute, also by a structure key: like a plain pickle, it then loads as the live class.
 """
 
+import contextlib
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from recell.fingerprint.context import get_decoding_context
@@ -94,6 +95,17 @@ def set_token(definition: object, token: Digest) -> None:
 def mark_outdated(definition: object) -> None:
     """Make the next variable that is loaded with a copy of `definition` replace its attributes."""
     _outdated_definitions.add(definition)
+
+
+@contextlib.contextmanager
+def preserve_outdated_marks() -> Iterator[None]:
+    """Undo the calls of `mark_outdated` in this context, and the loads that cleared a mark."""
+    definitions = list(_outdated_definitions)
+    try:
+        yield
+    finally:
+        _outdated_definitions.clear()
+        _outdated_definitions.update(definitions)
 
 
 def clear_definitions() -> None:

@@ -86,6 +86,10 @@ def execute_in_isolation(
         }
         if describes_values:
             outcome.text_digest = hash_printed_text(recorder.get_messages())
+            # The cell also wrote the other holders of a class or an index that it mutated.
+            present_names = variables.collect_namespace_values().keys()
+            holder_names = {name for name in record.list_written_names() if not get_owner_module(name)}
+            variables.load_variables(holder_names - present_names, present_names)
             values = variables.get_loaded_values() | variables.collect_namespace_values()
             values |= collect_external_values(owner_modules & process.modules.import_digests.keys())
             values[OPEN_FIGURES] = get_open_figures()

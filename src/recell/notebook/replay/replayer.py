@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
 
+from recell.formats.class_keys import get_class_name
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import CellRecord, Variable
 from recell.notebook.replay.decision import (
@@ -236,7 +237,11 @@ class Replayer:
 
 
 def _has_identity(binding: Binding) -> bool:
-    return any(item.error or item.has_notebook_code for item in binding.group.variables.values())
+    """A replay's changes to an earlier class are undone, so only loading gives its holders their values."""
+    variables = binding.group.variables.values()
+    keys = (key for item in variables for key in filter(get_class_name, item.global_names))
+    has_earlier_class = any(map(binding.origin.state.list_holders, keys))
+    return any(item.error or (item.has_notebook_code and not has_earlier_class) for item in variables)
 
 
 def _describe_objects(bindings: list[Binding]) -> str:

@@ -10,7 +10,13 @@ import os
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import Any
 
-from recell.fingerprint.definitions import has_token, list_saved_classes, mark_outdated, set_token
+from recell.fingerprint.definitions import (
+    has_token,
+    list_saved_classes,
+    mark_outdated,
+    preserve_outdated_marks,
+    set_token,
+)
 from recell.fingerprint.modules import MAIN_MODULE
 from recell.fingerprint.variables import hash_class
 from recell.formats.class_keys import get_class_name, make_class_key
@@ -75,7 +81,8 @@ def preserve_classes() -> Iterator[None]:
     """Restore the attributes of the notebook's classes, which loading an earlier version overwrites."""
     attributes = {cls: dict(vars(cls)) for _, cls in list_saved_classes()}
     try:
-        yield
+        with preserve_outdated_marks():
+            yield
     finally:
         for cls, expected in attributes.items():
             for name in vars(cls).keys() - expected.keys():

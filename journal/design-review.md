@@ -139,7 +139,7 @@ module named the other.
 - `client/dask/internals.py` (382 lines) both reads graphs and reduces Dask's objects, to keep the private interfaces in one
   file.
 - `resizable_arrays.py`, `frame_history.py` and Dask's `code_hints.py` predict behaviour from names in the code, so each
-  misses what a library does on the code's behalf.
+  misses what a library does on the code's behalf. All three were removed after release 0.1.0; commit 9b181f8 has them.
 - The geopandas adapter registers with `copyreg`, so it also changes the user's own pickles. They load without recell.
 - The source grew from 51,000 to about 56,000 lines.
 

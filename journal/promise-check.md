@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The simulation tests the replication state machines against their author's model of the faults. This check was written
-separately, from the promises alone, and asks only what users of the public interface see. docs/promises.md has the rules.
+separately, from the promises alone, and asks only what users of the public interface see. docs/promise-check.md has the rules.
 
 ## Deciding that a saved task ran again
 
@@ -180,6 +180,8 @@ In the second local run, `gc-progress` at first judged nothing, because the faul
 | --- | --- | --- | --- | --- |
 | Machines, users, seconds | 1, 5, 150 | 1, 5, 150 | 11, 8, 50 | 24, 60, 300 |
 | Operations | 698 | 656 | 298 | 7,755 |
+| Values read; output files inspected | | | | 198,954; 4,558 |
+| Executions; distinct results | | | | 21,656; 20,981 |
 | Reads of a dataset; stale files | 182; 0 | 192; 0 | 35; 4 | 979; 4 |
 | Executions that read another's text; restores of those | 13; 0 | 13; 0 | 3; 0 | 62; 2 |
 | `gc` finished under flapping | | 5 of 5 | | 7 of 17 |
@@ -189,6 +191,8 @@ Each ran once. One machine showed none of findings 8 to 11. The full run had 3 M
 users, 108 cores in all. Inputs were on a second mount with a 60 s attribute cache. It had 11 node kills and 15 pauses, 3 partitions, 70 s of
 flapping, 10 rounds of bit flips in one store's packs and one in its index, 226 rounds in workers' caches, and a full disk on one store and one
 worker. The first `fsck` afterwards repaired about 200 corrupt copies. Cycles reclaimed only 585 entries, so the run is a weak test of deletion.
+Its machines had 2 to 8 cores. It also had power losses, replaced disks and lost replication batches, and at the end all 21 machines
+other than MooseFS's lost power under load. No rule failed other than those of findings 8 to 11.
 In the rehearsal, one 4.5 MB file was still in a hidden handoff directory at the end; the full run left none.
 
 ## Findings

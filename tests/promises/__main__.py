@@ -1,4 +1,4 @@
-"""The promise check on several machines: `python -m tests.promises --help`, and docs/promises.md."""
+"""The promise check on several machines: `python -m tests.promises --help`, and docs/promise-check.md."""
 
 import functools
 import json

@@ -76,6 +76,45 @@ The task computes for about 0.1 s. joblib writes one unverified copy to the page
 adds 0.37 s per task and slot, to hash the input and make two verified, durable copies. I did not find the cause of the
 one run of 8.1 s.
 
+## Where the CPU time goes
+
+`perf record -e cpu-clock -g` around `python -m benchmarks.data_path save save new new`, at load 26. Seconds per GB, from the
+samples of the second save and of both reads. The processes' own counters gave 9.3 and 4.4 s, a fifth more than the samples.
+
+| Term | Save: task | Save: worker | Save: stores | Read: worker | Read: stores |
+| --- | --- | --- | --- | --- | --- |
+| The task's arithmetic | 0.87 | | | | |
+| Page faults | 1.40 | | 0.04 | 0.17 | |
+| Writing and reading files | 1.26 | 0.06 | 0.14 | 0.54 | With the sockets |
+| BLAKE3 | 0.09 | | 0.62 | 0.31 | 0.10 |
+| Blosc | | 0.26 | 0.53 | 0.29 | |
+| Sockets and thread wake-ups | 0.06 | 0.34 | 0.88 | 0.64 | 0.53 |
+| Copies in user space | | 0.09 | 0.16 | | 0.08 |
+| Python | 0.06 | 0.23 | 0.47 | 0.30 | 0.26 |
+| All, with smaller terms | 3.81 | 1.16 | 3.10 | 2.37 | 1.08 |
+
+Loopback connections are not encrypted, so TLS is absent. The task and the faults of its array take 2.3 s under any system.
+Hashes, the codec and the files take 3.0 s, so **4 s is out of reach on this machine with a cache and two verified copies**.
+Copying into the cache file is only 0.09 s. The rest of that write is the virtual machine's first touch of memory.
+
+Second designs, alternately, in CPU seconds per GB:
+
+| Design | Figure | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Downloads in batches of 16 chunks, each with one `open` (0480fdc) | Read on new workers, three rounds | 5.6-6.5 | 4.3-4.4 | Yes |
+| Task processes reserve 256 MiB of heap, so that large arrays reuse memory (937a71f) | Task processes in a second save, two rounds | 3.5-3.6 | 2.9-3.0 | No |
+| Uploads in batches of 16 chunks, and messages of 11 MiB | Save, two rounds | 9.3-9.7 | 8.8-9.1 | No |
+| A switch interval of 5 ms on store nodes | Stores in a save, three rounds | 4.4-4.9 | 4.3-4.8 | No |
+| 3 disk threads instead of 16 | Stores in a save, two rounds | 4.8-4.9 | 4.5-4.8 | No |
+| Blosc blocks of 64 KiB instead of 512 | Decompressing and hashing on one core | 0.31-0.33 | 0.30-0.39 | No |
+
+- A batch of 4 chunks was divided among 3 store nodes, so most messages and thread switches served one chunk.
+- With the heap reserve, a large `np.empty`, or a ufunc with `where=` and no `out=`, holds an earlier task's data. In plain
+  Python an array above 32 MiB is normally a fresh mapping of zeros, and code relies on that by accident.
+- Larger messages gain 5%, and every small request on the same connection would wait behind them.
+- Not built: the backup could compare a checksum of the compressed bytes that the primary takes before it verifies them.
+  The table bounds the gain at 0.5 s, and one faulty primary could then confirm two bad copies.
+
 ## Shapes of task graphs
 
 Of 14 shapes, the worst avoidable cost was a map of 3,000 tasks that share a list of 3,000 small Refs. Every task unpickled

@@ -183,3 +183,57 @@ callback, has changed a library, uses an unaudited one or is inside `catch_warni
 Little else was needless. recell's own modules take 0.10 s to import and IPython 0.04 s. xarray takes 0.45 s before the
 first task, and makes `dask.array` load for 0.4 s after the last one. The second could also fill the wait, but no record
 says that the cell will need it, and a wrong guess would cost as much as it saves.
+
+## The archive's edit, from exec to exit
+
+One edit of 2,400 small files in xarray, sampled at 250 Hz on a machine at load 40. It took 2.7 s:
+
+| Stage | ms |
+| --- | --- |
+| Start-up and connecting | 220 |
+| Restoring three cells, with the check of local files | 80 |
+| Starting the shell and the tracer | 70 |
+| Importing Dask, SciPy and xarray | 920 |
+| The first snapshot of library state, and loading variables | 80 |
+| Building, translating and submitting the graph | 330 |
+| Importing pyplot, while the tasks run | 460 |
+| Drawing the figure | 160 |
+| Capturing and saving three cells; exit | 110; 40 |
+
+Half of it is imports, and recell's own frames are a tenth of those, the reading of bytecode included. What can change is
+which imports happen and whether they overlap a wait. Each change by itself, alternately on the loaded machine:
+
+| Change | Measurement | Without | With |
+| --- | --- | --- | --- |
+| Imports during a check use the predicted state | xarray edit on a FUSE mount, with 1.5 s added to the check; four runs | 3.96-4.36 s | 3.17-3.36 s |
+| xarray's type check does not import `dask.array` | Task edit, CPU time, median (range) of five | 2.07 s (1.70-2.15) | 1.80 s (1.67-1.88) |
+| A cell's observations are sorted once | 40,000 observations, best of seven | 113 ms | 53 ms |
+
+**The predicted state.** The check belongs to cell 2, and the edited cells name only `seasons`, which cell 3 makes. So the
+check's wait imported pyplot, which the wait for tasks could have hidden, and xarray and Dask overlapped nothing. The kernel
+now applies the latest saved records of the cells in between, unchecked, and imports the modules of the variables there, in
+the order in which they will be needed. It imports only from deferred packages that the notebook has already imported, and
+stops at a record that changes a setting or a library. The last checkpoint would have been a cheaper source, but a
+colleague's first edit has none.
+
+**The type check.** The first attempt skipped the import while `dask` was absent from `sys.modules`, and gained nothing:
+xarray imports `dask.base` for another check. That one is duck-typed, so it stays.
+
+### 40,000 files
+
+An edit of one member took 2.5 s in xarray. The archive's size costs it the check, 0.15 s on a local disk, and little else.
+The task edit also spends 0.1 s to load the list of 40,000 Refs and to describe it after the cell.
+
+An edit of all members took 4.0 to 4.3 s with tasks, of which 1.9 s waits for 41,000 tasks on 12 slots. In xarray it took 6.7
+to 8.0 s, nearly all of it the client's CPU time: 3.3 s to translate the graph and confirm its saved blocks, and 0.4 s
+for Dask to build the reduction.
+
+### Rejected
+
+| Option | Result |
+| --- | --- |
+| A switch interval of 0.3 ms, so that the I/O thread gets the GIL during imports | 40,000 tasks: 3.7-4.3 s against 4.0-4.3 s. In xarray: 6.9-7.8 s against 6.7-8.0 s. |
+| Merging round trips | Not built. A trace shows about 50 in series, which is 0.1 s at 2 ms each. |
+| Pausing the collector for longer | Not built. It runs for 35 ms in a small edit, and for 260 ms in one of 40,000 files. |
+
+A trap in measuring: a checkout under `PYTHONDONTWRITEBYTECODE` compiles recell in every run, for 0.5 to 0.8 s of CPU time.

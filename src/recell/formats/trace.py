@@ -130,7 +130,8 @@ class Effects(msgspec.Struct, omit_defaults=True):
 
 def compute_variant(observations: Iterable[Observation]) -> bytes:
     """Return the identity of a set of observations, or b"" for the empty set."""
-    identities = sorted({(item.kind, item.subject, item.state) for item in observations})
+    # Unlike a set, a dictionary keeps the order, so sorted `observations` take linear time.
+    identities = sorted({(item.kind, item.subject, item.state): None for item in observations})
     return hash_parts(msgspec.msgpack.encode(identities)) if identities else b""
 
 

@@ -46,6 +46,7 @@ class DeferredImports:
         self.duration = 0.0
         self._is_importing = False
         self._used_packages: set[str] = set()
+        self._attempted_modules: set[str] = set()
         self._pending: dict[str, list[str]] = {}
         wrap_function("importlib.machinery", "SourceFileLoader.exec_module", self._execute_module)
         defer_dask_probe()
@@ -60,7 +61,8 @@ class DeferredImports:
         """Return whether `module_name` awaits import, as part of a deferred package that is in use."""
         group = _get_import_group(module_name)
         is_package_loaded = group in _DEFERRED_PACKAGES and group in sys.modules
-        return group in self._pending or (is_package_loaded and module_name not in sys.modules)
+        is_new = module_name not in sys.modules and module_name not in self._attempted_modules
+        return group in self._pending or (is_package_loaded and is_new)
 
     def complete_imports(self, module_names: Iterable[str]) -> None:
         """Perform the pending imports of the packages that `module_names` belong to."""
@@ -75,6 +77,7 @@ class DeferredImports:
                     self._import_module(package, module_name)
 
     def _import_module(self, package: str, module_name: str) -> None:
+        self._attempted_modules.add(module_name)
         with contextlib.nullcontext() if is_local_module(package) else self._run_import():
             if package in _DEFERRED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
                 call_unfiltered(importlib.import_module, module_name)

@@ -198,9 +198,10 @@ class Executor:
             record.text_digest = hash_printed_text(capture.messages)
         if capture.messages:
             record.outputs = _add_tree(trees, encode_record(capture.messages))
+        sorted_observations = sorted(observations)
         entry = Entry(
-            variant=compute_variant(observations),
-            observations=_add_tree(trees, encode_record(sorted(observations))),
+            variant=compute_variant(sorted_observations),
+            observations=_add_tree(trees, encode_record(sorted_observations)),
             effects=_add_tree(trees, encode_effects(Effects(effects))) if effects else NO_CONTENT,
             result=_add_tree(trees, record.encode()),
             duration=time.monotonic() - cell.start_time if cell else 0.0,

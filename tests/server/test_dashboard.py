@@ -8,10 +8,13 @@ import shutil
 import subprocess
 import threading
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.cluster import RECELL_COMMAND
+from tests.support.blocking_task import BLOCKING_TASK
+from tests.support.cluster import RECELL_COMMAND, wait_until
+from tests.support.jupyterlab import open_page
 from tests.support.notebooks import Project
 
 TOKEN = "dashboard-test-token"
@@ -99,3 +102,33 @@ def test_browser_shows_reuse_and_keeps_markup_as_text(proxy_url, tmp_path):
     assert "30 -&gt; 32" in notebook
     for page in (overview, notebook):
         assert "&lt;img id=injected" in page and "<img" not in page
+
+
+@pytest.mark.skipif(shutil.which("chromium") is None, reason="chromium is not installed")
+def test_running_cell_and_task_reuse_are_readable_on_a_phone(dashboard_address, proxy_url, tmp_path):
+    pytest.importorskip("playwright.sync_api")
+    project, signal_path = Project(tmp_path), tmp_path / "ignored" / "signal"
+    signal_path.parent.mkdir()
+    project.environment["RECELL_IGNORE_PATHS"] += f":{signal_path.parent}"
+    cells = [BLOCKING_TASK.format(signal_path=str(signal_path)), "squares = square.map(range(41))"]
+    notebook_path = "/notebook?" + urllib.parse.urlencode({"name": project.name})
+
+    def check_page(path, expected_text):
+        headers = {"Authorization": f"Bearer {TOKEN}"}
+        wait_until(lambda: expected_text in send_request(dashboard_address, path, headers)[1].decode())
+        page.goto(f"{proxy_url}{path}&recell_token={TOKEN}")
+        assert page.evaluate("document.documentElement.scrollWidth") <= 390
+        heights = "items => items.map(item => item.getBoundingClientRect().height).filter(Boolean)"
+        assert min(page.locator("span, td, text").evaluate_all(heights)) >= 14
+        return page.inner_text("body")
+
+    with open_page(390, 800) as page, ThreadPoolExecutor() as executor:
+        run = executor.submit(project.run, cells)
+        try:
+            for path in ("/?", notebook_path):
+                assert "cell 2 of 2" in check_page(path, "40 of 41 tasks saved (40 reused, 0 executed)")
+        finally:
+            signal_path.touch()
+        run.result()
+        check_page(notebook_path, "40 of 41 tasks reused")
+        check_page("/?", "No cell is running")

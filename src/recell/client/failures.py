@@ -35,6 +35,12 @@ class DeferredFailure(Exception):
         self.failure = failure
         self.is_read = False
 
+    def describe_call(self) -> str:
+        """Return the task's name and arguments, followed by its traceback."""
+        failure = self.failure
+        details = failure.traceback.rstrip() or failure.message
+        return f"{self.task_name}({', '.join(failure.argument_reprs)}):\n{details}"
+
     def create_exception(self, store: ContentStore) -> BaseException:
         from recell.fingerprint.values import deserialize
 
@@ -58,12 +64,12 @@ class DeferredFailure(Exception):
 
 def describe_unread_failures(failure_lists: Iterable[list[DeferredFailure]]) -> list[str]:
     """Return a notice per task name for the batches none of whose failures was raised."""
-    by_name: dict[str, list[Failure]] = {}
+    by_name: dict[str, list[DeferredFailure]] = {}
     for failures in failure_lists:
         if not any(item.is_read for item in failures):
-            by_name.setdefault(failures[0].task_name, []).extend(item.failure for item in failures)
+            by_name.setdefault(failures[0].task_name, []).extend(failures)
     return [
         f"{len(others) + 1:,} call(s) of {name} failed, and the failure was never read. The first was "
-        f"{name}({', '.join(first.argument_reprs)}):\n{first.traceback.rstrip() or first.message}"
+        f"{first.describe_call()}"
         for name, (first, *others) in by_name.items()
     ]

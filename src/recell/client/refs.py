@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, cast, overload
 
 import msgspec
 
-from recell.client.failures import DeferredFailure
+from recell.client.failures import DeferredFailure, TaskError
 from recell.client.fetching import fetch_values, load_value
 from recell.client.read_ahead import record_read
 from recell.client.results import ResultColumn, Segment, wait_for_segments
@@ -122,15 +122,22 @@ class RefList(Sequence[Ref]):
         if not self.done():
             _get_evaluator().cancel_segments(self.segments)
 
-    def get_contents(self) -> list[Content]:
-        """As `result`, but return the contents instead of fetching their values."""
+    def get_contents(self, reads_failure: bool = True) -> list[Content]:
+        """As `result`, but return the contents instead of fetching their values.
+
+        Without `reads_failure`, a failed task raises TaskError, and is still reported as never read.
+        """
         contents: list[Content | None] = []
         for column, indices in self.segments:
             column.wait(indices)
             if column.errors and (error := next(filter(None, map(column.errors.get, indices)), None)):
                 mark_volatile(f"received the failure of a {column.name} task")
                 if isinstance(error, DeferredFailure):
-                    raise error.create_exception(get_process_store())
+                    raise (
+                        error.create_exception(get_process_store())
+                        if reads_failure
+                        else TaskError(str(error))
+                    )
                 raise error
             contents += map(column.results.__getitem__, indices)
         return cast(list[Content], contents)
@@ -218,7 +225,7 @@ def _require_done(refs: RefList, timeout: float | None) -> None:
 def _get_contents_to_serialize(refs: RefList) -> list[Content]:
     refs.wait()
     try:
-        return refs.get_contents()
+        return refs.get_contents(reads_failure=False)
     except Exception as error:
         raise SerializationError(f"Cannot serialize the Ref of a failed task: {error!r}") from error
 

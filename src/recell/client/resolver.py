@@ -60,8 +60,11 @@ class Resolver:
     def _queue(self) -> QueueClient:
         return QueueClient(self._store.client)
 
-    def count_running_tasks(self, batch: Batch) -> int:
-        return sum(submission.running_count for submission in tuple(self._submissions.get(batch, ())))
+    def count_running_tasks(self, batches: list[Batch]) -> int:
+        """Return how many tasks of `batches` are claimed, but at most one per slot: a lease runs serially."""
+        submissions = (item for batch in batches for item in tuple(self._submissions.get(batch, ())))
+        claim_count = sum(submission.running_count for submission in submissions)
+        return min(claim_count, self._queue.slot_count or claim_count) if claim_count else 0
 
     def cancel_submissions(self, batch: Batch) -> None:
         for submission in self._submissions.pop(batch, ()):

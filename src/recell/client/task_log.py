@@ -1,13 +1,16 @@
 """The tasks that one cell, or one task with nested submits, used."""
 
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import msgspec
 
+from recell.client.failures import DeferredFailure, describe_unread_failures
 from recell.client.results import Segment, wait_for_segments
 from recell.client.written_files import WrittenFiles
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
+from recell.formats.errors import RecellError
 from recell.formats.records import encode_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, observe_versions
@@ -56,6 +59,33 @@ class TaskLog:
     def get_counts(self) -> TaskCounts:
         return self._count_tasks(self.batches)
 
+    def describe_first_failure(self) -> str:
+        """Return the call and the traceback of a task that has failed, or "" if none has."""
+        failure = next((item for batch in self.batches for item in _iterate_failures(batch)), None)
+        return f"The first failure was {failure.describe_call()}" if failure else ""
+
+    def describe_unread_failures(self, has_raised: bool) -> list[str]:
+        """Return a notice for each function with failed tasks whose exceptions no code has received.
+
+        Errors of recell's own do not record that, so they are included unless the cell `has_raised`.
+        """
+        batches = [batch for batch in self.batches if batch.errors]
+        # A task that depends on a failed one has the same failure.
+        first_batches = {item: batch for batch in reversed(batches) for item in _iterate_failures(batch)}
+        by_batch: dict[Batch, list[DeferredFailure]] = {}
+        for failure, batch in first_batches.items():
+            by_batch.setdefault(batch, []).append(failure)
+        own_errors = {
+            batch.name: error
+            for batch in batches
+            for index, error in batch.errors.copy().items()
+            if isinstance(error, RecellError) and not has_raised and index not in batch.withdrawn_indices
+        }
+        return describe_unread_failures(reversed(by_batch.values())) + [
+            f"a call of {name} failed with {type(error).__name__}: {error}"
+            for name, error in own_errors.items()
+        ]
+
     def wait(self, timeout: float | None = None) -> bool:
         """Block until every task is saved or has failed. Return False on timeout."""
         return wait_for_segments(self._get_segments(), timeout)
@@ -103,8 +133,8 @@ class TaskLog:
             counts.executed += batch.executed_count
             counts.reused += max(saved_count - batch.executed_count, 0)
             counts.failed += len(batch.errors) - withdrawn_count
-            if batch.pending_count:
-                counts.running += self._session.evaluator.resolver.count_running_tasks(batch)
+        if pending_batches := [batch for batch in batches if batch.pending_count]:
+            counts.running = self._session.evaluator.resolver.count_running_tasks(pending_batches)
         return counts
 
     def _summarize_group(self, name: str, batches: "list[Batch]") -> GroupSummary:
@@ -119,6 +149,12 @@ class TaskLog:
         return GroupSummary(
             name, components, self._count_tasks(batches), list(dict.fromkeys(changes)), was_discarded
         )
+
+
+def _iterate_failures(batch: "Batch") -> Iterator[DeferredFailure]:
+    for index, error in batch.errors.copy().items():  # The I/O thread may add errors.
+        if isinstance(error, DeferredFailure) and index not in batch.withdrawn_indices:
+            yield error
 
 
 def _build_table(name: str, batches: "list[Batch]") -> TaskTable:

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import random
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
@@ -27,6 +28,10 @@ REFUSAL_TIMEOUT = 3.0
 # A long poll for the routing table lasts this long, so that a failed node is replaced within a failover.
 WATCH_DURATION = 1.0
 REDUNDANT_WATCH_DURATION = 15.0
+# Failures that last this long are an outage, which users are told about. A failover is shorter.
+MIN_OUTAGE_DURATION = 3.0
+# An outage is over once no attempt has failed for this long.
+_OUTAGE_EXPIRY = 2.5
 
 _DISCOVERY_CONCURRENCY = 4
 _DISCOVERY_STAGGER = 0.25
@@ -62,6 +67,7 @@ class StoreRouter:
         self._watcher: asyncio.Task[None] | None = None
         self._watch_duration = WATCH_DURATION
         self._is_closed = False
+        self._outage_cause, self._outage_end_time = "", 0.0
 
     async def discover_routes(self, timeout: float = DISCOVERY_TIMEOUT) -> None:
         """Fetch the routing table from the first seed address that answers, then follow its changes."""
@@ -128,6 +134,15 @@ class StoreRouter:
             self._watcher.cancel()
         self.connections.close()
         self._routes_changed.notify_all()
+
+    def record_failure(self, cause: str, duration: float) -> None:
+        """Record a failed attempt of an operation that has been failing for `duration` seconds."""
+        if duration >= MIN_OUTAGE_DURATION:
+            self._outage_cause, self._outage_end_time = cause, time.monotonic() + _OUTAGE_EXPIRY
+
+    def get_outage_cause(self) -> str:
+        """Return why the cluster is unavailable, or "" if it is available. Any thread may call this."""
+        return self._outage_cause if time.monotonic() < self._outage_end_time else ""
 
     def get_primary(self, name: ObjectName) -> str | None:
         """Return the address of the primary of a key or digest, or None while it has none."""
@@ -232,6 +247,7 @@ class StoreRouter:
         """Back off, and return the time of the request's first failure. Raises after `retry_timeout`."""
         now = asyncio.get_running_loop().time()
         failure_time = now if failure_time is None else failure_time
+        self.record_failure(str(error), now - failure_time)
         if now - failure_time >= self.retry_timeout:
             raise ClusterUnavailableError(
                 f"The cluster was unavailable for {self.retry_timeout:g} s ({error}); "
@@ -255,9 +271,14 @@ class StoreRouter:
         return self._preferred_address
 
     async def _watch_routes(self) -> None:
+        loop, failure_time = asyncio.get_running_loop(), None
         while True:
             address = self._preferred_address or self._replace_preferred_address("")
-            if not await self._poll_routes(address):
+            if await self._poll_routes(address):
+                failure_time = None
+            else:
+                failure_time = failure_time or loop.time()
+                self.record_failure("no store node answers", loop.time() - failure_time)
                 self._replace_preferred_address(address)
                 await asyncio.sleep(self._random.uniform(0.02, 0.2))
 

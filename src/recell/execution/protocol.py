@@ -91,6 +91,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
 
     `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
     package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
+    `running_count` calls are claimed. If there are any, `slot_count` is the number of all workers' slots.
     """
 
     batch_id: int
@@ -99,6 +100,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     blocked_reason: str = ""
     has_environment_mismatch: bool = False
     error: bytes = b""
+    slot_count: int = 0
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)

@@ -42,6 +42,8 @@ class QueueClient:
         environment_timeout: float = ENVIRONMENT_TIMEOUT,
         generator: random.Random | None = None,
     ) -> None:
+        self.slot_count = 0
+        """The number of all workers' slots, as a queue last reported it. 0: unknown."""
         self._generator = generator or random.Random()
         self._store = store
         self._environment_timeout = environment_timeout
@@ -174,6 +176,7 @@ class QueueClient:
         indexes = [outcome.index for column in columns for outcome in column]
         started_count = len(indexes) + update.running_count - batch.running_count
         batch.running_count = update.running_count
+        self.slot_count = update.slot_count or self.slot_count
         self._windows[submission.group.id].record_progress(started_count, len(indexes))
         self._fill_window(submission.group.id)
         if indexes:
@@ -222,6 +225,7 @@ class QueueClient:
         store, now = self._store, asyncio.get_running_loop().time()
         if submission.failure_time is None or isinstance(error, protocol.QueueFullError):
             submission.failure_time = now
+        store.record_failure(str(error), now - submission.failure_time)
         try:
             if now - submission.failure_time >= store.retry_timeout:
                 raise ClusterUnavailableError(

@@ -37,6 +37,8 @@ if TYPE_CHECKING:
 
 INLINE_BACKEND = "module://matplotlib_inline.backend_inline"
 
+_VOLATILE_PREFIX = "runs every time: "
+
 
 @dataclass
 class Step:
@@ -50,6 +52,7 @@ class Step:
     cell_id: str = ""
     guarded_files: Sequence[GuardedFile] = ()
     is_unchecked: bool = False  # It was taken from a checkpoint, whatever had changed.
+    task_reuse: str = ""  # Says how many of the tasks of an executed cell were reused.
 
 
 class Engine:
@@ -251,7 +254,16 @@ class Engine:
 
 
 def describe_volatility(reasons: list[str]) -> str:
-    return f"runs every time: {join_phrases(reasons)}" if reasons else ""
+    return _VOLATILE_PREFIX + join_phrases(reasons) if reasons else ""
+
+
+def explain_execution(record: CellRecord, miss_reason: str) -> str:
+    """Return why the finished cell `record` executed. Only its own record can say that it always will."""
+    if miss_reason.startswith(_VOLATILE_PREFIX):
+        miss_reason = (
+            f"its previous execution was not reusable ({miss_reason.removeprefix(_VOLATILE_PREFIX)})"
+        )
+    return describe_volatility(record.volatile_reasons) or miss_reason
 
 
 def _prefetch_imports(session: Session, source: CellSource) -> "ImportPrefetcher | None":

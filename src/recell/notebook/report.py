@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
+from recell.client.session import find_session
 from recell.tracing.files.activity import describe_file_activity
 
 if TYPE_CHECKING:
@@ -17,6 +18,9 @@ class TaskReport(msgspec.Struct):
     submitted: int = 0
     executed: int = 0
     reused: int = 0
+
+    def describe_reuse(self) -> str:
+        return f"{self.reused:,} of {self.submitted:,} tasks reused" if self.submitted else ""
 
 
 class TaskGroupReport(TaskReport):
@@ -78,10 +82,17 @@ def format_duration(seconds: float) -> str:
     return f"{minutes} min {int(seconds % 60)} s" if minutes < 60 else f"{minutes // 60} h {minutes % 60} min"
 
 
+def describe_outage() -> str:
+    """Return a line that says that this process's cluster is unavailable, or "" if it is available."""
+    session = find_session()
+    cause = session.store.client.get_outage_cause() if session else ""
+    return cause and f"the cluster is unavailable ({cause}), retrying; check it with `recell cluster status`"
+
+
 def describe_progress(tasks: "TaskLog | None", elapsed: float) -> str:
     """Return one line for a cell that started `elapsed` seconds ago. It has no `tasks` during its lookup."""
     work = _describe_tasks(tasks, elapsed) if tasks else f"looking up for {format_duration(elapsed)}"
-    return "; ".join(filter(None, [describe_file_activity(), work]))
+    return describe_outage() or "; ".join(filter(None, [describe_file_activity(), work]))
 
 
 def _describe_tasks(tasks: "TaskLog", elapsed: float) -> str:

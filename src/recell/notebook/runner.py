@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
+from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
@@ -20,7 +21,7 @@ from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
-from recell.notebook.engine import Engine, Step, describe_volatility
+from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.outputs import OutputConverter
 from recell.notebook.prediction import predict_state
 from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_owner_module
@@ -109,6 +110,8 @@ class NotebookRunner:
         self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
         self._guarded_files = GuardedFiles(self._engine)
         self._reruns = UneditedReruns(self._engine, self._sources, path, options.max_rerun)
+        self._running_cells: list[tuple[str, float, TaskLog]] = []
+        CellReporter(session.store, lambda: name, lambda: self._running_cells)
 
     def run_cells(self) -> None:
         """Run until the last cell or the first failure, and commit the cells before that."""
@@ -271,7 +274,8 @@ class NotebookRunner:
             step = self._save_cell(cell, capture)
             cell.report_tasks(report)
         self._messages[report.index], report.status = step.messages, "executed"
-        step.reason = report.reason = describe_volatility(step.cell.record.volatile_reasons) or report.reason
+        step.reason = report.reason = explain_execution(step.cell.record, report.reason)
+        step.task_reuse = report.tasks.describe_reuse()
         is_due = time.monotonic() - self._commit_time > report.index * COMMIT_INTERVAL_PER_CELL
         if report.index < len(self._sources) and (is_due or report.index <= MAX_EAGERLY_COMMITTED_CELLS):
             self._commit_steps()
@@ -291,9 +295,14 @@ class NotebookRunner:
         from recell.notebook.ipython.headless_cells import run_cell
 
         def report_start(cell: "RunningCell") -> None:
+            self._running_cells = [(f"{index} of {len(self._sources)}", cell.start_time, cell.tasks)]
             self._observer.handle_start(index, cell.tasks)
 
-        return run_cell(self._shell, self._executor, self._sources, index, report_start)
+        cell, error = run_cell(self._shell, self._executor, self._sources, index, report_start)
+        self._running_cells = []
+        for notice in cell.tasks.describe_unread_failures(has_raised=error is not None) if cell else ():
+            self._handle_notice(f"In cell {index}, {notice}")
+        return cell, error
 
     def _handle_failure(
         self, cell: "RunningCell | None", error: BaseException | None, report: CellReport

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, TextIO
 
 from recell.notebook.outputs import get_plain_text
 from recell.notebook.records import Message
-from recell.notebook.report import CellReport, describe_progress
+from recell.notebook.report import CellReport, describe_outage, describe_progress
 from recell.tracing.files.activity import describe_file_activity
 
 if TYPE_CHECKING:
@@ -75,15 +75,17 @@ class TerminalObserver:
 
     def _show_progress(self, index: int, tasks: "TaskLog | None", is_finished: threading.Event) -> None:
         is_terminal, start_time = self._stderr.isatty(), time.monotonic()
-        log_time = start_time
+        log_time, has_outage = start_time, False
         while not is_finished.wait(REFRESH_INTERVAL if is_terminal else ACTIVITY_LOG_DELAY):
             now, has_file_activity = time.monotonic(), bool(describe_file_activity())
+            had_outage, has_outage = has_outage, bool(describe_outage())
             is_due = (
                 is_terminal
+                or has_outage != had_outage
                 or now - log_time >= LOG_INTERVAL
                 or (has_file_activity and log_time == start_time)
             )
-            if not is_due or not (tasks or has_file_activity):
+            if not is_due or not (tasks or has_file_activity or has_outage or had_outage):
                 continue
             log_time, line = (
                 now,

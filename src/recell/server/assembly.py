@@ -11,6 +11,7 @@ from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator import open_coordinator
 from recell.cluster.gc.services import create_maintenance_services
+from recell.cluster.running_cells import RunningCellService
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
 from recell.execution.queue_service import QueueService
@@ -51,6 +52,7 @@ async def add_store_services(
         services.add(service)
     services.add(BundleService(config, node, coordinator, storage.read_blobs))
     services.add(StatusService(get_status))
+    services.add(RunningCellService())
 
 
 async def add_worker_services(

@@ -59,7 +59,8 @@ class TaskQueue:
         outbox = self._outbox.take_instructions()
         self.counters["wakes_total"] += len(outbox.wakes)
         for batch, update in outbox.updates.items():
-            update.running_count = batch.running_count
+            if batch.running_count:
+                update.running_count, update.slot_count = batch.running_count, self.workers.slot_count
             self.table.started_batches.pop(batch, None)
         return outbox
 

@@ -4,14 +4,16 @@ import threading
 import time
 from dataclasses import dataclass, field
 
+from recell.client.cell_reporter import CellReporter
 from recell.client.results import forbid_waiting
 from recell.client.session import Session
+from recell.client.task_log import TaskLog
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.continuation import Continuation
-from recell.notebook.engine import Engine, Step, describe_volatility
+from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.early_reads import EarlyReads
@@ -80,12 +82,13 @@ class InteractiveEngine:
         self._notices: list[str] = []
         self._unrecorded_index = 0
         self._commit_lock = threading.Lock()
+        self.reporter = CellReporter(session.store, self.checkpoints.get_name, self._list_running_cells)
 
     def begin_request(self, request: CellRequest) -> CellExecution | None:
         """Restore the cell and return None, or start observing its execution."""
         engine, report, self._request = self.engine, request.report, request
         engine.session.files.begin_period()
-        request.status_line.start_progress(engine.session.store.loop)
+        request.status_line.start_progress(engine.session.store.loop, lambda: self._notices)
         self._retire_classes(request.source)
         self.leave_idle_state()
         step = engine.restore_cell(report.index, request.source, is_interactive=True)
@@ -164,6 +167,11 @@ class InteractiveEngine:
         self._commit_saved_steps()
         if self._idle_execution is None:
             self._idle_execution = self.executor.begin_idle_period()
+
+    def _list_running_cells(self) -> list[tuple[str, float, TaskLog]]:
+        request = self._request
+        cells = dict.fromkeys([*self.background_cells, request.running if request else None])
+        return [(f"[{cell.index}]", cell.start_time, cell.tasks) for cell in cells if cell]
 
     def _retire_classes(self, source: CellSource) -> None:
         """Set apart the classes that `source` defined before, and is about to define again.
@@ -268,8 +276,10 @@ class InteractiveEngine:
         report.wall_s = time.monotonic() - request.start_time
         if request.running is not None and step is not None:
             request.running.report_tasks(report)
-            step.reason = report.reason = (
-                describe_volatility(step.cell.record.volatile_reasons) or report.reason
+            step.reason = report.reason = explain_execution(step.cell.record, report.reason)
+            step.task_reuse = report.tasks.describe_reuse()
+            request.status_line.notices += request.running.tasks.describe_unread_failures(
+                has_raised=report.status == "failed"
             )
         if error := self.checkpoints.get_commit_error():
             self._add_notice(f"The last checkpoint was not committed: {error}")

@@ -17,7 +17,7 @@ from recell.notebook.jupyter.magics import RecellMagic
 from recell.notebook.jupyter.pending_session import PendingSession
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
-from recell.notebook.jupyter.status_line import StatusLine
+from recell.notebook.jupyter.status_line import StatusLine, report_slow_connection
 from recell.notebook.libraries.shell_settings import read_shell_settings
 from recell.notebook.outputs import OutputRecorder
 from recell.notebook.report import CellReport
@@ -54,9 +54,10 @@ class RecellKernel(IPythonKernel):
 
     def get_interactive_engine(self) -> InteractiveEngine:
         if self._interactive is None:
-            self._interactive = InteractiveEngine(
-                self.shell, self._pending_session.get_session(), self._notebook, self._supervisor
-            )
+            with report_slow_connection(self.shell):
+                self._interactive = InteractiveEngine(
+                    self.shell, self._pending_session.get_session(), self._notebook, self._supervisor
+                )
         return self._interactive
 
     @contextlib.contextmanager

@@ -68,6 +68,14 @@ class KernelCheckpoints:
                 self._idle_commit = self._commit
                 self._session.store.loop.call_soon_threadsafe(self._restart_idle_timer, self._commit)
 
+    def get_name(self) -> str:
+        return self._writer.name
+
+    def wait_for_commit(self) -> None:
+        if commit := self._commit:
+            with contextlib.suppress(RecellError, CancelledError):
+                commit.result()
+
     def get_commit_error(self) -> BaseException | None:
         commit = self._commit
         return commit.exception() if commit and commit.done() and not commit.cancelled() else None

@@ -2,10 +2,12 @@
 
 import inspect
 import shlex
+import time
 from typing import TYPE_CHECKING
 
 from IPython.core.error import UsageError
 
+from recell.execution.running_work import fetch_running_tasks
 from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import find_checkpoint
@@ -14,7 +16,10 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_document
 from recell.notebook.jupyter.interactive_engine import InteractiveEngine
 from recell.notebook.jupyter.magic_cells import is_magic_cell
+from recell.notebook.jupyter.status_line import StatusLine
+from recell.notebook.report import format_duration
 from recell.notebook.reporting.cell_description import describe_cell
+from recell.notebook.reporting.running_work import describe_running_work
 
 if TYPE_CHECKING:
     from recell.notebook.jupyter.kernel import RecellKernel
@@ -33,18 +38,22 @@ class RecellMagic:
         %recell undo              Return to the state before the last cell.
         %recell explain [N]       Say what cell [N], by default the last one, read and wrote, and why it ran.
         %recell cancel            Cancel the tasks of the cells that have already returned.
+        %recell status            Say which cells and tasks are running, and what is saved.
         %recell status on|off     Show or hide the line under each cell.
         %%recell force            As a cell's first line: discard its saved results and execute it.
         """
         if self._kernel.shell.is_tracking_cell:
             raise UsageError("%recell must be in a cell of its own")
         interactive = self._kernel.get_interactive_engine()
-        interactive.leave_idle_state()
+        status_line = StatusLine(self._kernel.shell, is_enabled=False)
+        status_line.start_progress(interactive.engine.session.store.loop)
         try:
+            interactive.leave_idle_state()
             self._dispatch_command(interactive, shlex.split(line))
         except InvalidInputError as error:
             raise UsageError(str(error)) from None
         finally:
+            status_line.finish()
             interactive.enter_idle_state()
 
     def _dispatch_command(self, interactive: InteractiveEngine, words: list[str]) -> None:
@@ -66,6 +75,8 @@ class RecellMagic:
             case ["cancel"]:
                 for cell in list(interactive.background_cells):
                     cell.tasks.cancel()
+            case ["status"]:
+                _print_status(interactive)
             case ["status", "on" | "off" as choice]:
                 self._kernel.shows_status = choice == "on"
             case _:
@@ -113,6 +124,20 @@ def _print_outdated_cells(interactive: InteractiveEngine) -> None:
     cells = interactive.checkpoints.order.list_cells(interactive.engine.steps)
     lines = [f"Cell {index}: {cell.problem}" for index, cell in enumerate(cells, 1) if cell.problem]
     print("\n".join(lines) or "Every cell is up to date")
+
+
+def _print_status(interactive: InteractiveEngine) -> None:
+    session, name = interactive.engine.session, interactive.checkpoints.get_name()
+    groups = session.store.run(fetch_running_tasks(session.store.client))
+    own_groups = [group for group in groups if group.user in (session.user, "")]
+    print(describe_running_work(interactive.reporter.list_statuses(), own_groups))
+    interactive.checkpoints.wait_for_commit()
+    if runs := session.store.run(session.catalog.get_log(name)):
+        age = format_duration(max(time.time() - runs[0].committed_at, 0))
+        print(f"The last checkpoint of {name} has {len(runs[0].cell_outcomes)} cell(s), and is {age} old")
+    else:
+        print(f"{name} has no checkpoint")
+    print("A cell that runs again reuses the tasks that were saved, also before a restart")
 
 
 def _undo_cell(interactive: InteractiveEngine) -> None:

@@ -55,9 +55,7 @@ class CheckpointWriter:
             [item for step in steps for item in step.guarded_files],
             self.continuation,
         )
-        outcomes = tuple(
-            ("executed" if step.reason else "restored", step.reason[:MAX_REASON_LENGTH]) for step in steps
-        )
+        outcomes = tuple(map(_describe_outcome, steps))
         if self._latest is None or not self._latest.cancel():
             self._executor.submit(self._is_urgent.wait, COMMIT_DELAY)
         self._latest = self._executor.submit(self._commit_checkpoint, cells, source, outcomes)
@@ -83,6 +81,11 @@ class CheckpointWriter:
         )
         self._session.store.run(self._session.commit(self.name, tree.content, self._run_id, outcomes))
         return tree.content
+
+
+def _describe_outcome(step: Step) -> tuple[str, str]:
+    details = "; ".join(filter(None, [step.task_reuse, step.reason[:MAX_REASON_LENGTH]]))
+    return "executed" if step.reason else "restored", details
 
 
 def _collect_local_modules(cells: Sequence[SavedCell], directory: str) -> dict[str, bytes]:

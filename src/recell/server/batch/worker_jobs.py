@@ -11,13 +11,13 @@ import msgspec
 
 from recell.cluster.config import ClusterConfig
 from recell.cluster.store_client import StoreClient
+from recell.execution.running_work import fetch_queue_status
 from recell.execution.worker.fork_client import THREAD_VARIABLES
 from recell.fingerprint.environment import find_differences, refresh_environment
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
 from recell.server.batch.scaling import ScalingPolicy
 from recell.server.batch.schedulers import JobResources, Scheduler, SchedulerError
-from recell.server.queue_status import fetch_queue_status
 
 MAX_FAILED_JOBS = 5
 _WORKER_ID_PREFIX = "job-"

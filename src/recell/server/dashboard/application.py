@@ -13,12 +13,13 @@ from tornado import web
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.execution.running_work import fetch_running_cells, fetch_running_tasks
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import RecellError
+from recell.notebook.report import format_duration
 from recell.server.cluster_status import STATUS_TIMEOUT, fetch_cluster_status
 from recell.server.dashboard.cell_graph import load_cell_graph
 from recell.server.metrics import render_metrics
-from recell.server.queue_status import fetch_queue_status
 
 TOKEN_PARAMETER = "recell_token"  # JupyterHub interprets a parameter named "token" itself.
 _QUERY_TIMEOUT = 3 * STATUS_TIMEOUT
@@ -47,6 +48,10 @@ class _AuthenticatedHandler(web.RequestHandler):
         self.set_header("Referrer-Policy", "no-referrer")
         self.set_header("Cache-Control", "no-store")
 
+    def get_template_namespace(self) -> dict[str, Any]:
+        formatters = {"format_size": format_size, "format_duration": format_duration}
+        return super().get_template_namespace() | formatters
+
     def prepare(self) -> None:
         # Cookies ignore ports, so each dashboard on a host needs its own cookie name.
         cookie_name = f"recell-{compute_short_id(self._token)}"
@@ -74,7 +79,8 @@ class _OverviewHandler(_AuthenticatedHandler):
         queries = {
             "nodes": fetch_cluster_status(self.store.config, self.store.pool),
             "placement": self.store.fetch_placement(),
-            "queue": fetch_queue_status(self.store),
+            "cells": fetch_running_cells(self.store),
+            "queue": fetch_running_tasks(self.store),
             "notebooks": CatalogClient(self.store).list_notebooks(),
         }
         sections: dict[str, Any] = dict.fromkeys(queries)
@@ -87,9 +93,7 @@ class _OverviewHandler(_AuthenticatedHandler):
                 errors.append(f"Cannot load the {name}: {str(error) or 'timeout'}")
 
         await asyncio.gather(*map(load_section, queries))
-        await self.render(
-            "overview.html", errors=errors, config=self.store.config, format_size=format_size, **sections
-        )
+        await self.render("overview.html", errors=errors, config=self.store.config, **sections)
 
 
 class _NotebookHandler(_AuthenticatedHandler):
@@ -102,6 +106,9 @@ class _NotebookHandler(_AuthenticatedHandler):
                     (run for run in runs if self.get_query_argument("run", None) in (None, run.run_id)), None
                 )
                 cells = await load_cell_graph(ContentClient(self.store), run) if run else []
+                running_cells = [
+                    cell for cell in await fetch_running_cells(self.store) if cell.notebook == name
+                ]
         except (RecellError, TimeoutError) as error:
             self.set_status(503)
             await self.render("page.html", errors=[f"Cannot load {name}: {str(error) or 'timeout'}"])
@@ -110,7 +117,9 @@ class _NotebookHandler(_AuthenticatedHandler):
             self.set_status(404)
             await self.render("page.html", errors=[f"There is no such run of a notebook named {name}."])
         else:
-            await self.render("notebook.html", errors=[], run=run, runs=runs, cells=cells)
+            await self.render(
+                "notebook.html", errors=[], run=run, runs=runs, cells=cells, running_cells=running_cells
+            )
 
 
 class _MetricsHandler(_AuthenticatedHandler):

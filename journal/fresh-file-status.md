@@ -63,6 +63,22 @@ After an overwrite that keeps the size, other machines read the new bytes at onc
 | Begin the check 1.1 s after the run did | 0 |
 
 `recell run` counts from the start of the command and imports libraries meanwhile. In Jupyter the cell waits, so up to 32 files and 16 MB are
-hashed instead. A worker does not wait, since the client checks what it observed; it rehashes small inputs rather than trust a known signature.
-One gap remains: a task that reads a file of 4 MiB or more and ends within that second is saved under the old digest. No client accepts that
-entry unless the file later gets its old content back.
+hashed instead.
+
+That covers lookups. Saving had two gaps. A task that read a large file just after an overwrite was saved under the remembered, old
+digest. Small inputs were hashed when the task ended, which was thought to be safe, but an overwrite between the read and that hash saved the
+old answer under the new digest. A test of reads on either side of a write failed in 5 of its 8 cases, for cells too.
+
+| Option | Outcome |
+| --- | --- |
+| Hash every input when the work ends | Has the second gap, and reads all of a file of which a task uses one slice. |
+| Always check the signatures 1.1 s after the work ends | Right, but adds 1.1 s to every cell that reads a small table. Not built. |
+| Hash up to 32 files of 4 MiB together at the open and at the end; beyond that, wait | Chosen. A worker's slot runs other tasks during the wait. |
+
+On the test suite's FUSE emulation, with 2 slots, three alternating runs at a load of 10 to 28. Real MooseFS was not measured.
+
+| Map | Before, s | After, s |
+| --- | --- | --- |
+| 200 tasks that each read 1.5 MB | 3.15, 4.22, 3.50 | 4.48, 4.39, 4.58 |
+| 1 task that reads from a file of 20 MiB | 1.14, 1.14, 1.14 | 2.24, 2.24, 2.24 |
+| 500 such tasks | 3.40, 3.39, 3.43 | 4.49, 4.50, 4.48 |

@@ -101,6 +101,38 @@ def test_write_whose_times_reach_the_server_late_is_noticed(create_mount, cluste
             assert kernel.execute_cell(cell, "cell").text == f"{{{value}}}\n"
 
 
+@pytest.mark.parametrize("size", [1, 5 * 2**20])
+@pytest.mark.parametrize("is_overwritten_first", [True, False])
+@pytest.mark.parametrize("call", ["recell.task(read).submit({}).result()", "read({})"])
+def test_read_next_to_a_write_with_late_times_is_not_saved_for_the_other_content(
+    create_mount, cluster, tmp_path, call, is_overwritten_first, size
+):
+    path = create_mount(is_moosefs=True, has_page_cache=False).source / "input"
+    definition = f"""import os, recell, time
+from recell.tracing.scope import suspend_tracing
+def overwrite():  # Stands for another machine.
+    with suspend_tracing():
+        if os.path.exists("trigger"):
+            os.remove("trigger")
+            with open({str(path)!r}, "r+") as stream:
+                stream.write("b")
+def read(index):
+    {is_overwritten_first} and overwrite()
+    text = open("../mount/input").read(1)
+    overwrite()
+    return text"""
+    project = Project(tmp_path)
+    cells = [definition, f"print({call.format(0)})", f"print({call.format(1)})"]
+    path.write_text("a" * size)
+    assert project.run(cells[:2]).texts[-1] == "a\n"
+    project.write_file("trigger", "")
+    project.run(cells)
+    assert path.read_text()[0] == "b"
+    for text in "ba":
+        path.write_text(text + "a" * (size - 1))
+        assert project.run(cells).texts[-1] == f"{text}\n"
+
+
 def test_files_with_equal_times_and_reused_inode_numbers_differ(create_mount, tmp_path):
     digests, options = FileDigests(), {"timestamp_resolution_ns": 10**15, "has_stable_inodes": False}
     for name in "ab":

@@ -74,6 +74,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `closed_versions` has the versions that the others may have (outputs/close_watch.py). `probe_times` has
     the monotonic time of the first probe of each path, and `change_times` that of its last change,
     where a key that ends in "/" stands for the entries of a tree.
+    `rehashed_paths` are inputs whose times may lag their content, so only hashing reveals a write. If there
+    are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
     `failure` is the error that prevented completing the log.
     """
 
@@ -99,6 +101,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     staging_failure: str = ""
     denied_path: str = ""
     unverified_path: str = ""
+    rehashed_paths: set[str] = set()
+    recheck_time: float = 0.0
     overwritten_paths: set[str] = set()
     closed_versions: dict[str, list[tuple[int, int, bytes, int] | None]] = {}
     probe_times: dict[str, float] = {}

@@ -22,7 +22,6 @@ from recell.tracing.files.hashing import (
     join_ranges,
     split_into_ranges,
 )
-from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.signatures import get_file_size, get_version_signature, is_verifiable
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.threads import map_file_operation
@@ -99,8 +98,6 @@ class FileDigests:
     def is_cheaper_to_read(self, signatures: Mapping[str, bytes]) -> bool:
         """Return whether the files are small and unknown. `hash_files` then reads and checks them here."""
         is_cheap = estimate_cost(signatures.values()) < MIN_SHARED_BYTES
-        if get_mount_table().has_timestamp_delays:  # A known signature may already have other content.
-            return is_cheap
         return is_cheap and not any(self._find_digest(*item) for item in signatures.items())
 
     def add_observations(self, observations: Sequence[Observation]) -> None:

@@ -34,12 +34,17 @@ def guard_racy_read(path: str, status: os.stat_result) -> bytes:
     The tick is waited out, unless hashing the file is faster. In that case, return the digest that the file
     must still have when the work ends. Otherwise return b"".
     """
-    if not wait_until_settled(path, status, max(MAX_FINE_TICK_NS / SECOND_NS, status.st_size / READ_RATE)):
-        from recell.formats.content import get_digest
-        from recell.formats.merkle import hash_stream
+    max_delay = max(MAX_FINE_TICK_NS / SECOND_NS, status.st_size / READ_RATE)
+    return b"" if wait_until_settled(path, status, max_delay) else hash_file_content(path)
 
-        with contextlib.suppress(OSError), open(path, "rb") as stream:
-            return get_digest(hash_stream(stream))
+
+def hash_file_content(path: str) -> bytes:
+    """Return the digest of `path`, or b"" if it is unreadable."""
+    from recell.formats.content import get_digest
+    from recell.formats.merkle import hash_stream
+
+    with contextlib.suppress(OSError), open(path, "rb") as stream:
+        return get_digest(hash_stream(stream))
     return b""
 
 

@@ -2,6 +2,7 @@
 
 import os
 import stat
+import time
 from collections.abc import Collection
 
 from recell.formats.trace import Observation, ObservationKind
@@ -15,6 +16,7 @@ from recell.tracing.file_states import (
     get_probe_state,
     get_signature,
     guard_racy_read,
+    hash_file_content,
     hash_listing,
 )
 from recell.tracing.files.change_feed import (
@@ -33,6 +35,11 @@ from recell.tracing.paths import is_covered, iterate_ancestors, make_listing_sub
 from recell.tracing.policy import PathPolicy
 from recell.tracing.programs import uses_file_times
 
+# If a write changes a file's times late, a signature does not prove what the work read. Inputs within these
+# limits are hashed when they are opened and when the work ends. Beyond them, the last check awaits the times.
+MAX_REHASHED_SIZE = 4 * 2**20
+MAX_REHASHED_COUNT = 32
+
 
 class InputSet:
     """A path that is among `outputs` is no input, and neither is any while `ignore_depth` is positive."""
@@ -45,6 +52,8 @@ class InputSet:
         self._first_statuses: dict[str, os.stat_result] = {}
         self._is_overwriting: dict[str, bool] = {}
         self._reader = StatusReader()
+        self._rehashed_size = 0
+        self._recheck_delay = 0.0
         outputs.on_change = lambda path: self._report_event(PathChanging(path) if path else PeerContacted())
 
     def add_probe(self, path: str, is_overwriting: bool = False) -> None:
@@ -67,7 +76,7 @@ class InputSet:
         if status is None or stat.S_ISDIR(status.st_mode):
             self.add_probe(path)
         elif stat.S_ISREG(status.st_mode):
-            digest = b"" if self.ignore_depth else guard_racy_read(path, status)
+            digest = b"" if self.ignore_depth else self._guard_read(path, status)
             self.add_input(ObservationKind.FILE, path, digest, get_signature(status))
             if not find_device_mount(status.st_dev).is_local:
                 self._report_event(FileOpened(path, get_signature(status)))
@@ -127,7 +136,19 @@ class InputSet:
             item for (path, _), item in self._listings.items() if not self._outputs.is_temporary(path)
         ]
         log.inputs += self._observe_metadata()
+        if self._recheck_delay:
+            log.rehashed_paths, log.recheck_time = set(), time.monotonic() + self._recheck_delay
         self._report_event(WorkEnded(is_volatile=bool(log.volatile_reasons or log.connections)))
+
+    def _guard_read(self, path: str, status: os.stat_result) -> bytes:
+        """As `guard_racy_read`, and also for a write whose times have not reached the server."""
+        if delay := find_device_mount(status.st_dev).timestamp_delay:
+            self._rehashed_size += status.st_size
+            if self._rehashed_size < MAX_REHASHED_SIZE and len(self._log.rehashed_paths) < MAX_REHASHED_COUNT:
+                self._log.rehashed_paths.add(path)
+                return hash_file_content(path)
+            self._recheck_delay = max(self._recheck_delay, delay)
+        return guard_racy_read(path, status)
 
     def _report_event(self, event: Event) -> None:
         if self._policy.change_feed_path:

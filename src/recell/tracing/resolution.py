@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import time
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -160,9 +161,14 @@ class _Resolver:
                     files.append((item, item.subject, path))
                 else:
                     observations.append(item)
-        versions = self._get_versions(
-            {path: b"" if item.state else item.signature for item, _, path in files}
-        )
+        if (delay := self._log.recheck_time - time.monotonic()) > 0:
+            time.sleep(delay)
+        rehashed = {path: item.signature for item, _, path in files if path in self._log.rehashed_paths}
+        versions = self._digests.hash_files(rehashed) if rehashed else {}
+        if remaining := {
+            path: b"" if item.state else item.signature for item, _, path in files if not versions.get(path)
+        }:
+            versions |= self._get_versions(remaining)
         for item, subject, path in files:
             version = versions[path]
             if version and _is_version_read(item, version):

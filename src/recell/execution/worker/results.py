@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -86,6 +87,10 @@ class ResultWriter:
         loop = asyncio.get_running_loop()
         try:
             if detailed:
+                # `resolve_trace` would wait too, but would occupy a thread.
+                recheck_time = max(item.log.recheck_time if item.log else 0.0 for item in detailed.values())
+                if recheck_time:
+                    await asyncio.sleep(recheck_time - time.monotonic())
                 await loop.run_in_executor(self._executor, resolve_attempts)
             if blobs := [blob for record in records.values() for blob in record.blobs] + file_blobs:
                 await (await self._store.uploader.start_upload(blobs))

@@ -89,7 +89,6 @@ class MountTable:
         mounts = self.by_path.values()
         self.has_name_caches = any(mount.caches_names or mount.type == "autofs" for mount in mounts)
         self.has_absence_caches = any(mount.is_fuse and not mount.is_moosefs for mount in mounts)
-        self.has_timestamp_delays = any(mount.timestamp_delay for mount in mounts)
         self.has_shared_mounts = self.has_name_caches or any(mount.is_shared for mount in mounts)
 
     def find_mount(self, real_path: str) -> Mount:

@@ -42,3 +42,10 @@ from xarray's, on all of which every xarray cell depended.
 - Saving `dask.config` by value would have stored credentials. A value that looks secret makes its cell run every time.
 - Tasks adopted only the filters for `RuntimeWarning`, and no option that held notebook code; a review got wrong results from both.
   Categories are now matched by name, so a task imports nothing for a filter.
+
+## Warning filters that imports add
+
+A task's fingerprint has the "error" filters and those that take precedence over them. numpy adds "ignore" filters when it is imported, and a
+rerun defers that import, so an unrelated edit reran every task. Not sending these filters would make a task raise a warning that its
+library suppresses. They are now sent but left out of the fingerprint. The price is that moving an import across the cell that
+sets the filter reruns no task.

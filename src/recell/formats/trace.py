@@ -18,10 +18,14 @@ class PackedOptions(msgspec.Struct, array_like=True, frozen=True):
 
 
 class ErrorModes(msgspec.Struct, array_like=True, frozen=True):
-    """The errors that numpy raises, and the (action, message, category, module) of filters, oldest first."""
+    """The errors that numpy raises, and the (action, message, category, module) of filters, oldest first.
+
+    `import_indexes` are those of the filters that a library added on import, which may have been deferred.
+    """
 
     raised_errors: list[str]
     warning_filters: list[tuple[str, str, str, str]]
+    import_indexes: list[int] = []
 
 
 class Account(msgspec.Struct, array_like=True, frozen=True):

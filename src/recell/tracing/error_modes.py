@@ -13,6 +13,9 @@ from typing import Any
 from recell.formats.module_names import get_package
 from recell.formats.trace import ErrorModes
 
+# By id, the items of `warnings.filters` that libraries added on import. Only a notebook tracks them.
+import_filters: dict[int, object] = {}
+
 
 def capture_error_modes() -> ErrorModes | None:
     """Return None unless `np.seterr` or a warning filter makes a warning an exception.
@@ -24,8 +27,10 @@ def capture_error_modes() -> ErrorModes | None:
     raised = [name for name, mode in inspect.unwrap(get_modes)().items() if mode == "raise"]
     filters: list[tuple[str, str, str, str]] = []
     error_categories: list[type] = []
+    import_indexes = []
     category: Any
-    for action, message, category, module, _ in reversed(warnings.filters):
+    for item in reversed(warnings.filters):
+        action, message, category, module, _ = item
         # IPython adds an "error" filter when it loads its completer, which only some shells and versions do.
         if get_package(category.__module__) == "IPython":
             continue
@@ -34,8 +39,16 @@ def capture_error_modes() -> ErrorModes | None:
         )
         if action == "error" or overlaps:
             error_categories += [category] * (action == "error")
+            if action != "error" and id(item) in import_filters:
+                import_indexes.append(len(filters))
             filters.append((action, _get_pattern(message), _format_name(category), _get_pattern(module)))
-    return ErrorModes(raised, filters) if raised or filters else None
+    return ErrorModes(raised, filters, import_indexes) if raised or filters else None
+
+
+def encode_error_modes(modes: ErrorModes) -> bytes:
+    """Return their part of a fingerprint, which does not depend on when libraries were imported."""
+    filters = [item for index, item in enumerate(modes.warning_filters) if index not in modes.import_indexes]
+    return f"ErrorModes(raised_errors={modes.raised_errors}, warning_filters={filters})".encode()
 
 
 def call_with_error_modes(

@@ -9,6 +9,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.accounts import UNREACHABLE_ROOT_NAME, capture_account
 from recell.tracing.environment_variables import copy_environ, is_host_variable
+from recell.tracing.error_modes import encode_error_modes
 from recell.tracing.paths import is_utf8, name_working_directory
 from recell.tracing.scope import state, suspend_tracing
 
@@ -66,7 +67,7 @@ def apply_view(view: View, scratch_directory: str) -> bool:
 def hash_settings(view: View) -> Digest:
     """Return the digest of the settings that work uses with no observable access."""
     values = (view.environ.get(name, "").encode() for name in IMPLICIT_VARIABLES)
-    modes = [repr(view.error_modes).encode()] if view.error_modes else []
+    modes = [encode_error_modes(view.error_modes)] if view.error_modes else []
     return hash_parts(*values, *modes, os.fsencode(name_working_directory(view)))
 
 

@@ -13,6 +13,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.variables.packed_values import pack_values, unpack_values
+from recell.tracing.error_modes import import_filters
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_permanently
 
@@ -84,7 +85,10 @@ class WarningFilters:
     def _record_call(self, original: Function, /, *arguments: Any, **keywords: Any) -> None:
         original(*arguments, **keywords)
         caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
-        if not (is_core(caller) or caller in _SHELL_PACKAGES or is_library_import()):
+        if is_library_import():
+            if warnings.filters and not keywords.get("append"):
+                import_filters[id(warnings.filters[0])] = warnings.filters[0]
+        elif not (is_core(caller) or caller in _SHELL_PACKAGES):
             self._has_new_calls = True
             if warnings.filters:
                 is_appended = bool(keywords.get("append"))

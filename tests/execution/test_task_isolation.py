@@ -1,5 +1,6 @@
 """No task sees what an earlier task left in its process, and a task's death costs only that task."""
 
+import importlib.metadata
 import textwrap
 import zipfile
 
@@ -173,7 +174,14 @@ def test_output_of_c_code_and_subprocesses_is_captured(project):
         "read_on_object(logging.getLogger('reader'))",
         "read_on_object(yaml.SafeLoader)",
         "read_with_default()",
-        "str(pandas.read_csv('zip://input.txt::input.zip', header=None).iloc[0, 0])",
+        "__import__('fsspec').open('zip://input.txt::input.zip').fs.read_text('input.txt')",
+        pytest.param(
+            "str(pandas.read_csv('zip://input.txt::input.zip', header=None).iloc[0, 0])",
+            marks=pytest.mark.skipif(
+                importlib.metadata.version("pandas").startswith("2."),
+                reason="pandas 2 closes the archive before it reads the member, also without recell",
+            ),
+        ),
         "mimetypes.inited and mimetypes.guess_type('a.input')[0] or read_mime_type()",
     ],
 )

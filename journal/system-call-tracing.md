@@ -79,3 +79,11 @@ and which was lost in the noise. Nine intercepted calls per open remain, eight o
 Any library can cache a file's content, so no rule that reuses a task process after a read is sound. Passing
 earlier reads on to later tasks is sound, but one rewritten file would rerun every task that followed its
 reader. The process is replaced instead.
+
+## Threads older than the tracer
+
+A pool that `sitecustomize` starts has no filter, and a native read on it gave a stale answer. `SECCOMP_FILTER_FLAG_TSYNC` would
+observe it, but would also filter the threads on which the engine imports and checks files; it was not built. Instead, work is volatile if
+such a thread was active during it. For a Python thread that means any CPU time. The same rule for native threads would make every
+matrix product volatile once `sitecustomize` imports numpy, so those count only if their `rchar` grew. A native thread that only
+calls `stat` or `mmap` is still missed.

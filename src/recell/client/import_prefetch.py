@@ -96,7 +96,7 @@ class ImportPrefetcher:
             if entries:
                 content = entries[max(entries)].result
                 requests, libraries = load_record(self._store, content, tuple[list[Request], list[str]])
-                with ThreadPoolExecutor(1) as pool:
+                with ThreadPoolExecutor(1, "recell-prefetch") as pool:
                     pool.submit(map_on_threads, self._load_library, libraries, THREAD_COUNT // 2)
                     map_on_threads(self._fetch_file, requests, THREAD_COUNT)
         time.sleep(RETENTION_SECONDS)

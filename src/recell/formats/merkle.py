@@ -195,7 +195,7 @@ def _hash_chunks(bodies: list[memoryview]) -> list[Node]:
         return list(map(create_node, bodies))
     parts = split_by_length(bodies, -(-len(bodies) // thread_count))
     # The pool is per call because a shared one would not survive fork.
-    with ThreadPoolExecutor(thread_count) as pool:
+    with ThreadPoolExecutor(thread_count, "recell-hash") as pool:
         return list(itertools.chain.from_iterable(pool.map(lambda part: list(map(create_node, part)), parts)))
 
 

@@ -9,6 +9,7 @@ from recell.fingerprint.write_guard import set_native_guard
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.access_log import AccessLog, Note, NoteKind
+from recell.tracing.early_threads import EarlyThreads
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.identity import install_identity_hooks
@@ -66,6 +67,7 @@ class Tracer:
         self._view: View | None = None
         self._observation_count = 0
         self._open_handles = OpenHandles()
+        self._early_threads = EarlyThreads()
 
     def observe(self, view: View, stage_writes: bool = False) -> "Tracer":
         """Return a context that records the accesses of this process and its children. It does not nest.
@@ -90,6 +92,8 @@ class Tracer:
             state.sent_notes, state.url_versions = set(), {}
         if state.path_origins:
             state.path_origins = {}
+        if self._early_threads.names:
+            self._early_threads.record_activities()
         self._backend.begin_observation(self._observation_count)
         state.view = self._view
         return self
@@ -99,6 +103,9 @@ class Tracer:
         log = self._backend.end_observation()
         if log is None or not log.writes:  # Searching for a staged file costs requests on a shared mount.
             state.staging_directory = ""
+        if self._early_threads.names and (reasons := self._early_threads.list_volatile_reasons()):
+            log = log or AccessLog()
+            log.volatile_reasons += reasons
         if source_paths.cell_asks_for_paths:  # An earlier cell may have opened the dataset.
             log = log or AccessLog()
             log.notes.add(Note(NoteKind.LOCATION))

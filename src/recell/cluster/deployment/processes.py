@@ -86,5 +86,5 @@ def _spawn_node(
             env=environment,
             start_new_session=True,
         )
-    threading.Thread(target=process.wait, name=f"reap-{node_id}", daemon=True).start()
+    threading.Thread(target=process.wait, name=f"recell-reap-{node_id}", daemon=True).start()
     return process

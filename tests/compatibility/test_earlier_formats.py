@@ -36,7 +36,8 @@ def check_checkpoint(cluster, name, fixture_path):
 def test_m33_store_opens(fixture_path, tmp_path):
     cluster = initialize_cluster(tmp_path / "cluster")
     with tarfile.open(fixture_path / "store.tar.xz") as archive:
-        archive.extractall(cluster.path, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Absent before Python 3.11.4.
+        archive.extractall(cluster.path)
     try:
         cluster.start()
         cluster.run_recell("gc", "--keep-unused", "0s")

@@ -11,7 +11,7 @@ import gc
 import itertools
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -19,8 +19,9 @@ import msgspec
 # These lead to the whole heap, whose search takes seconds.
 _DEFINITION_TYPES = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType)
 
-# The ids that a search of the whole heap could not account for. It is not repeated for them.
-_confirmed_ids: set[int] = set()
+# By id, the references that the roots did not account for at the last search of the whole heap, and whether
+# native code held one. That search is repeated only if the count has changed.
+_search_results: dict[int, tuple[int, bool]] = {}
 
 
 def find_natively_held(objects: dict[int, object], roots: list[object]) -> dict[int, object]:
@@ -28,33 +29,37 @@ def find_natively_held(objects: dict[int, object], roots: list[object]) -> dict[
 
     `roots` must lead to every local variable of the callers that references one of `objects`.
     """
-    counts = collections.Counter[int]()
-    held_ids = list(objects)
-    for referent_ids in _iterate_referent_ids(
-        [objects, roots], lambda: not _confirmed_ids.issuperset(held_ids)
-    ):
-        counts.update(filter(objects.__contains__, referent_ids))
+    start = [objects, roots, sys]
+    visited: dict[int, Any] = {id(start): start}
+    counts, definition_ids = collections.Counter[int](), list[int]()
+
+    def count_unexplained(object_ids: Iterable[int]) -> dict[int, int]:
         # The argument of `getrefcount` is one more reference.
-        if not (held_ids := [key for key in held_ids if sys.getrefcount(objects[key]) > counts[key] + 1]):
-            return {}
-    _confirmed_ids.update(held_ids)
-    return {key: objects[key] for key in held_ids}
+        pairs = ((key, sys.getrefcount(objects[key]) - counts[key] - 1) for key in object_ids)
+        return {key: count for key, count in pairs if count > 0}
 
+    def search_heap(level_ids: list[int], object_ids: Iterable[int], is_whole: bool) -> dict[int, int]:
+        unexplained = count_unexplained(object_ids)
+        while level_ids and unexplained:
+            referent_ids, level_ids = _visit_referents(level_ids, visited)
+            counts.update(filter(objects.__contains__, referent_ids + level_ids))  # `visited` has one too.
+            unexplained = count_unexplained(unexplained)
+            if not is_whole:
+                deferred = {key for key in level_ids if issubclass(type(visited[key]), _DEFINITION_TYPES)}
+                definition_ids.extend(deferred)
+                level_ids = [key for key in level_ids if key not in deferred]
+        return unexplained
 
-def _iterate_referent_ids(roots: list[object], needs_whole_heap: Callable[[], bool]) -> Iterator[list[int]]:
-    """Yield, level by level, the id of the target of each reference, including those of this search."""
-    visited: dict[int, Any] = {id(roots): roots, id(sys): sys}
-    level_ids, definition_ids = [id(roots)], [id(sys)]
-    while level_ids:
-        referent_ids, level_ids = _visit_referents(level_ids, visited)
-        yield referent_ids + level_ids
-        if definition_ids:
-            deferred_ids = {key for key in level_ids if issubclass(type(visited[key]), _DEFINITION_TYPES)}
-            definition_ids += deferred_ids
-            if not (level_ids := [key for key in level_ids if key not in deferred_ids]):
-                gc.collect()  # Garbage holds references that no search finds.
-                yield []
-                level_ids, definition_ids = definition_ids if needs_whole_heap() else [], []
+    def select_unknown(unexplained: dict[int, int]) -> list[int]:
+        return [key for key, count in unexplained.items() if _search_results.get(key, (0,))[0] != count]
+
+    unexplained = search_heap([id(start)], objects, is_whole=False)
+    if select_unknown(unexplained):
+        gc.collect()  # Garbage holds references that no search finds.
+        unknown_ids = select_unknown(unexplained := count_unexplained(unexplained))
+        held_ids = search_heap(definition_ids, unknown_ids, is_whole=True)
+        _search_results.update({key: (unexplained[key], key in held_ids) for key in unknown_ids})
+    return {key: objects[key] for key in unexplained if _search_results[key][1]}
 
 
 def _visit_referents(level_ids: list[int], visited: dict[int, Any]) -> tuple[list[int], list[int]]:

@@ -1,6 +1,7 @@
 """Bringing every cell of a notebook up to date, top to bottom, in this process."""
 
 import atexit
+import contextlib
 import functools
 import itertools
 import os
@@ -265,7 +266,9 @@ class NotebookRunner:
                 or executor.runtime.replayer.failure
                 or isinstance(error, ContentMissingError)
             ):
-                capture = executor.capture_cell(cell, error)
+                # Capturing loads the holders of a mutated class, which may need a replay.
+                with contextlib.suppress(ReplayError):
+                    capture = executor.capture_cell(cell, error)
             if failure := executor.take_replay_failure():
                 error, is_expected = failure, False
             if cell is None or capture is None or (error is not None and not is_expected):

@@ -6,12 +6,16 @@ from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Node, Operation
 
+_ARRAY_STEP_KINDS = (Kind.EXACT, Kind.INEXACT)
+
 
 def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size: int) -> Node:
     """Return the node for `key`. `size` is the block size that Dask declares for it, or UNKNOWN_SIZE.
 
     It is 0 if `key` does not name a block.
     """
+    if size and _is_plain_array_step(operation, operands):
+        return Node(key, operation, operands, operation.profile.kind, size, True)
     kind = Kind.LITERAL if operation.is_data else _classify_call(operation, operands)
     is_block = bool(size) or kind is Kind.READ or operation.profile.is_reader
     if kind is Kind.SLICE:
@@ -27,6 +31,17 @@ def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size
         if not is_block:
             kind = Kind.OPAQUE  # An operator of an arbitrary object runs arbitrary code.
     return Node(key, operation, operands, kind, size, is_block)
+
+
+def _is_plain_array_step(operation: Operation, operands: tuple[Node, ...]) -> bool:
+    """Return whether a block has the kind of its operation and its declared size, as most blocks do."""
+    profile = operation.profile
+    if profile.kind not in _ARRAY_STEP_KINDS or operation.is_data or profile.has_formula or profile.is_reader:
+        return False
+    for operand in operands:  # noqa: SIM110
+        if not operand.kind and operand.operation.profile.kind:  # A LITERAL that passes a function.
+            return False
+    return True
 
 
 def _is_formula_operand(operand: Node) -> bool:

@@ -103,6 +103,14 @@ def _summarize_slice(task: Any) -> tuple[Any, ...] | None:
     return task.func, *map(_get_bounds, index)
 
 
+def _collect_leaves(argument: Any, leaves: list[Any]) -> tuple[Any, ...] | None:
+    """Append the items of the nested lists `argument` to `leaves`, and return the nesting."""
+    if type(argument) is list and argument:
+        return tuple([_collect_leaves(item, leaves) for item in argument])
+    leaves.append(argument)
+    return None
+
+
 def _reads_files(expression: Any) -> bool:
     steps = [
         inner
@@ -164,6 +172,7 @@ class GraphSource:
         self._default_size = 0
         self._constants: dict[int, Constant] = {}
         self._slice_operations: dict[tuple[Any, ...], Operation] = {}
+        self._tree_operations: dict[tuple[Any, ...], Operation] = {}
         self._operations: dict[tuple[Any, ...], Operation] = {}
         self._add_graph(graph)
 
@@ -261,8 +270,7 @@ class GraphSource:
                 item.key for item in task.args if type(item) is TaskRef
             ]
         if task is not _ABSENT:
-            is_modern = isinstance(task, GraphNode)
-            return self._define_task(key, task if is_modern else convert_legacy_task(key, task, self))
+            return (self._define_task if isinstance(task, GraphNode) else self._define_legacy_task)(key, task)
         name = key[0] if type(key) is tuple and key else None
         if name not in self._blockwise_definers:
             if name not in self._blockwise_layers:
@@ -270,6 +278,33 @@ class GraphSource:
                 return self.define_key(key)
             self._blockwise_definers[name] = self._translate_blockwise(self._blockwise_layers[name])
         return self._blockwise_definers[name](key)
+
+    def _define_legacy_task(self, key: DaskKey, task: Any) -> Definition:
+        """The tasks of a reduction's tree call a function on nested lists of keys.
+
+        The function and the nesting determine their operation, so only the first of them is converted.
+        """
+        signature = None
+        leaves: list[Any] = []
+        if type(task) is tuple and len(task) == 2 and type(task[1]) is list and callable(task[0]):
+            nesting = _collect_leaves(task[1], leaves)
+            if self._are_distinct_block_keys(leaves):
+                signature = id(task[0]), nesting  # The operation keeps the function alive.
+                if signature in self._tree_operations:
+                    return self._tree_operations[signature], leaves
+        operation, keys = self._define_task(key, convert_legacy_task(key, task, self))
+        if signature and operation:
+            self._tree_operations[signature] = operation
+        return operation, keys
+
+    def _are_distinct_block_keys(self, items: list[Any]) -> bool:
+        try:
+            for item in items:
+                if not (type(item) is tuple and item and type(item[0]) is str and item in self):
+                    return False
+        except TypeError:  # An unhashable tuple is a literal.
+            return False
+        return len(set(items)) == len(items)
 
     def _define_task(self, key: DaskKey, task: Any) -> Definition:
         if isinstance(task, Alias):
@@ -333,6 +368,11 @@ class GraphSource:
             self._create_key_builder(layer, *arguments.get(placeholder, (TaskRef(placeholder), None)))
             for placeholder in placeholders
         ]
+        match key_builders:
+            case [build_only]:
+                return lambda key: (operation, (build_only(key),))
+            case [build_first, build_second]:
+                return lambda key: (operation, (build_first(key), build_second(key)))
         return lambda key: (operation, [build_key(key) for build_key in key_builders])
 
     def _create_key_builder(self, layer: Any, argument: Any, indices: Any) -> Callable[[DaskKey], DaskKey]:
@@ -347,7 +387,8 @@ class GraphSource:
         ]
         if argument not in layer.io_deps:
             if positions == list(range(1, len(layer.output_indices) + 1)):
-                return lambda key: (argument, *key[1:])
+                prefix = (argument,)
+                return lambda key: prefix + key[1:]
             return lambda key: (argument, *[position and key[position] for position in positions])
 
         # A cycle through `self` would keep references to the graph's objects, which would then be exposed.

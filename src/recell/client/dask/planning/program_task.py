@@ -34,7 +34,7 @@ class ProgramTask(Task[..., Any]):
         def capture_inputs(arguments: list[Any]) -> CapturedArgument:
             if set(map(type, arguments)) != {Ref}:
                 return capture.capture_arguments([arguments])[0]
-            refs = RefList(arguments)
+            refs = _merge_refs(arguments)
             if len(arguments) not in templates:
                 (templates[len(arguments)],) = capture.capture_arguments([refs])
             return PendingComposite(templates[len(arguments)].template, refs)
@@ -53,3 +53,15 @@ class ProgramTask(Task[..., Any]):
         batch.samples, batch.affinities = SampleRanks(batch.fingerprints, batch.results), affinities
         session.add_batch(batch)
         return RefList.from_column(batch)
+
+
+def _merge_refs(refs: list[Ref]) -> RefList:
+    """Return the non-empty `refs` with one segment for each run of consecutive results of a column."""
+    segments = []
+    first = last = refs[0]
+    for ref in refs[1:]:
+        if ref.column is not last.column or ref.index != last.index + 1:
+            segments.append((first.column, range(first.index, last.index + 1)))
+            first = ref
+        last = ref
+    return RefList(segments=[*segments, (first.column, range(first.index, last.index + 1))])

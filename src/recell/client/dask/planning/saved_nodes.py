@@ -11,6 +11,9 @@ from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 
+# On Python 3.11, reading a member from its enum class takes 70 ns.
+_READ, _INEXACT = Kind.READ, Kind.INEXACT
+
 
 def propagate_local_nodes(graph: Graph) -> None:
     """Make LOCAL every descendant of a LOCAL node, and every literal that no task uses."""
@@ -66,7 +69,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
 
 def is_tree_level(node: Node) -> bool:
     """Return whether `node` combines the partial results of a reduction."""
-    return len(node.operands) >= costs.MIN_TREE_WIDTH and node.kind is Kind.INEXACT
+    return len(node.operands) >= costs.MIN_TREE_WIDTH and node.kind is _INEXACT
 
 
 def _reduces_saved_results(node: Node) -> bool:
@@ -100,7 +103,7 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
 def _plan_step(node: Node) -> None:
     operands = set(node.operands)
     input_size = input_cost = loaded_size = 0
-    is_exact = node.kind is not Kind.INEXACT
+    is_exact = node.kind is not _INEXACT
     for operand in operands:
         input_size += operand.size
         input_cost += operand.cost
@@ -113,14 +116,19 @@ def _plan_step(node: Node) -> None:
                 mark_saved(operand)
         input_cost = sum(operand.cost for operand in operands)
     profile = node.operation.profile
-    counts = [operand.fetch_count for operand in operands if operand.kind]
-    node.fetch_count = sum(counts) if all(counts) else 0
+    node.fetch_count = 0
+    for operand in operands:
+        if operand.kind:
+            if not operand.fetch_count:
+                node.fetch_count = 0
+                break
+            node.fetch_count += operand.fetch_count
     if node.size == costs.UNKNOWN_SIZE:
         node.size = min(input_size or costs.DEFAULT_BLOCK_SIZE, costs.DEFAULT_BLOCK_SIZE)
     node.size = math.ceil((node.size or input_size) * profile.size_factor)
     node.is_exact = is_exact
     node.loaded_size = loaded_size or max(input_size, node.size)
-    if node.kind is Kind.READ:
+    if node.kind is _READ:
         node.cost = input_cost + costs.FILE_OPEN_COST + node.size
     else:
         node.cost = input_cost + costs.STEP_COST + profile.pass_count * max(input_size, node.size)

@@ -44,7 +44,7 @@ class RowGroup(msgspec.Struct, array_like=True, frozen=True, order=True):
     environment: tuple[tuple[str, str], ...]
 
 
-class Page(msgspec.Struct, array_like=True):
+class Page(msgspec.Struct, array_like=True, eq=False):
     rows: list[TaskRow]
     groups: list[RowGroup]
     observations: list[Observation]

@@ -111,6 +111,8 @@ class SavedBlocks:
 
     def create_node(self, key: Any) -> Node | None:
         """Return a node without operands for `key`, if a summary has that block."""
+        if type(key) is tuple and key and key[0] not in self.layers:  # True of most keys of a graph.
+            return None
         if (found := self._find_block(key)) is None or key in self._rejected_keys:
             return None
         reader, block = found
@@ -257,7 +259,7 @@ def _group_tasks(tasks: Iterable[_Task]) -> Iterable[list[_Task]]:
     """Return the `tasks` of each group of each page."""
     groups = defaultdict(list)
     for task in tasks:
-        groups[id(task.page), task.row.group].append(task)
+        groups[task.page, task.row.group].append(task)
     return groups.values()
 
 

@@ -4,7 +4,11 @@ import json
 
 import pytest
 
+from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
+from recell.tracing.access_log import AccessLog
+from recell.tracing.files.signatures import get_signature
+from recell.tracing.outputs.updates import hash_before_update
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
 from tests.support.notebooks import Project
 
@@ -147,6 +151,59 @@ def test_two_executions_are_never_mixed(project, holder, reader):
     assert result.statuses[1:] == ["executed"] * 3
     assert result.process.stdout.count("ready") == 1
     project.check(executed=[])
+
+
+APPEND = "with open('runs.txt', 'a') as log: log.write('x')"
+UNREPEATABLE_CHANGE = "import os, sensors\nsensors.shift(os.urandom(8))"
+
+
+@pytest.mark.parametrize(
+    ("cells", "reader", "execution_count"),
+    [
+        ([APPEND, UNREPEATABLE_CHANGE], "", 1),
+        (["import os\nprint(os.path.exists('runs.txt'))", APPEND, UNREPEATABLE_CHANGE], "", 1),
+        (["import atexit\natexit.register(int);", APPEND, UNREPEATABLE_CHANGE], "", 1),
+        (["import atexit\natexit.register(int)\n" + APPEND, APPEND, UNREPEATABLE_CHANGE], "", 2),
+        (["values = (x for x in 'a')\n" + APPEND, APPEND, UNREPEATABLE_CHANGE], "print(*values)", 2),
+        ([UNREPEATABLE_CHANGE, APPEND], "", 2),
+        ([UNREPEATABLE_CHANGE, APPEND], APPEND.replace("runs", "new"), 2),
+    ],
+)
+def test_restart_doubles_no_append(project, cells, reader, execution_count):
+    project.run(cells)
+    result = project.check([*cells, f"{reader}\nprint(len(eval('sensors').offsets))"])
+    assert any("The run continues" in notice for notice in result.report["notices"])
+    assert (project.directory / "runs.txt").read_text() == "xx" * sum(APPEND in cell for cell in cells)
+    assert result.executed.count(cells.index(APPEND) + 1) == execution_count
+
+
+def test_restart_repeats_no_earlier_database_update(project):
+    insertion = (
+        "import sqlite3\nconnection = sqlite3.connect('runs.db')\n"
+        "connection.executescript('create table if not exists runs(x); insert into runs values (1)')\n"
+        "row_count = len(connection.execute('select * from runs').fetchall())\nconnection.close()"
+    )
+    project.run([insertion, UNREPEATABLE_CHANGE])
+    result = project.run([insertion, UNREPEATABLE_CHANGE, "print(row_count, len(sensors.offsets))"])
+    assert result.texts[2] == "2 1\n"
+
+
+@pytest.mark.parametrize(("content", "later_content"), [(b"old+own", b"old+own+other"), (b"new+own", None)])
+def test_only_an_unchanged_append_is_undone(tmp_path, content, later_content):
+    path, work = tmp_path / "runs.txt", CompletedWork()
+    path.write_bytes(b"old")
+    version = get_signature(path.stat()), hash_before_update(str(path), path.stat())
+    path.write_bytes(content)
+    paths = [str(path)]
+    log = AccessLog(
+        opened_for_update=paths, modified_in_place=paths, versions_before_update={str(path): version}
+    )
+    work.record_updates(1, log)
+    if later_content:
+        path.write_bytes(later_content)
+    (notice,) = work.discard_cells(1)
+    assert "cannot be undone" in notice
+    assert path.read_bytes() == (later_content or content)
 
 
 def test_printed_text_shows_that_a_replay_differs(project):

@@ -24,6 +24,7 @@ from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import CellRecord, Group, GuardedFile, Message
+from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.saving.cell_publication import CellPublication
@@ -72,6 +73,7 @@ class Engine:
         self.initial_state = State()
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
+        self.completed_work = CompletedWork()
         self._has_temporary_directories = False
         self._latest_records: dict[bytes, CellRecord] = {}
         head = find_previous_run(session, name, namespace)
@@ -96,6 +98,8 @@ class Engine:
         if self.files.apply_deletions_seen_by(outcome):
             outcome = self.index.find_cell(source.digest, self.state)
         cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome
+        if completed := self.completed_work.find_cell(index, source.digest, self.state):
+            outcome, cell = completed, None  # If it was forced or required to execute, it has done so.
         if cell is not None and source.is_forced:
             invalidate_cell(self.session, cell)
             return Miss(reason="forced")

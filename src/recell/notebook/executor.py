@@ -174,6 +174,11 @@ class Executor:
         capture.variables.trees += files.take_trees()
         return capture
 
+    def record_updates(self, cell: RunningCell) -> None:
+        """Note the files that the captured `cell` updated in place, in case the run goes back to it."""
+        if self._tracer.log is not None:
+            self._engine.completed_work.record_updates(cell.index, self._tracer.log)
+
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
         """Wait for the tasks of `cell`, and return `capture` in the form that `Engine.store_cell` takes."""
         record, trees = capture.record, list(capture.variables.trees)

@@ -106,6 +106,7 @@ class NotebookRunner:
         session.on_notice = self._handle_notice
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
         self._engine.required_executions = self.progress.required_executions
+        self._engine.completed_work = self.progress.completed_work
         self._writer = CheckpointWriter(session, name)
         self._saves = BackgroundSaves(self._engine)
         self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
@@ -243,6 +244,7 @@ class NotebookRunner:
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         executor = self._executor
+        self._report_undone_updates(self._engine.completed_work.prepare_execution(report.index))
         cell, error = self._run_source(report.index)
         self._messages[report.index] = self._shell.output_recorder.get_messages()
         is_expected = isinstance(error, Exception) and has_tag(
@@ -269,6 +271,7 @@ class NotebookRunner:
                 # Capturing loads the holders of a mutated class, which may need a replay.
                 with contextlib.suppress(ReplayError):
                     capture = executor.capture_cell(cell, error)
+                executor.record_updates(cell)
             if failure := executor.take_replay_failure():
                 error, is_expected = failure, False
             if cell is None or capture is None or (error is not None and not is_expected):
@@ -349,11 +352,20 @@ class NotebookRunner:
         )
         engine.truncate_steps(index - 1)
         self.progress.shown_count = index - 1
+        self._report_undone_updates(engine.completed_work.discard_cells(index))
         if has_module_data or self._executor.runtime.replayer.has_foreign_changes(engine.state):
+            for step in engine.steps:
+                engine.session.store.put_trees(step.cell.unsaved_trees)
+                engine.completed_work.add_cell(step.origin.index, step.cell)
             self._writer.finish_commits()
             close_session()
             self._restarter.replace_process(self.progress)
         engine.install_effects(step.cell for step in engine.steps)
+
+    def _report_undone_updates(self, notices: list[str]) -> None:
+        for notice in notices:
+            self._engine.session.files.invalidate_all()
+            self._handle_notice(notice)
 
     def _report_replay(self, replay: "Replay") -> None:
         report = self.report.cells[replay.cell_index - 1]

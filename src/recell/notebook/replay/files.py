@@ -28,6 +28,8 @@ _FILE_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LIST
 def isolate_files(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[None]:
     """Run the cell `origin` and its tasks so that they change no file. Raises ReplayError if they would."""
     step, *later_steps = engine.steps[origin.position :]
+    if engine.completed_work.has_updated_files(origin.index):
+        raise ReplayError("it updates a file in place", [origin])
     written_paths = _list_written_paths(engine, step)
     for change in engine.index.find_changed_inputs(step.cell.entry):
         is_own_output = change.kind is ObservationKind.PROBE and change.subject in written_paths

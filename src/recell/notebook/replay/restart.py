@@ -7,6 +7,7 @@ import time
 
 import msgspec
 
+from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.report import RunReport
 
 _DESCRIPTOR_VARIABLE = "_RECELL_RESTART_DESCRIPTOR"
@@ -15,12 +16,13 @@ _DESCRIPTOR_VARIABLE = "_RECELL_RESTART_DESCRIPTOR"
 class RunProgress(msgspec.Struct):
     """What one process of a run passes to the next.
 
-    `required_executions` is that of the Engine. The cells up to `shown_count` have been printed.
+    `required_executions` and `completed_work` are the Engine's. The cells up to `shown_count` were printed.
     `restart_counts` says, by index, how often the run went back to a cell.
     """
 
     report: RunReport
     required_executions: dict[bytes, str] = {}
+    completed_work: CompletedWork = msgspec.field(default_factory=CompletedWork)
     restart_counts: dict[int, int] = {}
     shown_count: int = 0
     continued_checkpoint: str | None = None

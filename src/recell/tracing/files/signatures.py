@@ -37,6 +37,11 @@ def get_signature(status: os.stat_result) -> bytes:
     return pack_signature(status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
 
 
+def get_signature_size(signature: bytes) -> int:
+    """Return the file size in `signature`."""
+    return int(_STATUS_FIELDS.unpack_from(signature)[0])
+
+
 def get_version_signature(path: str, status: os.stat_result, reader: StatusReader) -> bytes:
     """Return the signature of the file at `path`, which is also valid on other machines and mounts."""
     mount = find_device_mount(status.st_dev)

@@ -1,0 +1,145 @@
+"""Keeping a run that goes back to an earlier cell from repeating its side effects.
+
+The index does not list a cell that runs every time, so a new process would execute it again, and append to a
+file or send a request twice. The run therefore has that process restore its completed cells.
+
+Some cells have to execute again all the same: those from the cell that the run goes back to, and those that
+left something in the old process. Their appends are undone first. Other side effects cannot be undone.
+"""
+
+import contextlib
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from io import BytesIO
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.content import get_digest
+from recell.formats.entry import Entry
+from recell.formats.merkle import hash_stream
+from recell.notebook.cell_index import SavedCell
+from recell.notebook.dependencies import resolve_reads
+from recell.notebook.records import CellRecord
+from recell.notebook.state import State
+from recell.tracing.files.signatures import get_signature, get_signature_size
+
+if TYPE_CHECKING:
+    from recell.tracing.access_log import AccessLog
+
+# The starts of the volatile reasons that leave nothing in the process. Any other cell executes again.
+_EXTERNAL_PREFIXES = ("modified ", "used the network", "connected to", "sent a datagram", "read ", "wrote ")
+
+
+class FileUpdate(msgspec.Struct):
+    """The cell at `index` updated `path`, which had `signature` and `digest`. An absent file has neither."""
+
+    index: int
+    path: str
+    signature: bytes
+    digest: bytes
+
+
+class CompletedCell(msgspec.Struct):
+    """A SavedCell whose contents are all stored."""
+
+    record: CellRecord
+    entry: Entry
+    index_entries: list[IndexedEntry]
+
+
+class CompletedWork(msgspec.Struct):
+    """`cells` has the steps of the previous process by index, and `updates` those of the run in order.
+
+    `signatures` has the signature of each updated file as the run left it.
+    """
+
+    cells: dict[int, CompletedCell] = {}
+    updates: list[FileUpdate] = []
+    signatures: dict[str, bytes] = {}
+
+    def add_cell(self, index: int, cell: SavedCell) -> None:
+        self.cells[index] = CompletedCell(cell.record, cell.entry, cell.index_entries)
+
+    def find_cell(self, index: int, code: bytes, state: State) -> SavedCell | None:
+        """Return the completed execution of `code` at `index`, if it can follow `state` without executing."""
+        cell = self.cells.get(index)
+        if cell is None or cell.record.code != code or _depends_on_process(cell.record):
+            return None
+        expected = cell.record.dependencies
+        if resolve_reads(state, [item.read for item in expected]) != expected:
+            return None
+        return SavedCell(cell.record, cell.entry, cell.index_entries)
+
+    def has_updated_files(self, index: int) -> bool:
+        """Return whether the cell at `index` updated a file in place, which a replay would do again."""
+        return any(update.index == index for update in self.updates)
+
+    def record_updates(self, index: int, log: "AccessLog") -> None:
+        """Is called when the cell at `index`, whose accesses are in `log`, has ended."""
+        for path in dict.fromkeys([*log.modified_in_place, *log.logged_texts]):
+            if path in log.opened_for_update:  # Otherwise the handle is an earlier cell's.
+                signature, digest = log.versions_before_update.get(path, (b"", b""))
+                if self.signatures.get(path) != signature:  # What another writer added has to stay.
+                    self.updates = [update for update in self.updates if update.path != path]
+                self.updates.append(FileUpdate(index, path, signature, digest))
+            with contextlib.suppress(OSError):
+                self.signatures[path] = get_signature(os.stat(path))
+
+    def prepare_execution(self, index: int) -> list[str]:
+        """Discard the work that a second execution of the cell at `index` invalidates. Return notices."""
+        cell = self.cells.pop(index, None)
+        is_isolated = cell and _depends_on_process(cell.record) and not cell.entry.effects
+        if cell is None or (is_isolated and not self.has_updated_files(index)):
+            return []
+        return self.discard_cells(index)
+
+    def discard_cells(self, first_index: int) -> list[str]:
+        """Drop the cells from `first_index` on and undo their appends. Return a notice for each file."""
+        self.cells = {index: cell for index, cell in self.cells.items() if index < first_index}
+        earliest = {item.path: item for item in reversed(self.updates) if item.index >= first_index}
+        self.updates = [item for item in self.updates if item.index < first_index]
+        return list(self._undo_updates(list(earliest.values())))
+
+    def _undo_updates(self, updates: list[FileUpdate]) -> Iterator[str]:
+        for update in updates:
+            backup_path = None
+            with contextlib.suppress(OSError):
+                backup_path = _undo_append(update, self.signatures.pop(update.path, b""))
+                if backup_path:
+                    self.signatures[update.path] = get_signature(os.stat(update.path))
+            yield f"Cell {update.index} executes again, " + (
+                f"so what this run appended to {update.path} was moved to {backup_path}"
+                if backup_path
+                else f"and its first update of {update.path} cannot be undone"
+            )
+
+
+def _depends_on_process(record: CellRecord) -> bool:
+    return not all(reason.startswith(_EXTERNAL_PREFIXES) for reason in record.volatile_reasons)
+
+
+def _undo_append(update: FileUpdate, expected_signature: bytes) -> str | None:
+    """Return the file to its state before `update`, if it only grew and still has `expected_signature`.
+
+    Another process may have appended while the cell ran, so the bytes are kept, at the returned path.
+    """
+    if update.signature and not update.digest:
+        return None
+    with open(update.path, "r+b") as file:
+        size = get_signature_size(update.signature) if update.signature else 0
+        if size and get_digest(hash_stream(BytesIO(file.read(size)))) != update.digest:
+            return None
+        with tempfile.NamedTemporaryFile(prefix="recell-append-", delete=False) as backup:
+            shutil.copyfileobj(file, backup)
+        if get_signature(os.fstat(file.fileno())) != expected_signature:
+            os.unlink(backup.name)
+            return None
+        if update.signature:
+            file.truncate(size)
+        else:
+            os.unlink(update.path)
+    return backup.name

@@ -19,4 +19,5 @@ Single runs at a load of 34 to 42 on 32 cores, with three stores. ipykernel took
 
 That is 2.5 times ipykernel, and not yet linear: a cell takes 20 ms at the start and 40 ms or more at the end. At cell 2,300, 37% of the
 samples copy the namespace and the loaded values. Those copies find assignments that the namespace's hooks cannot see, such as
-`global` statements, so removing them needs another way to observe those.
+`global` statements, so removing them needs another way to observe those. Filtering the copy with `itertools.compress` instead
+of deleting from it gained nothing: 1.3 to 1.5 ms against 1.2 to 1.4 ms for 6,000 names.

@@ -68,13 +68,43 @@ indexes, xarray's caches and the data of local modules stayed, because without t
 | Native lookups of variables | Loading and depending on every variable | A key with the name's hash, whose `__eq__` reports the read. Only cells that use a library outside the core get these keys. |
 | Copy-on-write of frames | Replaying the frame's history, which is often an expensive `read_csv` | Each block's references are linked like a shared index, and an unloaded holder gets a stand-in. All frame cases pass with no replay. |
 | `ndarray.resize` | A pattern in the source | recell holds no reference to an array while a cell uses it, and copies groups of up to 64 MB out of their buffer |
-| A cheap random fit | Replaying it: the library would get the state of another fit | It is left out of the lineage if the watch sees all of its library |
+| A cheap random fit | Replaying it: the library would get the state of another fit | If the watch sees all of its library, it is not replayed once its variables are loaded |
+
+## Side effects when a run goes back
+
+A new process executed the cells that run every time again, which doubled their appends. `replay/completed_work.py` has two rules.
+
+- The new process restores every cell that the old one completed. Passing on only the volatile ones is not enough: a cell that
+  read the log before the append would execute again, and see it.
+- The appends of a cell that must execute again are undone. Dropping the second append instead would keep the values of a discarded
+  execution. Another process may have appended while the cell ran, so the bytes are moved and not deleted.
+
+The first list of reasons that leave nothing in a process missed SQLite, whose journal file adds a reason, and a row was inserted twice.
+
+## Doubts about the core
+
+Treating the core like any other library would put nearly every cheap cell into a lineage, which approaches the losing policy.
+Each remaining case is therefore observed where it happens.
+
+| Case | Observed by |
+| --- | --- |
+| A function's defaults or code | The interpreter's audit events, and a copy taken at the first one |
+| `sys.modules`, rows of tables | A copy taken when the cell's code loads an attribute of that name. Imports are subtracted. |
+| Memory that pyarrow borrows | Overlapping addresses. The value is replayed but keeps its content as its identity. |
+| A plugin | A wrapper around the three functions that select one. Replaying every reachable plugin was rejected above. |
+| A random fit | It joins the lineage, so editing it reruns later cheap users. |
+
+Colormap rows were still missed at first, because the list of caches exempts them. Copying all unwatched lists fixed that, but
+included `sys.path` and `warnings.filters`, which are settings and are now left out.
+
+With xESMF 0.9.2 and scikit-learn 1.9.1 from conda-forge, a conservative regridder, a random forest, gradient boosting and a grid
+search, each in an expensive cell, stayed restored through two edits below them. The last output equalled plain Python's.
 
 ## Wrong guesses
 
 - That the watch already covered what setup statements had. Of 19 ways to configure the shell or the standard library, nine were
   missed at first: among them `%matplotlib agg`, `sys.argv`, `tempfile.tempdir` and `copyreg.pickle`. Seven now have probes or lineages.
-  `sys.modules` and a core function's defaults do not. A function assigned to a local module was missed too.
+  `sys.modules` and a core function's defaults are covered above. A function assigned to a local module was missed too.
 - That `%matplotlib inline` changes nothing, because the first figure loads the backend anyway. If that figure is inside a style
   context, the context turns interactive mode off again and no figure appears. The handbook showed two such wrong outputs.
 - That the variables of a cell suffice to verify its replay. A generator has no content, so printed text is compared as well.

@@ -48,6 +48,38 @@ def test_cheap_use_of_a_library_counts_as_a_change(project):
     assert result.get_reason(2) == "rebuilds the state of sensors"
 
 
+PLUGINS = """
+import io, fsspec, xarray, sensors
+class Backend(xarray.backends.BackendEntrypoint):
+    def open_dataset(self, path, drop_variables=None): return xarray.Dataset({'gain': sensors.fetch()})
+class FileSystem(fsspec.AbstractFileSystem):
+    def cat_file(self, path): return sensors.fetch()
+def plot(data, **options): return sensors.fetch()
+"""
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "xarray.open_dataset('gain', engine='gauges').gain.values",
+        "fsspec.filesystem('gauges').cat_file('gain')",
+        "pandas.Series([0]).plot(backend='gauges')",
+    ],
+)
+def test_plugin_that_the_core_calls_counts_as_used(project, expression):
+    project.write_file("site-packages/gauges.py", PLUGINS + "def store(gain): sensors.store(gain)")
+    project.write_file("site-packages/gauges-1.dist-info/METADATA", "Name: gauges\nVersion: 1")
+    project.write_file("site-packages/gauges-1.dist-info/RECORD", "gauges.py,,")
+    project.write_file(
+        "site-packages/gauges-1.dist-info/entry_points.txt",
+        "[xarray.backends]\ngauges = gauges:Backend\n[fsspec.specs]\ngauges = gauges:FileSystem",
+    )
+    start, reader = "import fsspec, pandas, xarray, gauges", f"print({expression})"
+    project.run([start, "gauges.store(1)", reader])
+    assert project.check([start, "gauges.store(2)", reader], executed=[2, 3]).texts[2] == "[2]\n"
+    project.check([start, "gauges.store(2)", reader + "\nprint()"], executed=[3], replayed=[2])
+
+
 def test_expensive_use_without_a_seen_change_is_neither_replayed_nor_invalidated(project):
     def list_cells(gain):
         return [
@@ -185,7 +217,7 @@ def test_restart_repeats_no_earlier_database_update(project):
     )
     project.run([insertion, UNREPEATABLE_CHANGE])
     result = project.run([insertion, UNREPEATABLE_CHANGE, "print(row_count, len(sensors.offsets))"])
-    assert result.texts[2] == "2 1\n"
+    assert result.texts[2] == "2 1\n", result.process.stderr
 
 
 @pytest.mark.parametrize(("content", "later_content"), [(b"old+own", b"old+own+other"), (b"new+own", None)])
@@ -225,6 +257,21 @@ def test_cheap_random_fit_is_not_replayed(project):
     start = ["import sensors", "model = sensors.Model()\nweight = model.weight"]
     project.run(start)
     project.check([*start, "model.weight == weight"], executed=[3])
+
+
+def test_cheap_random_fit_is_in_the_lineage_of_its_library(project):
+    def list_cells(gain):
+        return ["import sensors", f"model = sensors.Model()\nsensors.store({gain})"]
+
+    project.run([*list_cells(1), "sensors.fetch()"])
+    project.check([*list_cells(2), "sensors.fetch()"], executed=[2, 3])
+    project.check([*list_cells(2), "print(sensors.fetch())"], executed=[3], replayed=[2])
+
+
+def test_random_fit_is_not_repeated_after_its_model_was_used(project):
+    start = ["import sensors", "model = sensors.Model()\nweight = model.weight"]
+    project.run(start)
+    project.check([*start, "print(model.weight == weight)\ndel model, weight", "sensors.offsets"], [3, 4])
 
 
 def test_object_is_rebuilt_in_the_library_state_of_its_time(project):

@@ -13,6 +13,7 @@ from recell.notebook.dependencies import resolve_reads
 from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
+from recell.notebook.libraries.internal_writes import InternalWrites
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import is_secret
 from recell.notebook.records import CellRecord, Message, Read, get_owner_module
@@ -69,6 +70,7 @@ class CellExecution:
         self._imports = CellImports(state, runtime.libraries, self._changes)
         runtime.on_assignment = self._imports.record_assignment
         runtime.libraries.start_listening(self._changes)
+        runtime.libraries.internal_writes = InternalWrites(runtime.libraries.watch)
         runtime.lazy_arrays.begin_cell()
         self.tracker.read_variables(runtime.background_work.exposed_names)
         take_imports()

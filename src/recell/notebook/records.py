@@ -185,6 +185,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     text_digest: bytes = b""
     has_result: bool = False
     has_unseeded_draws: bool = False
+    is_random_fit: bool = False  # See replay/lineage.py.
 
     def encode(self) -> Payload:
         return encode_record(self, [self.outputs, *(group.content for group in self.groups)])

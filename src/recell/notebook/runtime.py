@@ -4,8 +4,9 @@ import contextlib
 import functools
 import os
 import sys
+import threading
 from collections.abc import Callable, Iterator
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any, Protocol
 
 from recell.fingerprint.modules import is_user_module
@@ -15,11 +16,14 @@ from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
+from recell.libraries.patching import patch_function
+from recell.libraries.plugins import PLUGIN_SELECTORS
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.accessors import find_accessor_modules, find_pending_accessor_modules
 from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.libraries.frozen_libraries import LibraryFreezer
 from recell.notebook.libraries.imports import repeat_imports
+from recell.notebook.libraries.internal_writes import FUNCTION_EVENTS, FUNCTION_FIELDS
 from recell.notebook.libraries.module_state import ModuleState
 from recell.notebook.libraries.shell_settings import read_interpreter_settings, read_shell_settings
 from recell.notebook.libraries.tracker import LibraryTracker, RepeatedImports
@@ -32,6 +36,7 @@ from recell.notebook.process.warning_filters import WarningFilters
 from recell.notebook.records import get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.isolation import execute_in_isolation
+from recell.notebook.replay.lineage import get_use_setting
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.state import Binding, Origin, State
@@ -45,6 +50,7 @@ from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.library_caches import LibraryCaches
+from recell.tracing.library_state.owners import find_defining_package
 from recell.tracing.scope import is_recording, mark_volatile, suspend_tracing
 
 _FORWARDING_MODULES = frozenset(
@@ -195,6 +201,22 @@ class Runtime:
             tracker.used_packages.add(get_package(module_name))
             self.prepare_use(self.variables.state, [], {module_name})
 
+    def _select_plugin(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+        """Count the plugin that the core is about to call as a library that the cell uses."""
+        plugin, tracker = original(*arguments, **keywords), self.shell.namespace.listener
+        package = find_defining_package(plugin)
+        if type(tracker) is AccessTracker and not is_core(package) and package not in tracker.plugin_packages:
+            tracker.plugin_packages.add(package)
+            state, is_main_thread = (
+                self.variables.state,
+                threading.current_thread() is threading.main_thread(),
+            )
+            if is_main_thread and self.replayer.has_pending_changes(state):
+                with preparation_time, suspend_tracing():
+                    libraries = self.libraries.list_untrusted_libraries([package])
+                    self.replayer.replay_cells(state, settings=map(get_use_setting, libraries))
+        return plugin
+
     def _register_exit_handler(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
         """A run that executes no cell replays none, so the handler's cell has to execute every time."""
         caller = dict.get(sys._getframe(2).f_globals, "__name__", "")
@@ -237,6 +259,14 @@ class Runtime:
                     module_names = tracker.imports | find_accessor_modules(tracker.attributes)
                     module_names |= find_pending_accessor_modules(tracker.attributes)
                     self.prepare_use(self.variables.state, [], module_names)
+                    imported_names = (name.rpartition(".")[2] for name in tracker.imports)
+                    self.libraries.internal_writes.add_attributes(tracker.attributes.union(imported_names))
+
+        def handle_field_access(owner: object, name: str, value: object = None) -> None:
+            if type(owner) is FunctionType and name in FUNCTION_FIELDS and is_recording():
+                caller = str(dict.get(sys._getframe(2).f_globals, "__name__"))
+                if caller in sys.modules and is_user_module(caller):
+                    self.libraries.internal_writes.add_function(owner)
 
         def prepare_fork() -> None:
             # A shell escape forks too, but its child runs no notebook code.
@@ -254,6 +284,10 @@ class Runtime:
         set_audit_handler("os.putenv", handle_assignment)
         set_audit_handler("os.unsetenv", handle_assignment)
         set_audit_handler("exec", handle_code)
+        for event in FUNCTION_EVENTS:
+            set_audit_handler(event, handle_field_access)
+        for module_name, function_name in PLUGIN_SELECTORS:
+            patch_function(module_name, function_name, self._select_plugin)
         os.register_at_fork(
             before=prepare_fork, after_in_child=lambda: namespace.set_listener(self.shell.passive_listener)
         )

@@ -24,6 +24,7 @@ from recell.notebook.process.warning_filters import WARNING_FILTERS
 from recell.notebook.records import CONTINUED_CHECKPOINT, CellRecord, Message, Read, ReadKind
 from recell.notebook.replay.lineage import (
     INTERPRETER,
+    UNHASHED_CHANGE,
     LibraryUsage,
     classify_usage,
     extend_lineages,
@@ -89,12 +90,16 @@ class CellLibraries:
         for name in (item.module for item in self._imports.imports if item.is_replayed):
             for library in {get_library(get_package(name)), *patches}:
                 seen_changes.setdefault(library, hash_parts(name.encode()))
+        written_packages = self._runtime.libraries.internal_writes.find_changed_packages()
+        seen_changes |= dict.fromkeys(map(get_library, written_packages), UNHASHED_CHANGE)
         read_settings, record.library_changes = classify_usage(
             self._find_usage(record, seen_changes), record.is_cheap
         )
         record.imports, record.callback_names = self._imports.imports, sorted(self._changes.global_names)
         record.is_setup = INTERPRETER in seen_changes or (
-            record.is_cheap and bool(seen_changes) and any(map(is_audited, self._changes.list_packages()))
+            record.is_cheap
+            and bool(seen_changes)
+            and any(map(is_audited, self._changes.list_packages() | written_packages))
         )
         patch_digests = {get_state_setting(library): digest for library, digest in patches.items()}
         settings = extend_lineages(self._state.settings, patch_digests)
@@ -148,16 +153,22 @@ class CellLibraries:
             for package in libraries.find_packages_outside(used_modules | imported_modules, is_audited)
             if libraries.watch.is_opaque(package) or self._runtime.modules.is_opaque(package)
         }
-        record.used_libraries = libraries.list_untrusted_libraries(used_modules)
+        record.used_libraries = libraries.list_untrusted_libraries(
+            used_modules | self._tracker.plugin_packages
+        )
         packages = (
             self._find_library_usage(self.modules).packages | self.local_modules | (self.modules & {"ctypes"})
+        )
+        record.is_random_fit = (
+            record.has_unseeded_draws
+            and not opaque_packages
+            and _has_watched_models(record, used_modules | self._tracker.plugin_packages)
         )
         return LibraryUsage(
             set(map(get_library, libraries.find_reachable_packages(packages))) | {INTERPRETER},
             seen_changes,
             set(map(get_library, opaque_packages | (used_modules & {"ctypes"}))),
             record.used_libraries,
-            record.has_unseeded_draws and not opaque_packages and _has_watched_models(record, used_modules),
         )
 
     def _find_called_modules(self, record: CellRecord) -> set[str]:

@@ -19,6 +19,7 @@ from recell.libraries.packages import (
     is_audited,
 )
 from recell.notebook.libraries.accessors import list_registered_accessors
+from recell.notebook.libraries.internal_writes import InternalWrites
 from recell.notebook.libraries.local_modules import expand_local_imports, list_imported_modules
 from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.libraries.objects import LibraryObjects
@@ -84,6 +85,7 @@ class LibraryTracker:
         self._on_local_import = on_local_import
         self.watch = LibraryWatch()
         self.objects = LibraryObjects(self.watch)
+        self.internal_writes = InternalWrites(self.watch)
         self._listener: ChangeListener | None = None
         self._module_count = 0
         self._used_packages: set[str] = set()
@@ -285,7 +287,7 @@ class LibraryTracker:
         package, importer = get_package(name), _find_importer()
         if importer == _WATCH_PACKAGE or package == "recell":
             self._watches_nested_imports = False
-            with self._observe_nested_import(name):
+            with self._observe_nested_import(name), self.internal_writes.exclude_import():
                 yield
             return
         is_direct = importer == "recell" or is_user_module(importer)
@@ -301,7 +303,8 @@ class LibraryTracker:
         self._watches_nested_imports = can_patch and is_watched
         self._library_imports.append(package)
         try:
-            yield
+            with self.internal_writes.exclude_import():
+                yield
         finally:
             with suspend_tracing():
                 if is_separate and self._listener is not None:

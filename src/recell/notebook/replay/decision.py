@@ -6,7 +6,7 @@ how to get those back. The functions here are pure. They read records and a `Pro
 cell or a live object. journal/replay-policy.md compares this policy with executing every cheap cell.
 """
 
-from collections.abc import Container, Iterable, Mapping, Set
+from collections.abc import Collection, Container, Iterable, Mapping, Set
 from typing import NamedTuple
 
 from recell.notebook.records import CellRecord, Group, ReadKind, Variable
@@ -81,6 +81,7 @@ def find_missed_origins(state: State, progress: Progress, record: CellRecord) ->
         origin
         for origin in state.library_origins
         if not (settings.isdisjoint(origin.record.library_changes) or progress.has_library_changes(origin))
+        and not _is_optional_fit(origin, settings)
     ]
 
 
@@ -124,6 +125,7 @@ def _collect_lineages(pending: list[Origin], progress: Progress) -> set[Origin]:
 def _list_requirements(
     state: State, progress: Progress, bindings: Iterable[Binding], settings: Iterable[str]
 ) -> set[Origin]:
+    bindings = list(bindings)
     origins = {item.origin for item in bindings if item not in progress.bindings and state.is_unsaved(item)}
     if required_settings := set(settings):
         origins.update(
@@ -131,8 +133,21 @@ def _list_requirements(
             for origin in state.library_origins
             if not required_settings.isdisjoint(origin.record.library_changes)
             and not progress.has_library_changes(origin)
+            and not (_is_optional_fit(origin, required_settings) and _is_bypassed(origin, progress, bindings))
         )
     return origins
+
+
+def _is_optional_fit(origin: Origin, settings: set[str]) -> bool:
+    """Return whether `origin` is a random fit that was not seen to change any of `settings`."""
+    changes = origin.record.library_changes
+    return origin.record.is_random_fit and not any(map(is_state_setting, settings.intersection(changes)))
+
+
+def _is_bypassed(origin: Origin, progress: Progress, bindings: Collection[Binding]) -> bool:
+    """Return whether code uses the saved objects of `origin`, or has used its libraries without a replay."""
+    is_loaded = any(item in bindings or item in progress.bindings for item in origin.bindings)
+    return is_loaded or bool(find_foreign_libraries(origin.state, progress, origin.record))
 
 
 def _sort_origins(origins: Iterable[Origin]) -> list[Origin]:

@@ -10,9 +10,9 @@ Each library has two settings, which are hash chains over its lineage:
 - `use of L` covers the cheap cells that used L outside the core, whether or not a change was seen. Only such
   cells depend on it, so a doubt never reruns or replays expensive work.
 
-One kind of cheap cell is left out of the second chain: a random fit, which draws unseeded numbers and saves
-an object of a library that the watch sees completely. Its replay would leave the library with the state of
-another fit than the saved one, which is no closer to a fresh run than leaving the library alone.
+A random fit is a cell that draws unseeded numbers and saves an object of a library that the watch sees
+completely. It is not replayed for the second chain once that object is in use: the library would get the
+state of another fit than the saved one, which is no closer to a fresh run than leaving the library alone.
 """
 
 import os
@@ -43,7 +43,6 @@ class LibraryUsage:
     seen_changes: dict[str, bytes]
     opaque: set[str]
     untrusted: list[str]
-    is_random_fit: bool
 
 
 def get_state_setting(library: str) -> str:
@@ -76,8 +75,7 @@ def classify_usage(usage: LibraryUsage, is_cheap: bool) -> tuple[set[str], dict[
     }
     changes = {get_state_setting(library): digest for library, digest in sorted(states.items())}
     uses = [get_use_setting(library) for library in usage.untrusted if is_cheap]
-    if not usage.is_random_fit:
-        changes |= dict.fromkeys(uses, UNKNOWN_CHANGE)
+    changes |= dict.fromkeys(uses, UNKNOWN_CHANGE)
     return {*map(get_state_setting, usage.reachable), *changes, *uses}, changes
 
 

@@ -49,7 +49,7 @@ class AccessTracker:
 
     `reads` and `probes` have the names whose earlier value or presence was used, unbound ones included.
     `used_names` are those that code loaded, even after binding them, and not only a task's serializer.
-    `used_packages` define their values at that time.
+    `used_packages` define their values at that time. The core called `plugin_packages` for the cell.
     `attributes` and `imports` have what the executed code names; `outer_imports` omits function bodies.
     """
 
@@ -59,6 +59,7 @@ class AccessTracker:
         self.writes: set[str] = set()
         self.used_names: set[str] = set()
         self.used_packages: set[str] = set()
+        self.plugin_packages: set[str] = set()
         self.parts = PartReads(variables.state)
         self.lists_names = False
         self.attributes: set[str] = set()

@@ -13,6 +13,7 @@ from recell.formats.module_names import get_package
 from recell.notebook.libraries.names import is_trusted
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
+from recell.notebook.variables.arrow_memory import find_borrowed_arrays
 from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
 from recell.notebook.variables.native_references import find_natively_held
@@ -80,6 +81,7 @@ def capture_variables(
     written_names: set[str],
     external_values: dict[str, Any],
     initial_digests: dict[str, bytes],
+    is_cheap: bool,
 ) -> VariableChanges:
     """Compare the namespace with `variables.state`, after a cell accessed `read_names` and `written_names`.
 
@@ -103,6 +105,8 @@ def capture_variables(
         if descriptions[name].variable.error and name not in inherited:
             del descriptions[name]
     _link_native_holders(descriptions, [previous, present, external_values, variables])
+    if is_cheap:
+        _link_arrow_values(descriptions, present)
     changes.objects = {name: description.objects for name, description in descriptions.items()}
 
     def is_modified(name: str) -> bool:
@@ -169,6 +173,18 @@ def _link_native_holders(descriptions: dict[str, ValueDescription], roots: list[
     held_objects = find_natively_held(objects, [descriptions, roots]) if objects else {}
     for holder in holders:
         holder.objects |= held_objects
+
+
+def _link_arrow_values(descriptions: dict[str, ValueDescription], values: dict[str, Any]) -> None:
+    """Leave a pyarrow value that uses a variable's array to a replay. Its content remains its identity."""
+    for name, item in descriptions.items():
+        packages = set(map(get_package, item.variable.modules))
+        # Every table with a column of strings holds pyarrow data, which is its own.
+        if "pyarrow" in packages and "pandas" not in packages:
+            candidates = (value for other in descriptions.values() for value in other.objects.values())
+            if arrays := find_borrowed_arrays(values[name], candidates):
+                item.objects |= arrays
+                item.tree, item.variable.error = None, "it uses the memory of a numpy array"
 
 
 def _are_aliases(first: ValueDescription, second: ValueDescription) -> bool:

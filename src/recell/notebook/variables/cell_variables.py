@@ -39,9 +39,9 @@ class CellVariables:
         """Fill in the variables of `record`, for a cell that could use `local_modules`."""
         tracker = self._tracker
         self._distinguish_new_classes()
-        changes = self._capture_variables(local_modules, uses_plots)
+        changes = self._capture_variables(local_modules, uses_plots, record.is_cheap)
         if self._rewrite_holders(self._find_definition_holders(changes) | self._find_index_holders(changes)):
-            changes = self._capture_variables(local_modules, uses_plots)
+            changes = self._capture_variables(local_modules, uses_plots, record.is_cheap)
         self._add_holding_packages(changes)
         self._read_block_references(changes)
         source_names = [*sorted(tracker.reads), *sorted(changes.values.keys() - tracker.writes)]
@@ -87,7 +87,9 @@ class CellVariables:
         self._tracker.writes |= {name for name in holders if not get_owner_module(name)}
         return bool(holders)
 
-    def _capture_variables(self, local_modules: set[str], uses_plots: bool) -> VariableChanges:
+    def _capture_variables(
+        self, local_modules: set[str], uses_plots: bool, is_cheap: bool
+    ) -> VariableChanges:
         state, runtime, tracker = self._state, self._runtime, self._tracker
         external_values = collect_external_values(local_modules)
         owner_modules = {name for name in local_modules if name in sys.modules}
@@ -98,7 +100,12 @@ class CellVariables:
         read_names = set(filter(is_tracked_name, tracker.reads))
         read_names |= {name for name in state.bindings if get_owner_module(name) in owner_modules}
         changes = capture_variables(
-            runtime.variables, read_names, tracker.writes, external_values, runtime.modules.initial_digests
+            runtime.variables,
+            read_names,
+            tracker.writes,
+            external_values,
+            runtime.modules.initial_digests,
+            is_cheap,
         )
         bound_names = sorted(read_names & state.bindings.keys())
         changed_names = changes.values.keys() | tracker.writes | changes.mutated_names

@@ -23,6 +23,9 @@ from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.owners import get_class_bases, get_class_module, get_class_package
 from recell.tracing.library_state.selection import find_accessor, find_container_accessor
 
+# By attribute name and id, the package and the object of each container whose rows are not watched.
+Tables = dict[str, dict[int, tuple[str, Any]]]
+
 # A larger container is a table, such as a colormap, whose rows are constant.
 _MAX_SEARCHED_ITEM_COUNT = 32
 # An audited package uses these for caches, counters and constants.
@@ -45,12 +48,13 @@ _get_accessor = _AccessorsByType().__getitem__
 
 
 def iterate_audited_children(
-    parents: list[Node], known_objects: Mapping[int, object]
+    parents: list[Node], known_objects: Mapping[int, Node], tables: Tables
 ) -> Iterator[tuple[int, Any, Accessor, Node, Any]]:
     """Yield the id, value, accessor, parent and key of the items of `parents` to watch.
 
     All of `parents` are of one package, and either all or none are modules. They have tens of thousands of
     items, so Python code runs only for the distinct candidates that are not in `known_objects`.
+    Watched tables and unwatched lists are added to `tables`.
     """
     parents = list(filter(_is_searched, parents))
     dictionaries = [parent.items for parent in parents]
@@ -68,11 +72,20 @@ def iterate_audited_children(
     for item in items:
         if item[0] not in known_objects and _is_watched(item[1], item[3], item[4]):
             yield item
+        if item[2] is not NAMESPACE and type(item[4]) is str:
+            node = known_objects.get(item[0])
+            if _is_table(node) if node else type(item[1]) is list and not item[4].endswith("__"):
+                tables.setdefault(item[4], {})[item[0]] = item[3].package, item[1]
+
+
+def _is_table(node: Node) -> bool:
+    """Return whether `node` is a container that is too large for its rows to be watched."""
+    return node.accessor is not NAMESPACE and len(node.items) > _MAX_SEARCHED_ITEM_COUNT
 
 
 def _is_searched(node: Node) -> bool:
     if node.accessor is not NAMESPACE:
-        return node.parent is not None and len(node.items) <= _MAX_SEARCHED_ITEM_COUNT
+        return node.parent is not None and not _is_table(node)
     return node.parent is not None or _find_watching_package(node.key) is not None
 
 

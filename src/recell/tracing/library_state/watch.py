@@ -18,7 +18,7 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
-from recell.tracing.library_state.audited_selection import iterate_audited_children
+from recell.tracing.library_state.audited_selection import Tables, iterate_audited_children
 from recell.tracing.library_state.containers import (
     FUNCTION_CACHE,
     NAMESPACE,
@@ -61,6 +61,7 @@ class LibraryWatch:
         self.array_nodes: dict[int, Node] = {}
         self.registry_nodes: list[Node] = []
         self.native_nodes: dict[str, Node] = {}
+        self.tables: Tables = {}
         self._sections: dict[str, list[Section]] = {}
         self._references: dict[str, set[str]] = {}
         self._opaque_packages: set[str] = set()
@@ -187,7 +188,9 @@ class LibraryWatch:
         if not is_audited(package := parents[0].package):
             return [child for parent in parents for child in self._create_unaudited_children(parent, epoch)]
         children = []
-        for object_id, value, accessor, parent, key in iterate_audited_children(parents, self.nodes):
+        for object_id, value, accessor, parent, key in iterate_audited_children(
+            parents, self.nodes, self.tables
+        ):
             if object_id not in self._ignored:
                 children.append(node := Node(value, accessor, package, parent, key, epoch))
                 self.nodes[object_id] = node

@@ -101,23 +101,30 @@ def list_option_subjects(packages: frozenset[str]) -> frozenset[tuple[Observatio
 
 
 def _pack_changes(store: OptionStore, storage: Options) -> dict[str, PackedOptions]:
-    from recell.fingerprint.values import hash_value, serialize
-
-    options, groups = store.list_options(storage), dict[str, Options]()
+    options = store.list_options(storage)
     changes = subtract_options(options, _list_defaults(store, frozenset(options)))
-    for key in sorted(itertools.filterfalse(re.compile(store.client_pattern).match, changes)):
-        try:
-            serialize(value := changes[key])
-        except SerializationError as error:
-            value = UnavailableOption(str(error))
-        groups.setdefault(store.get_group(key), {})[key] = value
-    packed = {
-        group: PackedOptions(hash_value(items), msgspec.msgpack.encode(serialize(items).frames))
-        for group, items in groups.items()
-    }
+    keys = sorted(itertools.filterfalse(re.compile(store.client_pattern).match, changes))
+    # A run that restores every cell has no changed option, and no other use for the serializer's modules.
+    packed = _pack_options(store, {key: changes[key] for key in keys}) if keys else {}
     if not _has_user_code(changes):  # Its globals may change.
         _captured[store] = (copy_containers(storage), packed)
     return packed
+
+
+def _pack_options(store: OptionStore, options: Options) -> dict[str, PackedOptions]:
+    from recell.fingerprint.values import hash_value, serialize
+
+    groups: dict[str, Options] = {}
+    for key, value in options.items():
+        try:
+            serialize(value)
+        except SerializationError as error:
+            value = UnavailableOption(str(error))
+        groups.setdefault(store.get_group(key), {})[key] = value
+    return {
+        group: PackedOptions(hash_value(items), msgspec.msgpack.encode(serialize(items).frames))
+        for group, items in groups.items()
+    }
 
 
 def _has_user_code(value: object) -> bool:

@@ -11,6 +11,7 @@ import pytest
 
 import recell
 from tests.support.dask_workloads import IMPORTS, run_script
+from tests.support.kernels import start_kernel
 
 PERSIST = """
 import shutil, time
@@ -295,6 +296,41 @@ def test_equal_delayed_call_that_ran_a_subprocess_is_repeated(project):
     counts = run_script(project, source.replace("TEXTS", "[]"))[1]
     assert counts == {"run": 2, "system": 2, "mktemp": 2, "a": 1, "b": 1}
     assert run_script(project, source.replace("TEXTS", "['a']"))[1] == {"a": 1}
+
+
+@pytest.mark.parametrize(
+    ("argument", "call_count"), [("dask.delayed(abs)(index)", 2), ("draw(index)", 2), ("index", 260)]
+)
+def test_draws_of_a_subprocess_are_not_shared_between_delayed_graphs(project, argument, call_count):
+    definition = """
+import subprocess
+draw = dask.delayed(lambda _: COUNT("draw") and subprocess.check_output(["od", "-N8", "/dev/urandom"]))
+samples = ()
+"""
+    cell = f"samples += dask.compute(*[draw({argument}) for index in range({call_count})])"
+    cells = [IMPORTS, definition, cell, cell, "print(len(set(samples)))"]
+    assert project.run(cells).texts[4] == f"{2 * call_count}\n"
+    cells[3] += "\nunused = 1"
+    assert project.run(cells).counts == {}
+
+
+@pytest.mark.parametrize("is_inserted", [False, True])
+def test_unfinished_random_persist_shares_no_sample_after_a_restore(project, is_inserted):
+    definition = f"""{IMPORTS}
+import distributed, time
+client = distributed.Client()
+def perturb(block, label={project.name!r}):
+    time.sleep(2)
+    return block + np.random.rand()
+def create_member():
+    return da.zeros(1).map_blocks(perturb, meta=np.zeros(0))
+"""
+    first, second = "first = create_member().persist()", "second = create_member().compute()"
+    comparison = "print(first.compute() == second)"
+    for cells in ([second] if is_inserted else [first, "first.compute()"], [first, second, comparison]):
+        with start_kernel(project.directory, project.environment) as kernel:
+            texts = [kernel.execute_cell(cell).text for cell in (definition, *cells)]
+    assert texts[-1] == "[False]\n"
 
 
 def test_words_in_a_function_do_not_make_it_random(project):

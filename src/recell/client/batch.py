@@ -18,7 +18,7 @@ from recell.execution.messages import TaskGroup
 from recell.formats.arguments import Argument
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.merkle import ContentTree
-from recell.formats.trace import Effects, Observation
+from recell.formats.trace import Effects, Observation, ObservationKind
 
 
 class TaskDefinition(msgspec.Struct, frozen=True):
@@ -71,6 +71,9 @@ class Batch(ResultColumn):
         self.retry_counts: dict[int, int] = collections.defaultdict(int)
         self._group: TaskGroup | None = None
         self._prefix = b""
+
+    def has_run_program(self) -> bool:
+        return any(item.kind is ObservationKind.PROGRAM for item in self.observations.copy())
 
     def get_group(self) -> TaskGroup:
         """Return the group of the calls. The keyword arguments must be saved by now.

@@ -16,10 +16,14 @@ POLL_INTERVAL = 0.02
 
 
 class SampleRanks:
-    """Ranks the calls of one batch, whose columns are `fingerprints` and `results`."""
+    """Ranks the calls of one batch, whose columns are `fingerprints` and `results`.
+
+    `is_uncounted` says that their cell ended too early to record a draw (dask/sample_counts.py).
+    """
 
     def __init__(self, fingerprints: list[Digest], results: Sequence[Content | None]) -> None:
         self.random_indices: set[int] = set()
+        self.is_uncounted = False
         self._fingerprints, self._results = fingerprints, results
         self._ranks: list[int] = []
         self._counts: collections.Counter[Digest] = collections.Counter()

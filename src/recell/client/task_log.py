@@ -110,6 +110,9 @@ class TaskLog:
             effects += [file for index in indices for file in batch.effects[index].files]
             task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
             task_reasons.update(["failed"] if batch.errors.keys() - batch.withdrawn_indices else [])
+            samples = batch.samples
+            if samples and samples.is_uncounted and (samples.random_indices or batch.has_run_program()):
+                task_reasons.add("may have drawn random numbers after the cell ended")
             reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
         observations.update(observe_versions(versions))
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables

@@ -4,23 +4,30 @@ The count is part of the identity of the function's calls. A notebook saves it a
 a seeded generator, so an edited cell keeps its sample and another cell gets a new one.
 
 The draws of a subprocess cannot be observed. A delayed call that ran one is therefore counted by itself, so
-that an equal call of a later graph executes again, as it would in Dask, and no other call does.
+that an equal call of a later graph executes again, as it would in Dask, and no other call does. One setting
+for each function lists the digests of such calls.
+
+A Jupyter cell can end before its calls show whether they draw. It then marks the counts as undecided, so that
+no later cell is restored with a sample that these calls may take. If they do draw, the cell is volatile,
+because restoring it would not count them.
 """
 
 import contextlib
+import functools
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol, cast
 
 from recell.formats.digest import Digest
-from recell.formats.trace import ObservationKind
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch
     from recell.client.refs import Ref
 
 _SETTING_PREFIX = "sample count of Dask function "
-# Each counted call is a setting of the notebook, so the calls of a larger graph are not counted.
-MAX_COUNTED_CALLS = 256
+_CALLS_SUFFIX = " by call"
+_UNDECIDED_TAG = b"?"
+_CALL_DIGEST_SIZE = 8
 
 
 class GlobalGenerator(Protocol):
@@ -40,14 +47,18 @@ class SampleCounts:
     def has_seeded_generator(self) -> bool:
         return any(generator.is_seeded() for generator in self.generators)
 
-    def get_count(self, digest: Digest) -> int:
-        """Return the count of a function or call. This waits for one earlier call of a running function."""
-        if digest in self._pending:
-            ref = self._pending[digest][0][1]
+    def get_count(self, function: Digest, call: Digest = b"") -> int:
+        """Return the count of `function` plus that of its `call`. This waits for one earlier call."""
+        if function in self._pending:
+            ref = self._pending[function][0][1]
             ref.column.wait(range(ref.index, ref.index + 1))
-            self._count_calls(digest)
-        name = _get_setting_name(digest)
-        return int(self._changes.get(name) or self._settings.get(name, b"0"))
+            self._count_calls(function)
+        name = _get_setting_name(function)
+        call_counts = _decode_call_counts(self._get_setting(name + _CALLS_SUFFIX))
+        return int(self._get_setting(name) or b"0") + call_counts[call[:_CALL_DIGEST_SIZE]]
+
+    def _get_setting(self, name: str) -> bytes:
+        return (self._changes.get(name) or self._settings.get(name, b"")).removesuffix(_UNDECIDED_TAG)
 
     def add_calls(self, function: Digest, calls: list[tuple[Digest, "Ref"]]) -> None:
         """Count the `calls` of one graph, each a digest and a Ref, once the first shows what they do."""
@@ -61,14 +72,21 @@ class SampleCounts:
 
     def _count_calls(self, function: Digest) -> None:
         calls = self._pending.pop(function)
-        batches = {cast("Batch", ref.column) for _, ref in calls}
-        digests = set()
+        name, batches = _get_setting_name(function), _list_batches(calls)
         if any(batch.samples and batch.samples.random_indices for batch in batches):
-            digests = {function}
-        elif len(calls) <= MAX_COUNTED_CALLS and any(map(_has_run_program, batches)):
-            digests = {digest for digest, _ in calls if digest}
-        for digest in digests:
-            self._changes[_get_setting_name(digest)] = b"%d" % (self.get_count(digest) + 1)
+            self._changes[name] = b"%d" % (self.get_count(function) + 1)
+        elif any(batch.has_run_program() for batch in batches):
+            name += _CALLS_SUFFIX
+            if digests := b"".join(sorted({digest[:_CALL_DIGEST_SIZE] for digest, _ in calls})):
+                self._changes[name] = self._get_setting(name) + digests.hex().encode()
+
+    def _mark_undecided_counts(self) -> None:
+        for function, calls in self._pending.items():
+            for batch in _list_batches(calls):
+                if batch.samples and not batch.samples.is_uncounted:
+                    batch.samples.is_uncounted = True
+                    for name in (_get_setting_name(function) + suffix for suffix in ("", _CALLS_SUFFIX)):
+                        self._changes[name] = self._get_setting(name) + _UNDECIDED_TAG
 
     def apply_settings(self, settings: dict[str, bytes]) -> None:
         self._settings = settings
@@ -88,11 +106,20 @@ class SampleCounts:
         """Return the changed settings, and the names of those whose earlier value had an effect."""
         self._count_finished_calls()
         generator_settings = [generator.setting for generator in self.generators if self._changes]
+        self._mark_undecided_counts()
         return dict(self._changes), {*self._changes, *generator_settings}
 
 
-def _has_run_program(batch: "Batch") -> bool:
-    return any(item.kind is ObservationKind.PROGRAM for item in batch.observations.copy())
+def _list_batches(calls: list[tuple[Digest, "Ref"]]) -> "set[Batch]":
+    return {cast("Batch", ref.column) for _, ref in calls}
+
+
+@functools.lru_cache(maxsize=16)
+def _decode_call_counts(setting: bytes) -> Counter[bytes]:
+    data = bytes.fromhex(setting.decode())
+    return Counter(
+        data[start : start + _CALL_DIGEST_SIZE] for start in range(0, len(data), _CALL_DIGEST_SIZE)
+    )
 
 
 def _get_setting_name(function: Digest) -> str:

@@ -159,7 +159,9 @@ class Submission:
         calls: defaultdict[tuple[CapturedConstant, ...], list[tuple[Digest, Ref]]] = defaultdict(list)
         for stage in self._builder.stages:
             if stage.root.kind is Kind.OPAQUE:
-                calls[stage.functions].append((stage.call_digest, self._refs[stage]))
+                # Dask gives equal blocks one key, so their calls are not counted one by one.
+                digest = b"" if stage.root.is_block else stage.digest
+                calls[stage.functions].append((digest, self._refs[stage]))
         for functions, pairs in calls.items():
             sample_counts.add_calls(identify_functions(functions), pairs)
 

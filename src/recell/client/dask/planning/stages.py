@@ -22,8 +22,8 @@ from recell.formats.digest import Digest, hash_parts
 class Stage:
     """An encoded Program that computes `root`, or `part_count` nodes of which `root` is one.
 
-    `depth` exceeds that of each stage among `inputs`. `call_digest` identifies a delayed call
-    that uses no other call's result.
+    `depth` exceeds that of each stage among `inputs`. `digest` identifies the stage and its ancestors,
+    whichever samples they draw.
     """
 
     root: Node
@@ -32,7 +32,7 @@ class Stage:
     part_count: int
     functions: tuple[CapturedConstant, ...]
     inputs: tuple["Source", ...]
-    call_digest: Digest = b""
+    digest: Digest
     affinity: tuple[int, int] | None = None
     packages: frozenset[str] = field(init=False)
     depth: int = field(init=False)
@@ -61,6 +61,14 @@ Source: TypeAlias = CapturedConstant | Stage | Part
 
 def identify_functions(functions: Iterable[CapturedConstant]) -> Digest:
     return hash_parts(*[function.digest for function in functions])
+
+
+def _hash_stage(code: bytes, function_digest: Digest, inputs: Iterable[Source]) -> Digest:
+    digests = [
+        item.stage.digest + b"%d" % item.position if isinstance(item, Part) else item.digest
+        for item in inputs
+    ]
+    return hash_parts(function_digest, code, b"".join(digests))
 
 
 class StageBuilder:
@@ -104,7 +112,10 @@ class StageBuilder:
         code = msgspec.msgpack.encode(program)
         identity = (code, functions, inputs)
         if identity not in self._pure_stages:
-            self._pure_stages[identity] = Stage(outputs[0], code, mode, len(outputs), functions, inputs)
+            digest = _hash_stage(code, identify_functions(functions), inputs)
+            self._pure_stages[identity] = Stage(
+                outputs[0], code, mode, len(outputs), functions, inputs, digest
+            )
             self.stages.append(self._pure_stages[identity])
         return self._pure_stages[identity]
 
@@ -121,13 +132,9 @@ class StageBuilder:
         identity = (msgspec.msgpack.encode(program), functions, inputs)
         program.occurrence = self._occurrences[identity]
         self._occurrences[identity] += 1
-        program.repetition = sample_counts.get_count(function_digest := identify_functions(functions))
-        digests = [item.digest if isinstance(item, CapturedConstant) else b"" for item in inputs]
-        call_digest = (
-            hash_parts(function_digest, identity[0], *digests) if all(digests) and not node.is_block else b""
-        )
-        program.repetition += sample_counts.get_count(call_digest) if call_digest else 0
-        stage = Stage(node, msgspec.msgpack.encode(program), program.mode, 1, functions, inputs, call_digest)
+        digest = _hash_stage(identity[0], function_digest := identify_functions(functions), inputs)
+        program.repetition = sample_counts.get_count(function_digest, digest)
+        stage = Stage(node, msgspec.msgpack.encode(program), program.mode, 1, functions, inputs, digest)
         self.stages.append(stage)
         return stage
 

@@ -13,6 +13,7 @@ import pytest
 from tests.support.accounts import UnixUser, describe_permissions
 from tests.support.cluster import LocalCluster
 from tests.support.notebooks import build_notebook
+from tests.support.traced_process import TracedProcess
 
 SCRIPT = """
 import glob, os, subprocess, sys, recell
@@ -122,6 +123,33 @@ def test_task_equals_a_local_call(site, parent_directory, case):
         outcomes.append((process.stdout, sizes, describe_permissions(directory)))
     assert outcomes[1] == outcomes[0]
     assert (FALLBACK_NOTICE not in process.stderr) == runs_on_workers, process.stderr
+
+
+@pytest.mark.parametrize("private_name", [".", "project"])
+@pytest.mark.parametrize("module_name", ["colorsys", "toolz"])
+@pytest.mark.parametrize("cache", [False, True])
+def test_local_module_shadows_a_library_in_a_private_directory(
+    site, parent_directory, private_name, module_name, cache
+):
+    directory = site.alice.create_directory(parent_directory / "project", 0o755)
+    (parent_directory / private_name).chmod(0o700)
+    site.alice.write_file(directory / f"{module_name}.py", "VALUE = 1", 0o644)
+    expression = f"getattr(__import__({module_name[::-1]!r}[::-1]), 'VALUE', {private_name!r})"
+    script = site.alice.write_file(
+        directory / "script.py", SCRIPT.format(expression=expression, cache=cache), 0o644
+    )
+    assert site.alice.run_python(script, "actual", cwd=directory).stdout == "1\n"
+
+
+@pytest.mark.parametrize("function", ["__import__", "importlib.import_module"])
+def test_library_of_an_earlier_task_does_not_replace_a_local_module(tmp_path, function):
+    source = f"import importlib; {function}('colorsys')"
+    with TracedProcess(tmp_path) as process:
+        _, execution = (process.execute(source, stage_writes=True) for _ in range(2))
+        (tmp_path / "colorsys.py").touch()
+        assert "colorsys.py" in execution.describe_changes()[0]
+        with pytest.raises(RuntimeError, match=f"both {tmp_path}/colorsys.py and a library"):
+            process.execute(source, stage_writes=True)
 
 
 def test_task_that_cannot_be_repeated_fails_with_the_path_the_account_and_the_remedy(site, parent_directory):

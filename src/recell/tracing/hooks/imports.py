@@ -10,6 +10,7 @@ import posix
 import sys
 from typing import Any
 
+from recell.formats.errors import InvalidInputError
 from recell.formats.untraced_files import read_untraced, stat_untraced
 from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
@@ -75,11 +76,34 @@ def _read_metadata(original: Function, distribution: Any, filename: Any) -> Any:
 def _find_module(original: Function, finder: Any, name: str, target: Any = None) -> Any:
     spec = call_untraced(original, finder, name, target)
     if spec is None and _is_local(finder.path) and is_recording() and is_user_call(_IMPORT_MODULES):
-        stem = os.path.join(finder.path, name.rpartition(".")[2])
-        for path in (stem + ".py", stem + "/__init__.py"):
-            _mark_as_derived(path)
-            add_note(NoteKind.PROBE, path)
+        _add_module_probes(finder.path, name.rpartition(".")[2])
     return spec
+
+
+def check_shadowed_library(package: str) -> None:
+    """In a task, search the notebook's directory for the `package` that user code imports by name.
+
+    The import system skips that search if this process has loaded a library of that name, even for another
+    task. Raises InvalidInputError if a local module exists, because the client might get either.
+    """
+    if not (state.staging_directory and state.view and is_recording()):
+        return
+    spec = getattr(sys.modules.get(package), "__spec__", None)
+    if spec and spec.has_location and not _is_local(spec.origin):
+        for path in _add_module_probes(state.view.directory, package):
+            if call_untraced(os.path.exists, path):
+                raise InvalidInputError(
+                    f"A task imports {package!r} by name, which is both {path} and a library that its worker "
+                    "has already loaded. Rename the local module, or use an import statement"
+                )
+
+
+def _add_module_probes(directory: str, name: str) -> list[str]:
+    paths = [os.path.join(directory, name + suffix) for suffix in (".py", "/__init__.py")]
+    for path in paths:
+        _mark_as_derived(path)
+        add_note(NoteKind.PROBE, path)
+    return paths
 
 
 def _load_code(original: Function, loader: Any, name: str) -> Any:

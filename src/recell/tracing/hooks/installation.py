@@ -20,6 +20,7 @@ from recell.formats.trace import ObservationKind
 from recell.tracing.access_log import NoteKind
 from recell.tracing.binaries import is_platform_library
 from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
+from recell.tracing.hooks.imports import check_shadowed_library
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.library_graph import (
     VERSIONLESS_PACKAGES,
@@ -119,7 +120,10 @@ def _add_work_input(kind: ObservationKind, subject: str) -> None:
 
 
 def _add_dynamic_import(name: str) -> None:
-    add_dynamic_import(find_caller()[0], name, bool(_executing_modules))
+    caller, is_library = find_caller()
+    add_dynamic_import(caller, name, bool(_executing_modules))
+    if not is_library and isinstance(name, str):
+        check_shadowed_library(get_package(name))
 
 
 def _import_by_name(original: Function, name: str, package: str | None = None) -> Any:

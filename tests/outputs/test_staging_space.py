@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.network_file_system import can_mount, mount_network_file_system
 from tests.support.notebooks import Project
 from tests.support.traced_process import TracedProcess
 
@@ -21,6 +22,10 @@ def write_file(index, uses_temporary_file):
             pass
     os.system(f"head -c 12000000 /dev/zero > out-{index}")
 """
+OVERFLOWING_COMMANDS = [
+    "head -c 12000000 /dev/zero > out",
+    "head -c 6000000 /dev/zero > intermediate; cat intermediate > out; rm intermediate",
+]
 
 
 @pytest.fixture
@@ -59,10 +64,24 @@ def test_full_destination_fails_the_task_and_names_the_file(cluster, small_volum
     assert os.listdir(small_volume) == []
 
 
-def test_cell_that_filled_its_disk_is_volatile(small_volume):
+@pytest.mark.parametrize("command", OVERFLOWING_COMMANDS)
+def test_cell_that_filled_its_disk_is_volatile(small_volume, command):
     with TracedProcess(small_volume) as process:
-        execution = process.execute("os.system('head -c 12000000 /dev/zero > out')")
+        execution = process.execute(f"os.system({command!r})")
     assert execution.trace.volatile_reasons == [f"wrote to {small_volume}, whose file system is full"]
+
+
+@pytest.mark.skipif(not can_mount(), reason="mounting needs root and /dev/fuse")
+@pytest.mark.parametrize("command", [*OVERFLOWING_COMMANDS, "head -c 6000000 /dev/zero > out"])
+def test_cell_is_volatile_if_it_exceeded_its_quota(tmp_path, command):
+    with (
+        mount_network_file_system(tmp_path / "server", tmp_path / "mount", quota=2**23) as mount,
+        TracedProcess(mount.path) as process,
+    ):
+        execution = process.execute(f"os.system({command!r})")
+    expected = [f"wrote to {mount.path}, where a disk quota is exceeded"] * (command in OVERFLOWING_COMMANDS)
+    assert execution.trace.volatile_reasons == expected
+    assert os.listdir(mount.source) == ["out"]
 
 
 def test_overflow_is_noticed_after_the_task_has_freed_the_space(small_volume, tmp_path):

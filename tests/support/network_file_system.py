@@ -25,6 +25,7 @@ class MountOptions:
     """`cache_timeout` applies to attributes and names in the kernel. Times are in seconds.
 
     If `is_moosefs`, the mount is named as MooseFS's are, and new times of a file show only after 0.9 s.
+    A `quota` limits the total size of the files, in bytes.
     """
 
     latency: float = 0.0
@@ -34,6 +35,7 @@ class MountOptions:
     has_stable_inodes: bool = True
     has_page_cache: bool = True
     is_moosefs: bool = False
+    quota: int = 0
 
 
 class NetworkMount:
@@ -138,6 +140,10 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
             return os.pread(fh, size, offset)
 
         def write(self, path, data, offset, fh):
+            if options.quota:
+                used_size = sum(item.stat().st_size for item in Path(source).rglob("*"))
+                if not (data := data[: max(options.quota - used_size, 0)]):
+                    raise OSError(errno.EDQUOT, path)
             return os.pwrite(fh, data, offset)
 
         def release(self, path, fh):

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from recell.formats.trace import EffectKind
 from recell.tracing.access_log import Write
 from recell.tracing.file_states import get_status
+from recell.tracing.outputs.free_space import may_be_truncated
 from recell.tracing.outputs.permissions import EXACT_MODE, infer_creation_mode
 from recell.tracing.overlay import Overlay
 from recell.tracing.paths import iterate_ancestors
@@ -24,13 +25,15 @@ class OutputSet:
 
     `change_times` has the monotonic time of the last change of each, by the path that the work used.
     `on_change` is called with each path that is about to change, or with "" if any may.
-    `list_writes` puts a directory of each file system that has written files in `directories_by_device`.
+    `list_writes` puts a directory of each file system that has written files in `directories_by_device`,
+    and one that has a file which a quota may have truncated in `suspect_directories`.
     """
 
     def __init__(self, overlay: Overlay, temporary_prefix: str) -> None:
         self.change_times: dict[str, float] = {}
         self.on_change: Callable[[str], None] = lambda path: None
         self.directories_by_device: dict[int, str] = {}
+        self.suspect_directories: dict[int, str] = {}
         self._assigned_modes: set[tuple[int, int]] = set()
         self._temporary_prefix = temporary_prefix
         self._overlay = overlay
@@ -145,6 +148,8 @@ class OutputSet:
             elif status and stat.S_ISREG(status.st_mode):
                 mode = self._get_mode(status, location != physical_path)
                 self.directories_by_device[status.st_dev] = os.path.dirname(path)
+                if may_be_truncated(status.st_size):
+                    self.suspect_directories[status.st_dev] = os.path.dirname(path)
                 writes.append(Write(EffectKind.WRITE, path, location, mode))
         return writes
 

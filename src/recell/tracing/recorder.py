@@ -14,7 +14,7 @@ from recell.tracing.file_states import ABSENT, get_signature, get_status, read_l
 from recell.tracing.input_set import InputSet
 from recell.tracing.output_set import OutputSet
 from recell.tracing.outputs.close_watch import CloseWatch
-from recell.tracing.outputs.free_space import measure_free_space
+from recell.tracing.outputs.destination_space import DestinationSpace
 from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
 from recell.tracing.overlay import Overlay, remove_hidden_entries
@@ -59,6 +59,7 @@ class Recorder:
         self.signatures_before_update: dict[str, bytes] = {}
         self._replaced_paths: set[str] = set()
         self._own_sockets: set[str] = set()
+        self._space = DestinationSpace()
 
     def record_note(self, note: Note) -> None:
         if note.kind in (NoteKind.IGNORE_READS, NoteKind.RECORD_READS):
@@ -152,6 +153,7 @@ class Recorder:
             self.record_probe(path, is_overwriting)
         elif self._check_writable(path if status else os.path.dirname(path)):
             if self._close_watch and flags & os.O_ACCMODE:
+                self._space.add_write()
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
             if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
                 if is_exclusive or not flags & os.O_CREAT:
@@ -191,6 +193,8 @@ class Recorder:
             self.outputs.add_removal(path)
             if self._close_watch:
                 self._close_watch.add_removal(self.outputs.resolve_parents(path))
+            if status:
+                self._space.check_before_deletion(path, status)
         elif self.overlay.list_directory(self.outputs.resolve_directory(path)):
             self.record_listing(path)
         else:
@@ -317,9 +321,10 @@ class Recorder:
         log.change_times = self.outputs.change_times
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
-        for directory in self.outputs.directories_by_device.values():
-            if not measure_free_space(directory):
-                log.mark_volatile(f"wrote to {directory}, whose file system is full")
+        suspects = self.outputs.suspect_directories
+        for device, directory in (self.outputs.directories_by_device | suspects).items():
+            if reason := self._space.find_shortage(device, directory, should_probe=device in suspects):
+                log.mark_volatile(reason)
                 break
 
     def _authorize_materialization(self, directory: str) -> None:

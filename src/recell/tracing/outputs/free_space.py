@@ -22,6 +22,8 @@ SAMPLE_INTERVAL = 0.02
 _MAX_UNUSABLE_SIZE = 4 * 2**20
 _PROBE_SIZE = 64 * 1024
 _IDLE_TIMEOUT = 1.0
+_SECTOR_SIZE = 512
+_MIN_PROBED_SIZE = 2**20
 
 
 def measure_free_space(path: str) -> float:
@@ -39,6 +41,11 @@ def measure_free_space(path: str) -> float:
     if not status.f_bavail:  # ext4 keeps up to 2% or 4,096 clusters even from root.
         unusable_size += status.f_frsize * min(4096, status.f_blocks // 40)
     return max(free_size - unusable_size, 0)
+
+
+def may_be_truncated(file_size: int) -> bool:
+    """A quota truncates a sequentially written file at a block boundary. Large files are always suspect."""
+    return file_size % _SECTOR_SIZE == 0 or file_size >= _MIN_PROBED_SIZE
 
 
 def is_over_quota(probe_path: str) -> bool:

@@ -18,6 +18,7 @@ from recell.tracing.outputs.free_space import (
     SAMPLE_INTERVAL,
     SpaceMonitor,
     is_over_quota,
+    may_be_truncated,
     measure_free_space,
 )
 from recell.tracing.outputs.handoff import create_entry, find_existing_parent, hash_path, remove_entries
@@ -27,8 +28,6 @@ MIN_LOCAL_FREE_SIZE = 2**30
 AVOIDANCE_DURATION = 3600.0
 
 _MAX_REMEMBERED_ENTRIES = 65536
-_SECTOR_SIZE = 512
-_MIN_PROBED_SIZE = 2**20
 
 _get_monitor = functools.cache(SpaceMonitor)
 # In a supervisor: its latest areas outside TMPDIR. The worker has removed all but the last few.
@@ -88,8 +87,7 @@ class StagingArea:
             is_full = not self._monitor.take_sample() or self._monitor.last_full_time >= self._open_time
         else:
             is_full = not measure_free_space(self._parent)
-        # A quota cuts a sequentially written file off at a block boundary.
-        may_be_cut = any(size % _SECTOR_SIZE == 0 or size >= _MIN_PROBED_SIZE for size in file_sizes)
+        may_be_cut = any(map(may_be_truncated, file_sizes))
         if is_full or (may_be_cut and is_over_quota(self.directory + ".probe")):
             self.record_failure("ran out of space")
             time.sleep(5 * SAMPLE_INTERVAL)

@@ -382,6 +382,43 @@ print((blocks + cleared).compute(optimize_graph=False))
     assert project.check([IMPORTS, cell]).texts[1] == "[1. 1. 1. 1.]\n"
 
 
+@pytest.mark.parametrize("operand", ["persisted", "persisted[1:].T", "(persisted + 1)"])
+def test_mutated_block_stays_in_its_persisted_array(project, operand):
+    definition = """
+def increment(block):
+    block[:] += 1
+    return block * 2
+persisted = (da.arange(4.0, chunks=2) * 2).persist()
+copied = persisted.map_blocks(lambda block: np.array(list(block)), meta=np.zeros(0))
+"""
+    mutation = f"print({operand}.map_blocks(increment, meta=np.zeros(0)).compute())"
+    reads = ["print(persisted.compute(), persisted.compute(scheduler='sync'))", "print(copied.compute())"]
+    project.check([IMPORTS, definition, *reads])
+    result = project.check([IMPORTS, definition, mutation, mutation, *reads, definition, *reads])
+    assert ("runs in this process" in result.process.stderr) == ("+" not in operand)
+    project.check([IMPORTS, definition, mutation, *reads])
+
+
+@pytest.mark.parametrize("decorator", ["numba.njit", "numba.vectorize"])
+def test_compilation_in_a_task_freezes_the_globals_of_the_kernel(project, decorator):
+    pytest.importorskip("numba")
+    cells = [
+        f"{IMPORTS}, numba\nfactor = 2",
+        f"@{decorator}\ndef scale(value): return value * factor\n"
+        "@numba.njit\ndef shift(value): return value + factor\n"
+        "def apply_scale(value): return scale(value) if value else shift(value)",
+        "print(dask.delayed(apply_scale)(1.0).compute())",
+        "factor = 3",
+        "print(dask.delayed(apply_scale)(5.0).compute())",
+        "print(scale(1.0), shift(1.0))",
+    ]
+    assert project.check(cells).texts[4:] == ["10.0\n", "2.0 4.0\n"]
+    for index in (5, 2):
+        cells[index] += "\nunused = 1"
+        project.check(cells)
+    project.check([*cells[:2], cells[3], cells[5]])
+
+
 def test_logging_function_stays_on_workers_unless_its_saved_records_are_incomplete(project):
     source = """
     import logging, sys

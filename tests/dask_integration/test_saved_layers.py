@@ -1,5 +1,6 @@
 """Lazy arrays are saved by layer, and load as equal arrays whose identity has no key name in it."""
 
+import os
 import pickle
 
 import dask
@@ -15,6 +16,7 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 from tests.support.dask_workloads import (
     ARRAY_STEPS,
     IMPORTS,
+    OPEN_ZARR,
     XARRAY_ANALYSES,
     write_netcdf_files,
     write_zarr_store,
@@ -125,3 +127,11 @@ result = base.map_blocks(lambda block, scale: block * scale, kwargs=options, tem
     show = "print(result.values)"
     for change in ("offset = 5", "weights[0] = 7", "options['scale'] = 3"):
         project.check([IMPORTS, definitions, show, change, show])
+
+
+def test_zarr_store_opened_and_computed_in_one_cell_ignores_its_modification_time(project):
+    path = write_zarr_store(project.directory)
+    cell = f"{OPEN_ZARR}\nprint(int(dataset.tas.count()))"
+    project.check([IMPORTS, cell, "print(dataset.tas.shape)"])
+    os.utime(path, (1, 1))
+    project.check([IMPORTS, cell + "\nunused = 1", "print(dataset.tas.shape)"], executed=[2])

@@ -16,9 +16,12 @@ from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key
 from recell.client.dask.layers.packing import find_segments
 from recell.client.dask.layers.segments import list_closure
 from recell.client.dask.layers.writer import get_key_name
+from recell.client.dask.local.compilations import freeze_compiled_globals
 from recell.client.dask.local.fallback import describe_shared_process
+from recell.client.dask.local.persisted_operands import save_mutated_blocks
 from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.steps import evaluate_nodes
+from recell.client.dask.persisted_blocks import persisted_blocks
 from recell.client.dask.submission import Submission
 from recell.client.dask.summaries.index import load_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks, withdraw_batches
@@ -47,6 +50,9 @@ def submit_keys(dask_graph: Any, keys: Sequence[DaskKey], should_wait: bool = Fa
 def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
     """Return the graph entry that stands for each of `keys` in a persisted collection."""
     results = submit_keys(dask_graph, keys, should_wait=not has_client())
+    persisted_blocks.reset_blocks(
+        item for item in zip(keys, results, strict=True) if isinstance(item[1], Ref)
+    )
     return [
         PersistedTask(key, load_persisted_block, Future(result, key)) if isinstance(result, Ref) else result
         for key, result in zip(keys, results, strict=True)
@@ -84,7 +90,9 @@ def _evaluate_graph(
     segments = list_closure(
         item for graph in source.high_level_graphs for item in find_segments(graph, names)
     )
-    summaries = load_summaries(segments, emulates_threads) if segments else []
+    # A summary identifies a persisted block by its original content.
+    can_summarize = segments and not persisted_blocks.has_modified_blocks()
+    summaries = load_summaries(segments, emulates_threads) if can_summarize else []
     saved_blocks = SavedBlocks(summaries, shared)
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
     while True:
@@ -92,7 +100,12 @@ def _evaluate_graph(
         try:
             if graph := _translate_confirmed(source, keys, saved_blocks, submission):
                 if not (should_find_blocks and _has_lost_blocks(graph)):
-                    return evaluate(graph, submission)
+                    try:
+                        return evaluate(graph, submission)
+                    finally:
+                        if shared:
+                            save_mutated_blocks(graph)
+                            freeze_compiled_globals([*submission.list_batches(), *saved_blocks.batches])
                 source.saved_blocks = None
         except BaseException as error:
             submission.cancel_tasks()

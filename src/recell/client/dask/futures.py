@@ -7,6 +7,7 @@ from types import TracebackType
 from typing import Any
 
 from recell.client.callbacks import call_when_done
+from recell.client.dask.persisted_blocks import persisted_blocks
 from recell.client.refs import Ref, RefList
 from recell.formats.arguments import replace_leaves
 
@@ -27,7 +28,11 @@ class Future:
         return "cancelled" if self.cancelled() else "error" if has_failed(self.ref) else "finished"
 
     def result(self, timeout: float | str | None = None) -> Any:
-        return self.ref.result(parse_timeout(timeout))
+        return self.get_present_ref().result(parse_timeout(timeout))
+
+    def get_present_ref(self) -> Ref:
+        """Return `ref`, unless this is a persisted block that a function has modified."""
+        return persisted_blocks.get_present_ref(self.key, self.ref)
 
     def exception(self, timeout: float | str | None = None) -> BaseException | None:
         refs = RefList([self.ref])
@@ -92,7 +97,7 @@ def load_persisted_block(block: Any) -> Any:
 
 def replace_futures(value: Any) -> Any:
     """Return `value` with Refs for the Futures in its lists, tuples and dicts."""
-    return replace_leaves(value, (Future,), lambda future: future.ref)
+    return replace_leaves(value, (Future,), Future.get_present_ref)
 
 
 def gather_futures(value: Any) -> Any:
@@ -100,7 +105,9 @@ def gather_futures(value: Any) -> Any:
     futures: list[Future] = []
     replace_leaves(value, (Future,), futures.append)
     results = (
-        dict(zip(futures, RefList(future.ref for future in futures).result(), strict=True)) if futures else {}
+        dict(zip(futures, RefList(future.get_present_ref() for future in futures).result(), strict=True))
+        if futures
+        else {}
     )
     return replace_leaves(
         value,

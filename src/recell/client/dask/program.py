@@ -14,6 +14,7 @@ import msgspec
 
 from recell.client.dask.graph.costs import get_defining_package
 from recell.client.dask.graph.expressions import Evaluator, compile_code
+from recell.client.dask.local.compilations import report_compilations
 from recell.client.dask.local.mutation import Watch, call_watched
 from recell.client.dask.local.process_use import SharedProcess, forbid_file_updates, observe_process
 from recell.client.dask.planning.read_windows import ReadWindow, read_window
@@ -97,6 +98,7 @@ class ProgramRunner:
             if options:
                 shared = SharedProcess(*process_fields) if process_fields else None
                 stack.enter_context(observe_process(shared))
+                stack.enter_context(report_compilations())
                 stack.enter_context(forward_log_records(shared.log_levels if shared else ()))
                 if program.watch and program.watch.captured_indices:
                     stack.enter_context(forbid_file_updates())

@@ -12,12 +12,12 @@ no later cell is restored with a sample that these calls may take. If they do dr
 because restoring it would not count them.
 """
 
-import contextlib
 import functools
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Protocol, cast
 
+from recell.client.dask.settings import SavedSettings
 from recell.formats.digest import Digest
 
 if TYPE_CHECKING:
@@ -36,13 +36,13 @@ class GlobalGenerator(Protocol):
     def is_seeded(self) -> bool: ...
 
 
-class SampleCounts:
+class SampleCounts(SavedSettings):
     """`generators` are the kernel's global generators, from which Dask's in-process tasks would draw."""
 
     def __init__(self) -> None:
         self.generators: Sequence[GlobalGenerator] = ()
         self._pending: dict[Digest, list[tuple[Digest, Ref]]] = {}
-        self.apply_settings({})
+        super().__init__()
 
     def has_seeded_generator(self) -> bool:
         return any(generator.is_seeded() for generator in self.generators)
@@ -58,7 +58,7 @@ class SampleCounts:
         return int(self._get_setting(name) or b"0") + call_counts[call[:_CALL_DIGEST_SIZE]]
 
     def _get_setting(self, name: str) -> bytes:
-        return (self._changes.get(name) or self._settings.get(name, b"")).removesuffix(_UNDECIDED_TAG)
+        return super()._get_setting(name).removesuffix(_UNDECIDED_TAG)
 
     def add_calls(self, function: Digest, calls: list[tuple[Digest, "Ref"]]) -> None:
         """Count the `calls` of one graph, each a digest and a Ref, once the first shows what they do."""
@@ -87,20 +87,6 @@ class SampleCounts:
                     batch.samples.is_uncounted = True
                     for name in (_get_setting_name(function) + suffix for suffix in ("", _CALLS_SUFFIX)):
                         self._changes[name] = self._get_setting(name) + _UNDECIDED_TAG
-
-    def apply_settings(self, settings: dict[str, bytes]) -> None:
-        self._settings = settings
-        self._changes: dict[str, bytes] = {}
-
-    @contextlib.contextmanager
-    def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
-        """Apply `settings` temporarily, leaving no trace in what is captured."""
-        previous = self._settings, self._changes
-        self.apply_settings(settings)
-        try:
-            yield
-        finally:
-            self._settings, self._changes = previous
 
     def capture_changes(self) -> tuple[dict[str, bytes], set[str]]:
         """Return the changed settings, and the names of those whose earlier value had an effect."""

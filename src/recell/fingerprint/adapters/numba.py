@@ -25,6 +25,7 @@ from recell.fingerprint.registry import (
     register_reducer,
 )
 from recell.fingerprint.values import hash_value
+from recell.formats.digest import hash_parts
 
 # By argument types, the values that numba turned into constants when it compiled a function.
 # A key is a global, a free variable, or a dotted path to an attribute of a local module.
@@ -34,6 +35,10 @@ _SIGNATURE_FIELDS = ("sigs", "typesigs", "siglist")
 
 _uncompiled_states: dict[int, tuple[object, dict[str, Any]]] = {}
 _frozen_globals = weakref.WeakKeyDictionary[object, FrozenGlobals]()
+# The Python functions of the compiled functions that this process has serialized or loaded.
+_transferred_functions = weakref.WeakSet[types.FunctionType]()
+# The identity and the argument types of each function whose globals were frozen since this was cleared.
+new_compilations: set[tuple[str, str]] = set()
 
 
 def compile_with_frozen_globals(
@@ -44,7 +49,23 @@ def compile_with_frozen_globals(
         return compile_function(_bind_constants(function, frozen))
     result = compile_function(function)
     _frozen_globals.setdefault(function, {})[signature] = _copy_constants(function)
+    new_compilations.add((_identify_function(function), signature))
     return result
+
+
+def freeze_globals(compilations: set[tuple[str, str]]) -> None:
+    """Freeze the present globals of the functions that are in another process's `new_compilations`."""
+    for function in list(_transferred_functions) if compilations else ():
+        identity = _identify_function(function)
+        for signature in (signature for name, signature in compilations if name == identity):
+            _frozen_globals.setdefault(function, {}).setdefault(signature, _copy_constants(function))
+
+
+def _identify_function(function: types.FunctionType) -> str:
+    """The constants distinguish the closures of one definition."""
+    constants = _copy_constants(function).items()
+    digests = [key.encode() + hash_value(value) for key, value in constants if _is_constant(value)]
+    return hash_parts(function.__qualname__.encode(), function.__code__.co_code, *digests).hex()
 
 
 def _copy_constants(function: types.FunctionType) -> dict[str, Any]:
@@ -150,6 +171,7 @@ def _reduce_compiled_function(function: Any, encoder: Encoder) -> Reduction | Re
         state["typesigs"] = []  # Each call with new types compiles a signature again.
     frozen = {}
     if source := _get_python_function(state):
+        _transferred_functions.add(source)
         _recover_frozen_globals(source, function)
         frozen = _select_frozen_globals(source, encoder)
     arguments = (type(function), Unaliased(state), Unaliased(frozen))
@@ -166,8 +188,9 @@ def _find_source(compiled_function: Any) -> Any:
 
 
 def restore_compiled_function(cls: Any, state: dict[str, Any], frozen: FrozenGlobals) -> Any:
-    if frozen:
-        _frozen_globals.setdefault(_get_python_function(state), {}).update(frozen)
+    if source := _get_python_function(state):
+        _transferred_functions.add(source)
+        _frozen_globals.setdefault(source, {}).update(frozen)
     # The function's globals are loaded after it, so its declared signatures are compiled last.
     uncompiled = {"uuid": str(uuid.uuid4()), "can_compile": True, "frozen": False}
     uncompiled |= {name: [] for name in _SIGNATURE_FIELDS}

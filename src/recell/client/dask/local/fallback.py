@@ -7,6 +7,7 @@ from recell.client.dask.futures import wait_for_failure
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.local.mutation import MUTATION_REASON, MutationError, read_report
+from recell.client.dask.local.persisted_operands import load_mutated_blocks
 from recell.client.dask.local.process_use import ProcessPart, SharedProcess, read_changed_parts
 from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.shared_operands import find_visible_mutations
@@ -58,6 +59,7 @@ def withdraw_tasks(
     }
     reports = {node: report for node, stderr in stderrs.items() if (report := read_report(stderr))}
     reasons = dict.fromkeys(find_visible_mutations(graph, reports), MUTATION_REASON)
+    reasons |= dict.fromkeys(load_mutated_blocks(graph, reports), MUTATION_REASON)
     reasons |= {
         node: text
         for node, stderr in stderrs.items()

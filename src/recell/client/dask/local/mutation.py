@@ -69,11 +69,11 @@ def call_watched(call: Callable[[], Any], watch: Watch, table: list[Any], operan
         digest, objects = inspect_captured()
         if digest != initial_digest:
             raise MutationError(MUTATION_REASON)
-    report = OperandReport(returns_captured_object=_is_part_of(result, objects))
+    report = OperandReport(returns_captured_object=is_part_of(result, objects))
     for index, initial_digest in operand_digests.items():
         digest, objects = inspect_value(operands[index])
         report.mutated += [index] * (digest != initial_digest)
-        report.returned += [index] * (index in watch.operand_indices and _is_part_of(result, objects))
+        report.returned += [index] * (index in watch.operand_indices and is_part_of(result, objects))
     if report != OperandReport():
         write_record("operands", msgspec.structs.astuple(report))
     return result
@@ -85,7 +85,7 @@ def read_report(stderr: str) -> OperandReport | None:
     return OperandReport(*records[-1]) if records else None
 
 
-def _is_part_of(value: Any, objects: dict[int, Any]) -> bool:
+def is_part_of(value: Any, objects: dict[int, Any]) -> bool:
     """Return whether `value`, or an item of it, is one of `objects` or a view of one."""
     items = [
         value,

@@ -1,12 +1,12 @@
 """Lazy variables over many small netCDF files cross ten cells, and then a threshold is edited.
 
-Prints the time of each cell in recell and in plain Python, and how long an edit waits for its first task,
-which is the first time that any process opens an input file. Every answer is checked against numpy.
+Prints the time of each cell under `recell run`, in the recell kernel and in ipykernel, and how long an edit
+waits for its first task, which is the first time that any process opens an input file.
+Every answer is checked against numpy.
 """
 
 import argparse
 import ctypes
-import json
 import os
 import sys
 import threading
@@ -19,23 +19,14 @@ import numpy as np
 from benchmarks.harness import (
     check_equal,
     print_record,
-    run_timed,
     run_with_empty_cache,
     start_cluster,
     write_notebook,
 )
+from tests.support.kernels import start_kernel
 
 FILE_SHAPE = (5, 32, 32)
 _IN_OPEN = 0x20
-_PLAIN_RUNNER = """
-import json, sys, time
-namespace, seconds = {}, []
-for source in json.loads(sys.argv[1]):
-    start_time = time.monotonic()
-    exec(source, namespace)
-    seconds.append(round(time.monotonic() - start_time, 2))
-print(json.dumps(seconds))
-"""
 
 
 def list_cells(threshold: float) -> list[str]:
@@ -83,16 +74,33 @@ def watch_first_open(directory: Path) -> list[float]:
     return seconds
 
 
+def time_kernel(kernel_name: str, directory: Path, environment: dict, run_index: int) -> list[list[float]]:
+    """Return the seconds of each cell that extends the dataset, for three different analyses."""
+    imports, opening, *cells = list_cells(1.5)[:-1]
+    seconds = []
+    with start_kernel(directory, environment, kernel_name) as kernel:
+        for source in (imports, opening):
+            kernel.client.execute_interactive(source, output_hook=lambda message: None)
+        for index in range(3):
+            seconds.append([])
+            for source in cells:
+                start_time = time.monotonic()
+                kernel.execute_cell(source.replace("273.15", f"273.15{run_index}{index + 1}"))
+                seconds[-1].append(round(time.monotonic() - start_time, 3))
+    return seconds
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=10_000)
     parser.add_argument("--workers", type=int, default=12)
     parser.add_argument("--edits", type=int, default=3)
+    parser.add_argument("--kernel-runs", type=int, default=1)
     options = parser.parse_args()
     with start_cluster(3, options.workers) as root:
         (directory := root / "project").mkdir()
         scores = write_inputs(directory / "data", options.files)
-        environment = {"RECELL_CLUSTER": root / "cluster/cluster.toml"}
+        environment = {"RECELL_CLUSTER": str(root / "cluster/cluster.toml")}
         for index in range(1 + options.edits):
             threshold = 1.5 + index / 16
             write_notebook(directory / "analysis.ipynb", list_cells(threshold))
@@ -107,8 +115,13 @@ def main() -> None:
                 first_task_s=first_task_s[0],
                 cell_s=cell_s,
             )
-        command = [sys.executable, "-c", _PLAIN_RUNNER, json.dumps(list_cells(1.5)[:-1])]
-        print_record("plain_python", cell_s=json.loads(run_timed(command, {}, directory)[1]))
+        for index in range(options.kernel_runs):
+            for kernel_name in ("python3", "recell"):
+                print_record(
+                    "kernel",
+                    kernel=kernel_name,
+                    cell_s=time_kernel(kernel_name, directory, environment, index),
+                )
 
 
 if __name__ == "__main__":

@@ -92,8 +92,42 @@ The first failed call is retried at once and its value is kept, so a real error 
 
 ## numba's frozen globals
 
-Not fixed. To freeze a function's globals as a task's compilation would have, the kernel needs the signatures that each task
-compiled, including reused tasks and nested dispatchers. Freezing at submission would be wrong for a function that no task called.
+Under threads, a task compiles the kernel's own function, which then ignores new values of its globals. Freezing at submission
+would be wrong for a function that no task called. Each call therefore records the functions and argument types that it
+compiled, and a client without a `Client` freezes those, also for reused tasks and summaries. The kernel compiles nothing.
+Results that 0.1.0 saved have no such record, and freeze nothing.
+
+## Persisted blocks
+
+Under threads, `block += 1` in a function changes the persisted array that the block belongs to.
+
+| Option | Outcome |
+| --- | --- |
+| Raise an error, at once or at the array's next use | Not built: clipping a persisted block in place is common, and repeating it is harmless. |
+| Replace the Ref in the block's Future | Not built: saved layers and restored variables hold copies of the Future. |
+| Repeat the call in the kernel, and map the block's key and content to its new content in a setting | Chosen. Every cell that reads a persisted block depends on that setting. |
+
+The call may receive a view, so the kernel evaluates one block of each distinct chain of steps and tests whether it shares memory.
+`(persisted + 1)` thus stays on workers. The cell is volatile, because a key follows the files' times while its variable's digest
+does not. Two arrays persisted from equal graphs have equal keys, and cannot be told apart.
+
+## Samples of subprocesses and unfinished graphs
+
+Distinct results among 20 equal `map_blocks` graphs whose function reads `/dev/urandom` through `head`:
+
+| Scheduler | One `compute()` after another | All persisted |
+| --- | --- | --- |
+| Threads | 20 | Not run |
+| `dask.distributed` | 20 | 1 |
+
+So the exemption for blocks was right only for a `Client`'s `persist()`. Every stage now has a digest of its code and ancestors, without
+their sample counts, and one setting per function lists the digests that were used, at 16 bytes a call. That removed the limit of
+256 calls. A block counts only if its own task waited for a child process, so a library that starts a program once per process
+repeats only those tasks. Summaries keep a lazy `cdo` step from running in every cell.
+
+A Jupyter cell can end before its `persist()` shows whether it draws. Waiting would block the kernel for a whole task, and counting
+every such function as random would repeat deterministic work. The cell instead marks the count as undecided, which reruns later
+cells that drew from the same function, and becomes volatile if its tasks do draw.
 
 ## Dask's own tests
 

@@ -104,3 +104,10 @@ and under two. Only MooseFS showed a fault. If a write crosses a second boundary
 One file in 250 then seemed to change while a task read it. The publisher now sets the time explicitly there.
 
 The test of a paused worker found another: after killing a revoked attempt, the supervisor went on to apply its staged files.
+
+## Quotas and a cell's own files
+
+`statvfs` does not report quotas, so a cell that ignored EDQUOT was saved with its truncated file. So was one that filled its disk
+and then deleted an intermediate file. Cells now use the staging area's probe, a hidden file of 64 KiB, once per file system
+when they end and before each series of deletions. It is written only if a file has 1 MiB or more or ends on a sector boundary.
+The test uses a FUSE file system with a quota; no kernel quota was tried.

@@ -32,3 +32,12 @@ and ACL. Of the first 25, `os.access` gave a wrong answer, and an xarray sum mov
 
 Writing the security page showed that any credential could name another user's private worker, whose name the queue's status shows. The queue
 now also compares the user.
+
+## A local module that shadows a library
+
+A task's `__import__(name)` loaded the library although the client found a local module of that name. Wrong guess: that the
+unreadable directory hid the import. The first attempt did record the probe, and was rejected. The second ran in a process that had the
+library in `sys.modules`, searched nothing, and was accepted. That can also happen under one account.
+
+An import by name now records the probe even if the library is loaded. If the worker can see the local file, the task fails with
+both names, because the client would get either module, depending on what it has loaded.

@@ -314,6 +314,30 @@ samples = ()
     assert project.run(cells).counts == {}
 
 
+def test_draws_of_a_subprocess_are_shared_only_through_a_lazy_variable(project):
+    definition = """
+import subprocess
+def draw(block):
+    return COUNT("draw") and np.frombuffer(subprocess.check_output(["head", "-c8", "/dev/urandom"]), "i8")
+def create_member():
+    return da.arange(2, chunks=1).map_blocks(draw, meta=np.zeros(0, "i8"))
+"""
+    cells = [
+        IMPORTS,
+        definition,
+        "first = create_member().compute()",
+        "print(create_member().compute() == first)",
+    ]
+    cells += ["member = create_member()", "total = member.sum().compute()", "peak = member.max().compute()"]
+    result = project.run(cells)
+    assert (result.texts[3], result.counts) == ("[False False]\n", {"draw": 6})
+    for index in (3, 6):
+        cells[index] += "\nunused = 1"
+    assert project.run(cells).counts == {}
+    cells.insert(5, "trial = member[:1].compute()")
+    assert project.run(cells).counts == {}
+
+
 @pytest.mark.parametrize("is_inserted", [False, True])
 def test_unfinished_random_persist_shares_no_sample_after_a_restore(project, is_inserted):
     definition = f"""{IMPORTS}

@@ -3,7 +3,7 @@
 The count is part of the identity of the function's calls. A notebook saves it as a setting, like the state of
 a seeded generator, so an edited cell keeps its sample and another cell gets a new one.
 
-The draws of a subprocess cannot be observed. A delayed call that ran one is therefore counted by itself, so
+The draws of a subprocess cannot be observed. A call that ran one is therefore counted by itself, so
 that an equal call of a later graph executes again, as it would in Dask, and no other call does. One setting
 for each function lists the digests of such calls.
 

@@ -15,7 +15,7 @@ from recell.client.dask.graph.nodes import Graph, Node, collect_unsaved_nodes
 from recell.client.dask.hooks.progress import report_progress
 from recell.client.dask.internals import is_finalize_key
 from recell.client.dask.local.fallback import report_local_fallback, withdraw_tasks
-from recell.client.dask.local.process_use import SharedProcess
+from recell.client.dask.local.process_use import SharedProcess, has_run_subprocess
 from recell.client.dask.local.steps import load_finished_results
 from recell.client.dask.planning.affinity import assign_affinities
 from recell.client.dask.planning.constants import CapturedConstant, ConstantTable
@@ -106,7 +106,7 @@ class Submission:
             while self._withdraw_tasks(wait_for_failure(results.values())):
                 results = self._submit_nodes(self._list_local_operands())
             RefList(results.values()).get_contents()
-        self._count_samples()
+        self._count_samples(should_wait)
         if should_wait:
             extend_summaries(self._summaries, self._builder.sources, self._refs)
         retain_summaries(self._summaries)
@@ -154,14 +154,15 @@ class Submission:
             return False
         return withdraw_tasks(self._graph, self._list_node_tasks(), has_failure, self._shared)
 
-    def _count_samples(self) -> None:
+    def _count_samples(self, has_waited: bool) -> None:
         """Make later graphs draw new samples."""
         calls: defaultdict[tuple[CapturedConstant, ...], list[tuple[Digest, Ref]]] = defaultdict(list)
         for stage in self._builder.stages:
             if stage.root.kind is Kind.OPAQUE:
-                # Dask gives equal blocks one key, so their calls are not counted one by one.
-                digest = b"" if stage.root.is_block else stage.digest
-                calls[stage.functions].append((digest, self._refs[stage]))
+                ref = self._refs[stage]
+                # Equal blocks have one key, so a Client that persists them shares their result in Dask too.
+                is_counted = not stage.root.is_block or (has_waited and _has_run_subprocess(ref))
+                calls[stage.functions].append((stage.digest if is_counted else b"", ref))
         for functions, pairs in calls.items():
             sample_counts.add_calls(identify_functions(functions), pairs)
 
@@ -224,6 +225,11 @@ def _list_remaining_nodes(graph: Graph, submitted: Container[Node]) -> list[Node
         if node in needed and node not in submitted:
             needed.update(node.operands)
     return [node for node in graph.nodes if node in needed]
+
+
+def _has_run_subprocess(ref: Ref) -> bool:
+    effects = ref.column.effects.get(ref.index) if isinstance(ref.column, Batch) else None
+    return effects is not None and has_run_subprocess(effects.stderr)
 
 
 def _is_task_step(node: Node) -> bool:

@@ -11,6 +11,7 @@ import enum
 import io
 import os
 import random
+import resource
 import sys
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -55,13 +56,21 @@ def read_changed_parts(stderr: str) -> int:
     return next((int(parts) for (parts,) in list_records("process", stderr)), 0)
 
 
+def has_run_subprocess(stderr: str) -> bool:
+    """Return whether the task with this `stderr` waited for a child process."""
+    return bool(list_records("subprocess", stderr))
+
+
 @contextlib.contextmanager
 def observe_process(shared: SharedProcess | None) -> Iterator[None]:
     """Record which parts the body changes. Raise MutationError if one is `shared`, even if it raises."""
     settings, environment, generators = _read_settings(), _read_environment(), _read_generators()
+    child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     try:
         yield
     finally:
+        if child_usage != resource.getrusage(resource.RUSAGE_CHILDREN):
+            write_record("subprocess", [])
         present = _read_environment()
         changes = environment.items() ^ present.items() if environment != present else ()
         variables = {os.fsdecode(name) for name, _ in changes}

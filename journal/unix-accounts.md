@@ -35,9 +35,12 @@ now also compares the user.
 
 ## A local module that shadows a library
 
-A task's `__import__(name)` loaded the library although the client found a local module of that name. Wrong guess: that the
-unreadable directory hid the import. The first attempt did record the probe, and was rejected. The second ran in a process that had the
-library in `sys.modules`, searched nothing, and was accepted. That can also happen under one account.
+A task's `__import__(name)` loaded the library although the client found a local module of that name. There were two causes, and
+fixing the second left half of the cases wrong:
 
-An import by name now records the probe even if the library is loaded. If the worker can see the local file, the task fails with
+- If a parent of the notebook's directory is private, Python creates no finder for it, so nothing recorded a probe.
+- Otherwise the first attempt recorded one, and was rejected. The second ran in a process that had the library in `sys.modules`,
+  searched nothing, and was accepted. That can also happen under one account.
+
+An import by name now always records the probe. If the library is loaded and the worker can see the local file, the task fails with
 both names, because the client would get either module, depending on what it has loaded.

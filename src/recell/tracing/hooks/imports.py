@@ -83,13 +83,16 @@ def _find_module(original: Function, finder: Any, name: str, target: Any = None)
 def check_shadowed_library(package: str) -> None:
     """In a task, search the notebook's directory for the `package` that user code imports by name.
 
-    The import system skips that search if this process has loaded a library of that name, even for another
-    task. Raises InvalidInputError if a local module exists, because the client might get either.
+    The import system skips that search if it cannot reach the directory, or has loaded a library of that
+    name, even for another task. In the second case, a local module raises InvalidInputError, because the
+    client might get either.
     """
     if not (state.staging_directory and state.view and is_recording()):
         return
     spec = getattr(sys.modules.get(package), "__spec__", None)
-    if spec and spec.has_location and not _is_local(spec.origin):
+    if package not in sys.modules:
+        _add_module_probes(state.view.directory, package)
+    elif spec and spec.has_location and not _is_local(spec.origin):
         for path in _add_module_probes(state.view.directory, package):
             if call_untraced(os.path.exists, path):
                 raise InvalidInputError(

@@ -104,7 +104,7 @@ def _evaluate_graph(
                         return evaluate(graph, submission)
                     finally:
                         if shared:
-                            save_mutated_blocks(graph)
+                            save_mutated_blocks(graph, submission.mutated_blocks)
                             freeze_compiled_globals([*submission.list_batches(), *saved_blocks.batches])
                 source.saved_blocks = None
         except BaseException as error:

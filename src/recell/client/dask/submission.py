@@ -43,12 +43,14 @@ from recell.formats.digest import Digest
 class Submission:
     """Plans a graph and runs its tasks. The blocks that they save are added to `summaries`.
 
-    With `shared`, the calls behave as under Dask's threaded scheduler.
+    With `shared`, the calls behave as under Dask's threaded scheduler. `mutated_blocks` are then the
+    persisted blocks that they modify in place.
     """
 
     _graph: Graph
 
     def __init__(self, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
+        self.mutated_blocks: list[Node] = []
         self._summaries = summaries
         self._shared = shared
         self._constants = ConstantTable()
@@ -152,7 +154,9 @@ class Submission:
     def _withdraw_tasks(self, has_failure: bool) -> bool:
         if not (has_failure or self._shared):
             return False
-        return withdraw_tasks(self._graph, self._list_node_tasks(), has_failure, self._shared)
+        return withdraw_tasks(
+            self._graph, self._list_node_tasks(), has_failure, self._shared, self.mutated_blocks
+        )
 
     def _count_samples(self, has_waited: bool) -> None:
         """Make later graphs draw new samples."""

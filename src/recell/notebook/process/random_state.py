@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from recell.client.dask.persisted_blocks import PersistedBlocks, persisted_blocks
 from recell.client.dask.sample_counts import SampleCounts, sample_counts
 from recell.fingerprint.environment import is_library_path
 from recell.libraries.import_hooks import call_after_import
@@ -151,7 +152,8 @@ def take_unseeded_draws() -> bool:
     return any([take_entropy_use(), *(state.take_unseeded_use() for state in _states)])
 
 
-def create_random_states() -> list[RandomState | SampleCounts]:
+def create_random_states() -> list[RandomState | SampleCounts | PersistedBlocks]:
+    """Return the global generators, and the state that one Dask computation leaves for the next."""
     sample_counts.generators = generators = [
         RandomState("random", "getstate", "setstate"),
         RandomState("numpy.random", "get_state", "set_state"),
@@ -160,4 +162,4 @@ def create_random_states() -> list[RandomState | SampleCounts]:
     _states[:] = [*generators, RandomState("dask.array.random", "get_state", "set_state")]
     install_entropy_hooks()
     observe_imports(_observe_import)
-    return [*_states, sample_counts]
+    return [*_states, sample_counts, persisted_blocks]

@@ -45,12 +45,17 @@ def report_local_fallback(reason: object) -> None:
 
 
 def withdraw_tasks(
-    graph: Graph, refs: dict[Node, Ref], has_failure: bool, shared: SharedProcess | None
+    graph: Graph,
+    refs: dict[Node, Ref],
+    has_failure: bool,
+    shared: SharedProcess | None,
+    mutated_blocks: list[Node],
 ) -> bool:
     """Make LOCAL the nodes that mutated a copy or could not transfer a value. Return whether there are any.
 
     `refs` has the task of each non-LOCAL node, in dependency order. Calls that use `shared` become LOCAL.
     Any other failure is raised, unless its call succeeds in this process, where Dask's threads would make it.
+    The persisted blocks that calls mutated are added to `mutated_blocks`.
     """
     stderrs = {
         node: effects.stderr
@@ -59,7 +64,8 @@ def withdraw_tasks(
     }
     reports = {node: report for node, stderr in stderrs.items() if (report := read_report(stderr))}
     reasons = dict.fromkeys(find_visible_mutations(graph, reports), MUTATION_REASON)
-    reasons |= dict.fromkeys(load_mutated_blocks(graph, reports), MUTATION_REASON)
+    mutated_blocks += (blocks := load_mutated_blocks(graph, reports))
+    reasons |= dict.fromkeys(blocks, MUTATION_REASON)
     reasons |= {
         node: text
         for node, stderr in stderrs.items()

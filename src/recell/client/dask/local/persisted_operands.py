@@ -27,13 +27,12 @@ def load_mutated_blocks(graph: Graph, reports: dict[Node, OperandReport]) -> lis
                 blocks[block] = None
     if blocks:
         graph.local_values |= evaluate_nodes(graph, {}, list(blocks))
-        graph.mutated_blocks += blocks
     return list(blocks)
 
 
-def save_mutated_blocks(graph: Graph) -> None:
-    """Make later graphs see the values that the `mutated_blocks` of `graph` now have."""
-    if blocks := graph.mutated_blocks:
+def save_mutated_blocks(graph: Graph, blocks: list[Node]) -> None:
+    """Make later graphs see the values that the persisted `blocks` now have in `graph`."""
+    if blocks:
         futures = [node.operation.constants[0].value for node in blocks]
         values = RefList(put_many(graph.local_values[node] for node in blocks))
         persisted_blocks.replace_blocks([(future.key, future.ref) for future in futures], values)

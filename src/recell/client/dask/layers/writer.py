@@ -9,6 +9,7 @@ change, such as the `kwargs` of `map_blocks`. The reference count tells: a conta
 holds is written in place, and any other is left to objects.py.
 """
 
+import functools
 import numbers
 import pickle
 import sys
@@ -31,6 +32,7 @@ _MIN_BULK_LENGTH = 16
 _CALL = pickle.TUPLE + pickle.REDUCE
 _INDEX_TYPES = frozenset({int, float})
 _CONSTRUCTOR_CODES = {item: encode_int(index) + pickle.BINPERSID for index, item in enumerate(CONSTRUCTORS)}
+_encode_index = functools.lru_cache(maxsize=2**16)(encode_int)
 
 
 class UnsupportedGraphError(Exception):
@@ -111,7 +113,7 @@ class LayerWriter:
         for field, value in get_layer_state(layer).items():
             self._write_value(field)
             if field == "mapping":
-                self._write_dict(value, self._write_key, self._write_legacy_value)
+                self._write_tasks(value)
             elif field in ("numblocks", "io_deps") and type(layer) is Blockwise:
                 self._write_dict(value, self._write_key, self._write_value)
             elif field in ("output", "name", "token"):
@@ -131,6 +133,32 @@ class LayerWriter:
         output += pickle.SETITEMS + pickle.BUILD
         if type(layer) is Blockwise:
             self.unknown_names.difference_update(map(blockwise_token, range(len(layer.indices))))
+
+    def _write_tasks(self, tasks: Any) -> None:
+        output = self._output
+        output += pickle.MARK
+        for key in tasks:
+            if code := self._encode_block_keys((key,)):
+                output += code
+            else:
+                self._write_key(key)
+            task = tasks[key]  # The pairs of `items()` would hold one more reference.
+            self._write_legacy_value(task)
+        output += pickle.DICT
+
+    def _encode_block_keys(self, keys: Iterable[Any]) -> bytes:
+        """Return the code of `keys`, or b"" unless each is an already written name followed by ints."""
+        parts = []
+        for key in keys:
+            if not (type(key) is tuple and key and type(key[0]) is str and key[0] in self._name_codes):
+                return b""
+            parts.append(pickle.MARK + self._name_codes[key[0]])
+            for index in key[1:]:
+                if type(index) is not int:
+                    return b""
+                parts.append(_encode_index(index))
+            parts.append(pickle.TUPLE)
+        return b"".join(parts)
 
     def _write_key(self, key: Any, is_shared: bool = False) -> None:
         code = self._find_name_code(get_key_name(key))
@@ -221,6 +249,8 @@ class LayerWriter:
         elif value_type is list:
             if is_shared and (id(value) in self._object_codes or not self._has_legacy_key(value)):
                 self._write_object(value, is_shared)
+            elif code := self._encode_block_keys(value):
+                self._output += pickle.MARK + code + pickle.LIST
             else:
                 self._write_items(value, self._write_legacy_value, pickle.LIST, is_shared)
         elif value_type is dict and not is_shared:

@@ -32,6 +32,33 @@ one durable write of about 5 ms.
 Saving an elementwise layer takes 7 ms of that cell; the rest is not profiled. Saving a reduction of 40,000 blocks takes 0.18 s.
 The cells therefore miss twice the plain time plus 50 ms, by 0.02 to 0.26 s. A separate path for block keys gained nothing, and was removed.
 
+### Against ipykernel
+
+Plain Python was the wrong reference for a kernel. Both kernels opened the 10,000 files, and then ran each cell of the benchmark
+alternately, seven times, at load 50 to 160. Seconds, as the median and range. The allowance is twice ipykernel's median plus 50 ms.
+
+| Cell | ipykernel | recell | Allowance |
+| --- | --- | --- | --- |
+| `celsius` | 0.037 (0.032–0.044) | 0.120 (0.096–0.172) | 0.124 |
+| `mean` | 0.416 (0.332–1.124) | 0.622 (0.552–0.743) | 0.882 |
+| `anomaly` | 0.076 (0.061–0.085) | 0.172 (0.149–0.196) | 0.202 |
+| `score` | 0.409 (0.372–1.032) | 0.667 (0.608–0.704) | 0.868 |
+| `is_hot` | 0.036 (0.027–0.046) | 0.122 (0.110–0.149) | 0.122 |
+| `hot_days` | 0.442 (0.309–1.387) | 0.628 (0.560–0.685) | 0.934 |
+
+Reductions meet it. Two elementwise cells are at the limit, and their slower runs miss it. Before the change below, the kernel's
+samples were 54% the cells' own code, 19% writing layers, and 16% waiting for the store.
+
+| Writing the layers of a reduction of 40,000 blocks | CPU time, s |
+| --- | --- |
+| Several calls for each key | 0.17 (0.14–0.18) |
+| Packing a key's indices with one `struct` call. Rejected. | 0.17 (0.17–0.18) |
+| One loop for each list of keys, with cached index codes. Chosen; the bytes are the same. | 0.14 (0.10–0.16) |
+| The limit: C's `pickle`, which cannot replace the names | 0.02 |
+
+An elementwise cell waits for the store three times: for its packs, its variables and its index entry. Uploading the first two
+together was not built.
+
 ## Decisions
 
 - **What may be cached.** A packed layer is wrong if the notebook later changes an object in it. Exposing every container would

@@ -4,7 +4,7 @@
 
 The [second review](second-stale-answer-review.md) left values whose digest changed when they were used or built again. The
 documented limits also listed cases that gave a wrong result and could be detected. Each cause below was found by comparing the
-opcodes of two payloads, or by a case in `tests/review/cases/identity.toml`.
+opcodes of two payloads, or by a case in `tests/reruns/cases/identity.toml`.
 
 ## Dask collections
 

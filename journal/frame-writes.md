@@ -18,7 +18,7 @@ a write reaches it depends on the block layout and on other variables. Neither i
 | Predict the write from the source, and first execute the frame's cells on each other's objects | Chosen. The records already name what each cell read. |
 
 The writing cell also depends on the sources of those cells, because adding `column = df.b` changes no digest that it reads.
-The tests are `tests/review/cases/frames.toml`. The cost per cell was not measured.
+The tests are `tests/reruns/cases/frames.toml`. The cost per cell was not measured.
 
 ## Wrong guesses
 

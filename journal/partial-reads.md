@@ -14,7 +14,7 @@ called another as `utils.name()`, although `from utils import name` did not.
 | Bytecode that selects a constant part, and a check that each observed lookup came from that bytecode | Built. Any other access depends on the whole. |
 
 A value has parts only if it has at most 100 of them and 16 KB, because each is hashed by itself. Two parts that share an object have
-no digest: `config["a"] is config["b"]` would not show in them. tests/review/cases/parts.toml has these counterexamples.
+no digest: `config["a"] is config["b"]` would not show in them. tests/reruns/cases/parts.toml has these counterexamples.
 
 ## Left
 

@@ -9,7 +9,7 @@ compared edited notebooks with plain IPython and Dask's threaded scheduler.
 It wrote 166 cases: 10 through the Jupyter kernel, 16 scripts that change library state in a task, and the rest through `recell run`.
 They used numba, MetPy, pint, rioxarray, cf_xarray, flox, scikit-image, hvPlot and cartopy on Python 3.12, and xclim, xgcm, regionmask
 and eofs on 3.13. It also hashed 24 library objects before use, after use and after a restore. The cases aimed at gaps seen in the
-source, so they estimate no rate in real notebooks. The regression tests are in `tests/review/`.
+source, so they estimate no rate in real notebooks. The regression tests are in `tests/reruns/`.
 
 ## Findings
 

@@ -4,7 +4,7 @@
 
 The failure catalogue's rows passed, but they were written with the code in mind. A model that wrote none of
 the engine read its source, then wrote notebooks in the idioms of climate analysis, edited them, and compared
-every cell with plain IPython. The cases are in `tests/review/cases/`.
+every cell with plain IPython. The cases are in `tests/reruns/cases/`.
 
 Of the first 97 cases, 49 failed. Four of those were wrong expectations, described under "Not defects". Cases aimed at
 gaps seen in the source, so this is no estimate of the rate in real notebooks.

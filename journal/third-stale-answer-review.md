@@ -20,7 +20,7 @@ run; the short ones were rewritten. The short cases aimed at suspected gaps, so 
 ## Fixed
 
 Each fix was checked against its original case. The reviewing model wrote the first six itself, and nothing else reviewed them.
-Their tests are `shared_memory.toml` and `figures.toml` in `tests/review/cases/`.
+Their tests are `shared_memory.toml` and `figures.toml` in `tests/reruns/cases/`.
 
 | Kind | Example | Fix |
 | --- | --- | --- |

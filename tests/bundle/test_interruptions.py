@@ -96,7 +96,7 @@ def check_results_arrive(partner, bundle_path):
     assert (result.texts[-1], result.counts) == ("True\n", {})
 
 
-def test_c33_killed_export_and_import_resume(author, partner, bundle_path):
+def test_killed_export_and_import_resume(author, partner, bundle_path):
     author.run(CELLS)
     with start_stopped(author, "export", author.name, bundle_path):
         pass

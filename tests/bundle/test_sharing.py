@@ -102,7 +102,7 @@ def test_bundle_has_no_value_of_an_earlier_run(author, partner, bundle_path):
     partner.check(cells, executed=[])
 
 
-def test_r17_lazy_dataset_is_remapped_to_the_partners_data_root(author, partner, bundle_path, tmp_path):
+def test_lazy_dataset_is_remapped_to_the_partners_data_root(author, partner, bundle_path, tmp_path):
     import xarray
 
     (tmp_path / "archive").mkdir()
@@ -158,7 +158,7 @@ def test_incremental_bundle_needs_its_base(author, partner, bundle_path, tmp_pat
     check_threshold_edit(author, partner)
 
 
-def test_r27_excluded_values_do_not_leave_and_nothing_is_unpickled(author, partner, bundle_path, tmp_path):
+def test_excluded_values_do_not_leave_and_nothing_is_unpickled(author, partner, bundle_path, tmp_path):
     secret = author.environment["STATION_TOKEN"] = os.urandom(12).hex()
     cells = [
         "import os, recell\ntoken = os.environ['STATION_TOKEN']",

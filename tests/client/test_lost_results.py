@@ -28,7 +28,7 @@ def corrupt_every_copy(cluster):
 
 
 @pytest.mark.parametrize("is_deterministic", [True, False])
-def test_c29_lost_result_is_recomputed_and_descendants_are_never_mixed(
+def test_lost_result_is_recomputed_and_descendants_are_never_mixed(
     create_cluster, tmp_path, is_deterministic
 ):
     cluster = create_cluster()

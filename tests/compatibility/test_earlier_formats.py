@@ -33,7 +33,7 @@ def check_checkpoint(cluster, name, fixture_path):
     subprocess.run([sys.executable, "-c", CHECK_SCRIPT, name], env=environment, check=True)
 
 
-def test_m33_store_opens(fixture_path, tmp_path):
+def test_store_opens(fixture_path, tmp_path):
     cluster = initialize_cluster(tmp_path / "cluster")
     with tarfile.open(fixture_path / "store.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Absent before Python 3.11.4.
@@ -47,7 +47,7 @@ def test_m33_store_opens(fixture_path, tmp_path):
         cluster.destroy()
 
 
-def test_m33_bundle_imports(fixture_path, cluster):
+def test_bundle_imports(fixture_path, cluster):
     name = f"fixture/{fixture_path.name}"
     cluster.run_recell("import", fixture_path / "bundle", "--name", name)
     check_checkpoint(cluster, name, fixture_path)

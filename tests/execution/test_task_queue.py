@@ -137,7 +137,7 @@ def driver():
     return QueueDriver()
 
 
-def test_c3_identical_calls_share_one_execution(driver):
+def test_identical_calls_share_one_execution(driver):
     driver.submit_calls("alice", [1])
     [task_id] = driver.pull_tasks("first")
     driver.submit_calls("bob", [1])

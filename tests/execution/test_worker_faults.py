@@ -165,7 +165,7 @@ def test_expired_attempt_that_had_not_opened_its_file_never_appends(create_clien
     assert (client.directory / "series.txt").read_text() == "0"
 
 
-def test_c27_paused_worker_cannot_replace_the_first_committed_result(create_client):
+def test_paused_worker_cannot_replace_the_first_committed_result(create_client):
     cluster, client = create_client(stores=1, workers=2)
     cluster.kill_nodes("worker-1")
     script = client.start_script()

@@ -32,7 +32,7 @@ async def create_garbage(cluster):
 
 
 @simulated
-async def test_c14_deleting_one_notebook_keeps_what_another_shares():
+async def test_deleting_one_notebook_keeps_what_another_shares():
     async with create_gc_cluster() as cluster:
         alice, bob = [await SimulatedUser.connect(cluster, name) for name in ("alice", "bob")]
         await alice.run_notebook("alice/first", CELL)
@@ -217,7 +217,7 @@ async def damage_replicas(user, damage, replica_indexes):
     ],
 )
 @simulated
-async def test_c7_fsck_reports_and_repairs_one_damaged_replica(damage, replica_index, expected):
+async def test_fsck_reports_and_repairs_one_damaged_replica(damage, replica_index, expected):
     async with create_gc_cluster() as cluster:
         user = await SimulatedUser.connect(cluster)
         await user.run_notebook("notebook", CELL)
@@ -249,7 +249,7 @@ async def test_gc_follows_a_parent_that_only_the_backup_holds():
 
 
 @simulated
-async def test_c7_scrub_repairs_a_copy_that_nobody_reads(monkeypatch):
+async def test_scrub_repairs_a_copy_that_nobody_reads(monkeypatch):
     monkeypatch.setattr("recell.storage.scrub.SLICE_COUNT", 4)
     monkeypatch.setattr("recell.storage.scrub.SCRUB_PERIOD", 8)
     async with create_gc_cluster() as cluster:

@@ -55,7 +55,7 @@ def list_store_files(cluster, node_ids=STORE_IDS):
     return [path for node_id in node_ids for path in cluster.get_data_directory(node_id).rglob("*")]
 
 
-def test_c15_prune_delete_and_gc_return_disk_space(private_cluster, project):
+def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
     for seed in (1, 2):
         project.run(make_cells(seed), "--name", "alice/notebook")
     assert run_json(project, "usage")["users"][0]["stored_bytes"] // RESULT_SIZE == 2 * TASK_COUNT
@@ -79,7 +79,7 @@ def test_c15_prune_delete_and_gc_return_disk_space(private_cluster, project):
     assert project.check().counts == {"generate": TASK_COUNT}
 
 
-def test_c7_fsck_finds_and_repairs_zeroed_bytes_and_a_deleted_pack(private_cluster, project):
+def test_fsck_finds_and_repairs_zeroed_bytes_and_a_deleted_pack(private_cluster, project):
     project.run(make_cells(1))
     for node_id in STORE_IDS[:2]:
         pack = max(list_store_files(private_cluster, [node_id]), key=lambda path: path.stat().st_size)
@@ -95,7 +95,7 @@ def test_c7_fsck_finds_and_repairs_zeroed_bytes_and_a_deleted_pack(private_clust
     assert not project.check([*make_cells(1), "print(sum(map(len, data.result())))"]).counts
 
 
-def test_c16_runs_lose_nothing_to_continuous_gc_and_a_killed_node(private_cluster, project):
+def test_runs_lose_nothing_to_continuous_gc_and_a_killed_node(private_cluster, project):
     def run_and_delete_notebooks():
         for seed in (1, 2, 3, 4):
             assert project.run(make_cells(seed), "--name", "notebook").counts == {"generate": TASK_COUNT}

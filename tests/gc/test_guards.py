@@ -486,7 +486,7 @@ def run_race(race, monkeypatch):
 
 
 @pytest.mark.parametrize("guard_name", GUARDS)
-def test_c28_race_is_safe(guard_name, monkeypatch):
+def test_race_is_safe(guard_name, monkeypatch):
     run_race(GUARDS[guard_name][0], monkeypatch)
 
 

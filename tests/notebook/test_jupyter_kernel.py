@@ -124,7 +124,7 @@ def test_input_is_requested_every_time(project):
             assert kernel.collect_execution(request_id).text == answer + "\n"
 
 
-def test_r19_widget_is_recreated_and_its_callback_changes_state(project):
+def test_widget_is_recreated_and_its_callback_changes_state(project):
     cells = [
         "import ipywidgets\nseen = []",
         "slider = ipywidgets.IntSlider()\n"

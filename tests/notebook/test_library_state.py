@@ -1,4 +1,4 @@
-"""Library state in checkpoints and kernels. Edit cases are in tests/review/cases/library_state.toml."""
+"""Library state in checkpoints and kernels. Edit cases are in tests/reruns/cases/library_state.toml."""
 
 import pytest
 

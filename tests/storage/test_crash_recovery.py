@@ -71,7 +71,7 @@ class Workload:
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_c32_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monkeypatch):
+def test_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monkeypatch):
     monkeypatch.setattr(table, "ROWS_PER_STEP", 8)
     monkeypatch.setattr(table, "STEPS_PER_COMMIT", 2)
     for operation_count in itertools.count():
@@ -106,7 +106,7 @@ def test_compaction_loses_data_if_it_removes_a_pack_before_the_copy_is_durable(m
     monkeypatch.setattr(compaction, "_rewrite_packs", rewrite_without_sync)
     with pytest.raises(AssertionError, match="None not in"):
         for seed in range(12):
-            test_c32_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monkeypatch)
+            test_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monkeypatch)
 
 
 @pytest.fixture

@@ -261,7 +261,7 @@ def test_compaction_removes_a_pack_only_after_the_deletions_in_it_are_durable(tm
     run_with_storage(tmp_path, scenario)
 
 
-def test_c11_full_disk_refuses_writes_and_loses_nothing(tmp_path):
+def test_full_disk_refuses_writes_and_loses_nothing(tmp_path):
     async def scenario(storage):
         written = await write_blobs(storage)
         files = storage.engine.files

@@ -5,7 +5,7 @@ import pytest
 # The files and directories below tests/ that have each marker.
 PATHS_BY_MARKER = {
     "kernel": [
-        "catalogue/test_external_inputs_and_outputs.py",
+        "reruns/test_external_inputs_and_outputs.py",
         "dask_integration/test_zarr_writes.py",
         "execution/test_task_isolation.py",
         "execution/test_worker_faults.py",
@@ -15,13 +15,13 @@ PATHS_BY_MARKER = {
     ],
     "libraries": [
         "bundle/test_sharing.py",
-        "catalogue/test_value_identity.py",
-        "catalogue/test_value_restoration.py",
+        "identity/test_values.py",
+        "notebook/test_value_restoration.py",
         "client",
         "dask_integration",
         "fingerprint",
         "formats",
-        "main_job/test_heatwave_edits.py",
+        "reruns/test_heatwave_edits.py",
         "notebook/test_jupyter_kernel.py",
         "notebook/test_rerun_precision.py",
         "rpc",

@@ -17,7 +17,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.review.test_edit_cases import EDIT
+from tests.reruns.test_edit_cases import EDIT
 from tests.support.notebooks import Project
 
 DELAY = "time.sleep(1.05)\n"

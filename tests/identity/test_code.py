@@ -1,4 +1,4 @@
-"""Failure catalogue: the identity of code and environment, through notebooks that run tasks."""
+"""The identity of code and environment, through notebooks that run tasks."""
 
 import textwrap
 
@@ -38,17 +38,17 @@ def check_edit_reuses(tmp_path, before, after):
     assert result.counts["task"] == 0
 
 
-def test_s1_edited_helper_reruns(tmp_path):
+def test_edited_helper_reruns(tmp_path):
     helpers = "def inner(x): return x * VALUE\ndef outer(x): return inner(x)"
     check_edit_reruns(tmp_path, [helpers, define_task("outer(x)"), SUBMIT])
 
 
-def test_s2_edited_local_module_reruns(tmp_path):
+def test_edited_local_module_reruns(tmp_path):
     cells = ["import helpers", define_task("helpers.scale(x)"), SUBMIT]
     check_edit_reruns(tmp_path, cells, "def scale(x): return x * VALUE")
 
 
-def test_s2_unrelated_definition_of_local_module_reuses_tasks(tmp_path):
+def test_unrelated_definition_of_local_module_reuses_tasks(tmp_path):
     project = Project(tmp_path)
     for value, expected_count in ((1, 1), (2, 0)):
         project.write_file("helpers.py", f"def plot(): return {value}\ndef scale(x): return x * 2")
@@ -56,37 +56,37 @@ def test_s2_unrelated_definition_of_local_module_reuses_tasks(tmp_path):
         assert result.counts["task"] == expected_count
 
 
-def test_s3_closure_content_reruns(tmp_path):
+def test_closure_content_reruns(tmp_path):
     factory = "def create_scale(k): return lambda x: x * k\nscale = create_scale(VALUE)"
     check_edit_reruns(tmp_path, [factory, define_task("scale(x)"), SUBMIT])
 
 
-def test_s4_global_defined_later_reruns(tmp_path):
+def test_global_defined_later_reruns(tmp_path):
     check_edit_reruns(tmp_path, [define_task("x * k"), "k = VALUE", SUBMIT])
 
 
-def test_s6_m27_edited_body_reruns_and_revert_reuses(tmp_path):
+def test_edited_body_reruns_and_revert_reuses(tmp_path):
     check_edit_reruns(tmp_path, [define_task("x * VALUE"), SUBMIT])
 
 
-def test_s5_edited_base_constructor_reruns(tmp_path):
+def test_edited_base_constructor_reruns(tmp_path):
     classes = "class Base:\n    def __init__(self): self.k = VALUE\nclass Model(Base): pass"
     check_edit_reruns(tmp_path, [classes, define_task("x * Model().k"), SUBMIT])
 
 
-def test_s7_function_behind_decorator_reruns(tmp_path):
+def test_function_behind_decorator_reruns(tmp_path):
     decorator = "def log_calls(function): return lambda x: function(x)"
     task = define_task("x * VALUE", "@recell.task\n@log_calls")
     check_edit_reruns(tmp_path, [decorator, task, SUBMIT])
 
 
-def test_s8_setting_in_command_template_reruns(tmp_path):
+def test_setting_in_command_template_reruns(tmp_path):
     task = define_task("subprocess.check_output(template.format(**settings), shell=True)")
     cells = ["import subprocess\ntemplate, settings = 'echo {k}', {}", task, "settings['k'] = VALUE", SUBMIT]
     check_edit_reruns(tmp_path, cells)
 
 
-def test_s9_reloaded_module_reaches_warm_workers(tmp_path):
+def test_reloaded_module_reaches_warm_workers(tmp_path):
     project = Project(tmp_path)
     project.write_file("helpers.py", "def scale(x): return x * 1")
     script = f"""
@@ -99,7 +99,7 @@ def test_s9_reloaded_module_reaches_warm_workers(tmp_path):
     assert run_script(project, define_task("helpers.scale(x)") + textwrap.dedent(script)) == "3\n60\n"
 
 
-def test_s10_m29_workers_run_the_loaded_code_not_the_edited_file(tmp_path):
+def test_workers_run_the_loaded_code_not_the_edited_file(tmp_path):
     project = Project(tmp_path)
     project.write_file("helpers.py", "def scale(x): return x * 1")
     prefix = define_task("helpers.scale(x)") + "import pathlib, helpers\n"
@@ -118,7 +118,7 @@ def test_s10_m29_workers_run_the_loaded_code_not_the_edited_file(tmp_path):
     ],
     ids=["default", "partial", "instance"],
 )
-def test_s12_bound_value_reruns(tmp_path, definition):
+def test_bound_value_reruns(tmp_path, definition):
     check_edit_reruns(tmp_path, [definition, define_task("scale(x)"), SUBMIT])
 
 
@@ -132,23 +132,23 @@ def test_s12_bound_value_reruns(tmp_path, definition):
     ],
     ids=["eval", "getattr", "import", "import_module"],
 )
-def test_s13_dynamic_dependency_reruns(tmp_path, definition):
+def test_dynamic_dependency_reruns(tmp_path, definition):
     check_edit_reruns(tmp_path, [definition, define_task("x * get_k()"), SUBMIT], "K = VALUE")
 
 
-def test_m1_m2_m3_positions_comments_and_file_names_reuse(tmp_path):
+def test_positions_comments_and_file_names_reuse(tmp_path):
     moved = "# Comment\n\n" + define_task("(x +  # comment\n\n 1)")
     check_edit_reuses(tmp_path, [define_task("x + 1"), SUBMIT], ["y = 0", moved, SUBMIT])
 
 
-def test_m4_unrelated_code_in_the_cell_reuses(tmp_path):
+def test_unrelated_code_in_the_cell_reuses(tmp_path):
     task = define_task("math.sqrt(x)")
     check_edit_reuses(
         tmp_path, ["import math", task, SUBMIT], [f"import math\ndef f(): pass\n{task}", SUBMIT]
     )
 
 
-def test_m5_m6_redefined_class_and_reordered_globals_reuse(tmp_path):
+def test_redefined_class_and_reordered_globals_reuse(tmp_path):
     model = "import dataclasses\n@dataclasses.dataclass\nclass Model:\n    k: int\n"
     task = define_task("Model(a + b + c).k")
     check_edit_reuses(
@@ -158,12 +158,12 @@ def test_m5_m6_redefined_class_and_reordered_globals_reuse(tmp_path):
     )
 
 
-def test_m25_scheduling_options_reuse(tmp_path):
+def test_scheduling_options_reuse(tmp_path):
     tuned = define_task("x", "@recell.task(retries=3, timeout=600)")
     check_edit_reuses(tmp_path, [define_task("x"), SUBMIT], [tuned, SUBMIT])
 
 
-def test_m26_debug_print_reruns(tmp_path):
+def test_debug_print_reruns(tmp_path):
     project = Project(tmp_path)
     project.check([define_task("x"), SUBMIT])
     result = project.run([define_task("print('debug') or x"), SUBMIT])
@@ -171,7 +171,7 @@ def test_m26_debug_print_reruns(tmp_path):
     assert sorted(result.texts[1].split()) == ["3", "debug"]
 
 
-def test_m28_partial_applications_keep_separate_results(tmp_path):
+def test_partial_applications_keep_separate_results(tmp_path):
     project = Project(tmp_path)
     script = """
         import functools, recell
@@ -182,7 +182,7 @@ def test_m28_partial_applications_keep_separate_results(tmp_path):
     assert project.take_counts()[1]["task"] == 2
 
 
-def test_s11_m35_r20_only_used_libraries_count(tmp_path, create_cluster, monkeypatch):
+def test_only_used_libraries_count(tmp_path, create_cluster, monkeypatch):
     site_directory = tmp_path / "site-packages"
     install_library(site_directory, "regrid", "1.0", "class Grid: k = 1")
     monkeypatch.setenv("PYTHONPATH", str(site_directory))
@@ -203,7 +203,7 @@ def test_s11_m35_r20_only_used_libraries_count(tmp_path, create_cluster, monkeyp
     assert "regrid 1.0 -> 2.0" in result.get_reason(1)
 
 
-def test_s11_optional_dependency_counts_once_it_is_used(tmp_path, create_cluster, monkeypatch):
+def test_optional_dependency_counts_once_it_is_used(tmp_path, create_cluster, monkeypatch):
     site_directory = tmp_path / "site-packages"
     install_library(
         site_directory, "regrid", "1.0", "def get_weight():\n    import solver\n    return solver.k"

@@ -26,7 +26,7 @@ def corrupt_blob(node, blob):
 
 @pytest.mark.parametrize("seed", range(6))
 @simulated
-async def test_c4_c32_acknowledged_writes_survive_total_power_loss_and_one_lost_disk(seed):
+async def test_acknowledged_writes_survive_total_power_loss_and_one_lost_disk(seed):
     async with SimulatedCluster(seed) as cluster:
         client = await cluster.connect_client()
         for node in cluster.nodes.values():
@@ -45,7 +45,7 @@ async def test_c4_c32_acknowledged_writes_survive_total_power_loss_and_one_lost_
 
 
 @simulated
-async def test_c6_c8_truncated_or_mislabelled_blob_is_refused():
+async def test_truncated_or_mislabelled_blob_is_refused():
     async with SimulatedCluster() as cluster:
         client = await cluster.connect_client()
         for size in (64, 1 << 20):
@@ -58,7 +58,7 @@ async def test_c6_c8_truncated_or_mislabelled_blob_is_refused():
 
 @pytest.mark.parametrize("replica_index", [0, 1])
 @simulated
-async def test_c7_corrupt_copy_is_bypassed_and_repaired(replica_index):
+async def test_corrupt_copy_is_bypassed_and_repaired(replica_index):
     async with SimulatedCluster() as cluster:
         client = await cluster.connect_client()
         blob = create_blob(cluster.random)
@@ -109,7 +109,7 @@ async def test_entry_that_only_the_primary_has_lost_is_no_miss():
 
 
 @simulated
-async def test_c12_blob_without_an_intact_copy_is_a_miss_until_it_is_stored_again():
+async def test_blob_without_an_intact_copy_is_a_miss_until_it_is_stored_again():
     async with SimulatedCluster() as cluster:
         client = await cluster.connect_client()
         blob = create_blob(cluster.random)
@@ -126,7 +126,7 @@ async def test_c12_blob_without_an_intact_copy_is_a_miss_until_it_is_stored_agai
 @pytest.mark.parametrize("free_bytes", [0, 1 << 20])
 @pytest.mark.parametrize("replica_index", [0, 1])
 @simulated
-async def test_c11_full_disk_refuses_writes_and_loses_nothing(replica_index, free_bytes):
+async def test_full_disk_refuses_writes_and_loses_nothing(replica_index, free_bytes):
     async with SimulatedCluster(partition_count=1) as cluster:
         client = await cluster.connect_client()
         await client.publish([(KEY, FIRST_ENTRY)])
@@ -146,7 +146,7 @@ async def test_c11_full_disk_refuses_writes_and_loses_nothing(replica_index, fre
 
 
 @simulated
-async def test_c30_only_one_side_of_a_partition_commits():
+async def test_only_one_side_of_a_partition_commits():
     async with SimulatedCluster(store_count=4) as cluster:
         client = await cluster.connect_client()
         primary, backup = cluster.get_replicas(KEY)
@@ -170,7 +170,7 @@ async def test_c30_only_one_side_of_a_partition_commits():
 
 
 @simulated
-async def test_c31_two_nodes_on_one_machine_never_count_as_two_copies():
+async def test_two_nodes_on_one_machine_never_count_as_two_copies():
     cluster = SimulatedCluster()
     node = cluster.nodes["store-1"]
     node.config = replace(node.config, machine="store-0")

@@ -1,4 +1,4 @@
-"""Failure catalogue M20 and S34: absolute paths in a colleague's copy of a notebook."""
+"""Absolute paths in a colleague's copy of a notebook."""
 
 import shutil
 
@@ -44,7 +44,7 @@ def test_file_with_a_literal_and_a_relative_name_is_two_inputs(tmp_path):
     colleague.check(cells)
 
 
-def test_m20_tasks_that_only_open_their_absolute_paths_are_reused(tmp_path):
+def test_tasks_that_only_open_their_absolute_paths_are_reused(tmp_path):
     author = Project(tmp_path)
     for name in "abc":
         author.write_file(f"data/{name}.txt", name)
@@ -63,7 +63,7 @@ def test_m20_tasks_that_only_open_their_absolute_paths_are_reused(tmp_path):
     assert colleague.check(cells).counts == {"argument": 1, "global": 1}
 
 
-def test_m20_tasks_follow_a_data_root_to_another_mount(tmp_path):
+def test_tasks_follow_a_data_root_to_another_mount(tmp_path):
     project = Project(tmp_path)
     tasks = (
         "import recell\nread = recell.task(lambda path: COUNT('read') and open(path).read())\n"
@@ -78,7 +78,7 @@ def test_m20_tasks_follow_a_data_root_to_another_mount(tmp_path):
     assert result.counts == {"name": 1}
 
 
-def test_s34_tasks_that_can_see_their_location_rerun(tmp_path):
+def test_tasks_that_can_see_their_location_rerun(tmp_path):
     author = Project(tmp_path, "author/project")
     expressions = [
         "len(str(path))",

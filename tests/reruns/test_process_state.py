@@ -1,4 +1,4 @@
-"""Failure kinds about outputs and about state outside the notebook's variables."""
+"""Restoring outputs, and state outside the notebook's variables."""
 
 import pytest
 
@@ -11,7 +11,7 @@ def project(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("module", ["random", "numpy.random"])
-def test_r12_global_generator_advances_over_restored_cells(project, module):
+def test_global_generator_advances_over_restored_cells(project, module):
     start = [f"import {module} as generator", "generator.seed(1)", "print(generator.random())"]
     reseeded = "generator.seed(7)\nprint(generator.random())"
     project.check([*start, "print(1, generator.random())", reseeded])
@@ -19,13 +19,13 @@ def test_r12_global_generator_advances_over_restored_cells(project, module):
     project.check([*start[:2], "print(2, generator.random())", reseeded], executed=[3])
 
 
-def test_r12_unseeded_draws_are_independent_until_a_cell_seeds(project):
+def test_unseeded_draws_are_independent_until_a_cell_seeds(project):
     project.run(["import random", "a = random.random()", "print(random.random())"])
     assert project.run(["import random", "b = random.random()", "print(random.random())"]).executed == [2]
     project.check(["import random", "random.seed(0)", "print(random.random())"], executed=[2, 3])
 
 
-def test_r24_streams_and_displays_are_replayed(project):
+def test_streams_and_displays_are_replayed(project):
     cells = [
         "import os, sys\nprint('out')\nprint('err', file=sys.stderr)\nos.system('echo child')\n6 * 7",
         "from IPython.display import HTML, clear_output\n"
@@ -123,7 +123,7 @@ def set_scale(value):
 
 
 @pytest.mark.parametrize("kind", PROCESS_STATE)
-def test_r25_process_state_is_restored_and_tracked(project, kind):
+def test_process_state_is_restored_and_tracked(project, kind):
     imports, statement, expression = PROCESS_STATE[kind]
     project.write_file("settings.py", SETTINGS_MODULE)
     for value in (2, 3):
@@ -136,7 +136,7 @@ def test_r25_process_state_is_restored_and_tracked(project, kind):
     assert before.texts[2] != after.texts[2]
 
 
-def test_r25_setup_inside_other_work_is_replayed(project):
+def test_setup_inside_other_work_is_replayed(project):
     cells = [
         "import math",
         "for level in range(3):\n    total = level * 2\n    math.level = total",

@@ -1,4 +1,4 @@
-"""Failure catalogue: values that a new kernel loads behave as the originals did."""
+"""Values that a new kernel loads behave as the originals did."""
 
 import pytest
 import xarray as xr
@@ -14,13 +14,13 @@ def check_restored_use(project, cells, use):
     return project.check([*cells, use], executed=[len(cells) + 1])
 
 
-def test_r1_closed_file_is_not_reopened(tmp_path):
+def test_closed_file_is_not_reopened(tmp_path):
     cells = ["with open('notes.txt', 'w') as file:\n    file.write('kept')"]
     result = check_restored_use(Project(tmp_path), cells, "print(file.closed, open(file.name).read())")
     assert result.texts[-1] == "True kept\n"
 
 
-def test_r3_unloadable_value_is_rebuilt(tmp_path):
+def test_unloadable_value_is_rebuilt(tmp_path):
     project = Project(tmp_path)
     cells = [
         "class Model:\n    k = 1\n    def __setstate__(self, state): 1 / 0\nm = Model(); m.k = 2",
@@ -31,12 +31,12 @@ def test_r3_unloadable_value_is_rebuilt(tmp_path):
     assert sorted(project.check([*cells, "print(m.k)"]).executed)[-1] == 3
 
 
-def test_r5_function_uses_the_live_namespace(tmp_path):
+def test_function_uses_the_live_namespace(tmp_path):
     cells = ["k = 1\ndef increment():\n    global k\n    k += 1"]
     check_restored_use(Project(tmp_path), cells, "k = 10\nincrement()\nprint(k)")
 
 
-def test_r6_r7_instances_and_task_results_keep_their_class(tmp_path):
+def test_instances_and_task_results_keep_their_class(tmp_path):
     cells = [
         "import dataclasses, enum, recell\nclass Season(enum.Enum):\n    WINTER = 1",
         "@dataclasses.dataclass\nclass Event:\n    season: Season\n    days: int = 3",
@@ -55,7 +55,7 @@ def test_r6_r7_instances_and_task_results_keep_their_class(tmp_path):
     check_restored_use(project, cells, use)
 
 
-def test_r8_submodule_is_imported_in_kernel_and_worker(tmp_path):
+def test_submodule_is_imported_in_kernel_and_worker(tmp_path):
     cells = [
         "import recell, xml.dom.minidom",
         "@recell.task\ndef parse(): COUNT('task'); return xml.dom.minidom.parseString('<a/>').toxml()",
@@ -63,7 +63,7 @@ def test_r8_submodule_is_imported_in_kernel_and_worker(tmp_path):
     check_restored_use(Project(tmp_path), cells, "print(parse.submit().result(), parse())")
 
 
-def test_r9_r10_r11_array_subclass_flags_and_generator_survive(tmp_path):
+def test_array_subclass_flags_and_generator_survive(tmp_path):
     cells = [
         "import numpy as np\nclass Field(np.ndarray): pass",
         "field = np.arange(3).view(Field); field.unit = 'K'",
@@ -74,7 +74,7 @@ def test_r9_r10_r11_array_subclass_flags_and_generator_survive(tmp_path):
     check_restored_use(Project(tmp_path), cells, use)
 
 
-def test_r16_lazy_netcdf_variable_reopens_in_another_directory(tmp_path):
+def test_lazy_netcdf_variable_reopens_in_another_directory(tmp_path):
     project = Project(tmp_path)
     xr.Dataset({"t": ("x", [1.0, 2.0])}).to_netcdf(project.directory / "a.nc")
     cells = ["import xarray as xr\nvariable = xr.open_dataset('a.nc').t"]
@@ -84,7 +84,7 @@ def test_r16_lazy_netcdf_variable_reopens_in_another_directory(tmp_path):
     colleague.check([*cells, "print(variable.values)"], executed=[2])
 
 
-def test_r21_bytecode_of_another_python_is_refused_and_its_cell_reruns(tmp_path):
+def test_bytecode_of_another_python_is_refused_and_its_cell_reruns(tmp_path):
     project = Project(tmp_path)
     project.run(["def scale(x): return 2 * x\nfactor = 3", "print(scale(factor))"])
     # The interpreter reports another minor version while recell's modules read it.
@@ -108,12 +108,12 @@ cell_source.sys = collections.namedtuple("System", "version_info")(other)
     assert result.get_reason(1) == "recell or Python version changed"
 
 
-def test_r22_variable_above_the_message_limit_is_chunked(tmp_path):
+def test_variable_above_the_message_limit_is_chunked(tmp_path):
     cells = ["import numpy as np\nvalues = np.arange(20_000_000)"]
     check_restored_use(Project(tmp_path), cells, "print(values.sum())")
 
 
-def test_r23_stored_bytes_are_restored_not_recomputed(tmp_path):
+def test_stored_bytes_are_restored_not_recomputed(tmp_path):
     project = Project(tmp_path)
     cell = "import os, recell\n@recell.task\ndef draw(): COUNT('task'); return os.urandom(8).hex()"
     first = project.run([cell, "print(draw.submit().result())"])

@@ -1,4 +1,4 @@
-"""Failure catalogue: the identity of task arguments.
+"""The identity of task arguments.
 
 One script submits the first value of each pair. Another, with a different hash seed and directory, submits
 the second. Each compares every result with a local call.
@@ -109,15 +109,15 @@ def count_executions(tmp_path, pairs):
     return project.take_counts()[1]
 
 
-def test_s16_s17_s18_s19_s20_s21_s22_s25_s27_s28_s29_different_arguments_rerun(tmp_path):
+def test_different_arguments_rerun(tmp_path):
     assert count_executions(tmp_path, DIFFERENT_PAIRS) == dict.fromkeys(DIFFERENT_PAIRS, 2)
 
 
-def test_m7_m8_m9_m10_m12_m13_m14_m15_m16_equal_arguments_reuse(tmp_path):
+def test_equal_arguments_reuse(tmp_path):
     assert count_executions(tmp_path, EQUAL_PAIRS) == dict.fromkeys(EQUAL_PAIRS, 1)
 
 
-def test_s23_s24_unserializable_argument_runs_uncached_and_is_named(tmp_path):
+def test_unserializable_argument_runs_uncached_and_is_named(tmp_path):
     project = Project(tmp_path)
     task = (
         "import random, recell\n@recell.task\n"
@@ -131,13 +131,13 @@ def test_s23_s24_unserializable_argument_runs_uncached_and_is_named(tmp_path):
         assert "Argument 'values' of add" in notices and "generator" in notices
 
 
-def test_s26_reused_name_does_not_share_results(tmp_path):
+def test_reused_name_does_not_share_results(tmp_path):
     definition = "@recell.task\ndef compute(): COUNT('task'); return {}\nprint(compute.submit().result())"
     result = Project(tmp_path).check(["import recell", definition.format(1), definition.format(2)])
     assert result.counts["task"] == 2
 
 
-def test_m30_arguments_are_frozen_at_submission(tmp_path):
+def test_arguments_are_frozen_at_submission(tmp_path):
     project = Project(tmp_path)
     script = """
         import numpy, recell
@@ -155,7 +155,7 @@ def test_m30_arguments_are_frozen_at_submission(tmp_path):
     assert project.take_counts()[1]["task"] == 8
 
 
-def test_m32_unserializable_result_is_reported(tmp_path):
+def test_unserializable_result_is_reported(tmp_path):
     task = "import recell, sqlite3\n@recell.task\ndef connect(): return sqlite3.connect(':memory:')"
     result = Project(tmp_path).run([task, "connect.submit().result()"], exit_code=1)
     assert "sqlite3.Connection" in result.outputs[1][-1]["evalue"]

@@ -38,7 +38,7 @@ def write_dataset(path, values):
     xarray.Dataset({"t": ("x", values)}).to_netcdf(path)
 
 
-def test_s14_environment_variable_and_time_zone(project, write_work):
+def test_environment_variable_and_time_zone(project, write_work):
     write_work("import time", "return os.environ.get('REGION'), time.localtime(0).tm_hour")
     check_executions(project, 1)
     for name, value, expected_count in [("UNRELATED", "1", 0), ("REGION", "arctic", 1), ("TZ", "XXX-5", 1)]:
@@ -46,7 +46,7 @@ def test_s14_environment_variable_and_time_zone(project, write_work):
         check_executions(project, expected_count)
 
 
-def test_s15_replaced_program(project, write_work, tmp_path):
+def test_replaced_program(project, write_work, tmp_path):
     project.write_file("../bin/regrid", "#!/bin/sh\necho 1").chmod(0o755)
     project.environment["PATH"] = f"{tmp_path}/bin:{os.environ['PATH']}"
     write_work("return subprocess.check_output('regrid')")
@@ -56,7 +56,7 @@ def test_s15_replaced_program(project, write_work, tmp_path):
     check_executions(project, 1)
 
 
-def test_s30_shell_escape(project):
+def test_shell_escape(project):
     project.write_file("input.txt", "1\n")
     cells = ["lines = get_ipython().getoutput('cat input.txt')", "!cat input.txt", "print(lines)"]
     project.check(cells, executed=[1, 2, 3])
@@ -65,7 +65,7 @@ def test_s30_shell_escape(project):
     project.check(cells, executed=[1, 2, 3])
 
 
-def test_s30_rewritten_input_reruns_only_its_task(project):
+def test_rewritten_input_reruns_only_its_task(project):
     for name in "abc":
         project.write_file(name, "1")
     project.check([DEFINE_READ, "print(read.map('abc').result())"])
@@ -73,7 +73,7 @@ def test_s30_rewritten_input_reruns_only_its_task(project):
     assert project.check().counts == {"b": 1}
 
 
-def test_s30_read_hidden_by_lru_cache_in_tasks(project):
+def test_read_hidden_by_lru_cache_in_tasks(project):
     project.write_file(
         "helpers.py", "import functools\n@functools.cache\ndef load(): return open('mask').read()"
     )
@@ -87,7 +87,7 @@ def test_s30_read_hidden_by_lru_cache_in_tasks(project):
 
 
 @pytest.mark.parametrize("is_in_module", [True, False])
-def test_s30_read_hidden_by_lru_cache_in_cells(project, is_in_module):
+def test_read_hidden_by_lru_cache_in_cells(project, is_in_module):
     definition = "import functools\n@functools.cache\ndef load(): return open('mask').read()"
     project.write_file("helpers.py", definition)
     project.write_file("mask", "1")
@@ -96,14 +96,14 @@ def test_s30_read_hidden_by_lru_cache_in_cells(project, is_in_module):
     project.check()
 
 
-def test_s30_read_through_a_handle_from_an_earlier_cell(project):
+def test_read_through_a_handle_from_an_earlier_cell(project):
     write_dataset(project.directory / "t.nc", [1])
     project.check(["import netCDF4; dataset = netCDF4.Dataset('t.nc')", "print(dataset['t'][0])"])
     write_dataset(project.directory / "t.nc", [2])
     project.check()
 
 
-def test_s31_rewritten_or_removed_zarr_chunk(project, write_work):
+def test_rewritten_or_removed_zarr_chunk(project, write_work):
     import zarr
 
     array = zarr.create_array(project.directory / "t.zarr", shape=(4,), chunks=(2,), dtype="i4")
@@ -115,7 +115,7 @@ def test_s31_rewritten_or_removed_zarr_chunk(project, write_work):
         check_executions(project, expected_count)
 
 
-def test_s32_file_opened_by_a_c_library(project, write_work):
+def test_file_opened_by_a_c_library(project, write_work):
     write_dataset(project.directory / "t.nc", [1])
     write_work("import netCDF4", "return int(netCDF4.Dataset('t.nc')['t'][0])")
     check_executions(project, 1)
@@ -124,7 +124,7 @@ def test_s32_file_opened_by_a_c_library(project, write_work):
     check_executions(project, 1)
 
 
-def test_s33_file_replaced_after_lazy_opening(project):
+def test_file_replaced_after_lazy_opening(project):
     write_dataset(project.directory / "t.nc", [1])
     cells = ["import xarray; dataset = xarray.open_dataset('t.nc')"]
     project.check(cells)
@@ -133,7 +133,7 @@ def test_s33_file_replaced_after_lazy_opening(project):
         project.check([*cells, "print(dataset.t.values)"], executed=[1, 2])
 
 
-def test_s34_renamed_input(project, write_work):
+def test_renamed_input(project, write_work):
     path = project.write_file("data/a.txt", "1")
     write_work("return {path: open(path).read() for path in glob.glob('data/*')}")
     check_executions(project, 1)
@@ -141,7 +141,7 @@ def test_s34_renamed_input(project, write_work):
     check_executions(project, 1)
 
 
-def test_s35_s36_line_ending_changes_with_equal_size_and_mtime(project, write_work):
+def test_line_ending_changes_with_equal_size_and_mtime(project, write_work):
     path = project.write_file("input.txt", b"a\nb")
     status = path.stat()
     write_work("return open('input.txt', 'rb').read()")
@@ -151,7 +151,7 @@ def test_s35_s36_line_ending_changes_with_equal_size_and_mtime(project, write_wo
     check_executions(project, 1)
 
 
-def test_s37_new_glob_match_and_appearing_file(project, write_work):
+def test_new_glob_match_and_appearing_file(project, write_work):
     write_work("return sorted(glob.glob('*.nc')), os.path.exists('override')")
     check_executions(project, 1)
     for name, expected_count in [("notes.txt", 0), ("1990.nc", 1), ("override", 1)]:
@@ -159,7 +159,7 @@ def test_s37_new_glob_match_and_appearing_file(project, write_work):
         check_executions(project, expected_count)
 
 
-def test_s38_symlink_and_url_lead_to_other_data(project, write_work):
+def test_symlink_and_url_lead_to_other_data(project, write_work):
     project.write_file("v1/t", "1")
     project.write_file("v2/t", "2")
     (project.directory / "latest").symlink_to("v1")
@@ -177,7 +177,7 @@ def test_s38_symlink_and_url_lead_to_other_data(project, write_work):
         check_executions(project, 1)
 
 
-def test_s38_unversioned_download_reruns_with_early_cutoff(project):
+def test_unversioned_download_reruns_with_early_cutoff(project):
     project.environment["no_proxy"] = "127.0.0.1"
     with run_http_server(bodies := {"/unversioned": b"1"}) as url:
         project.check([f"import urllib.request; x = urllib.request.urlopen('{url}/unversioned').read()", "x"])
@@ -186,7 +186,7 @@ def test_s38_unversioned_download_reruns_with_early_cutoff(project):
         project.check(executed=[1, 2])
 
 
-def test_s39_c9_output_is_restored_after_deletion_or_an_edit_in_place(project, write_work):
+def test_output_is_restored_after_deletion_or_an_edit_in_place(project, write_work):
     write_work("os.makedirs('out', exist_ok=True)", "with open('out/t', 'w') as f: f.write('1' * 1000)")
     path = project.directory / "out/t"
     check_executions(project, 1)
@@ -199,7 +199,7 @@ def test_s39_c9_output_is_restored_after_deletion_or_an_edit_in_place(project, w
     assert path.read_text() == "1" * 1000
 
 
-def test_s39_task_reads_the_file_that_its_predecessor_wrote(project):
+def test_task_reads_the_file_that_its_predecessor_wrote(project):
     define_write = (
         "@recell.task\ndef write(text):\n    COUNT('write')\n    open('t', 'w').write(text)\n    return 't'"
     )
@@ -208,7 +208,7 @@ def test_s39_task_reads_the_file_that_its_predecessor_wrote(project):
         assert project.check(cells).counts == expected_counts
 
 
-def test_m20_m21_copied_project_and_remounted_data_root(project, write_work, tmp_path):
+def test_copied_project_and_remounted_data_root(project, write_work, tmp_path):
     project.write_file("mask", "1")
     project.write_file("../era5/t", "2")
     (project.directory / "data").symlink_to(tmp_path / "era5")
@@ -225,7 +225,7 @@ def test_m20_m21_copied_project_and_remounted_data_root(project, write_work, tmp
 
 
 @pytest.mark.parametrize("expression", ["os.path.abspath('mask')", "os.getcwd() + '/mask'", "'{}/mask'"])
-def test_m20_absolute_path_names_the_right_copy(project, expression):
+def test_absolute_path_names_the_right_copy(project, expression):
     project.write_file("mask", "1")
     define_path = f"import os; path = {expression.format(project.directory)}"
     project.check([DEFINE_READ, define_path, "print(read.submit(path).result())", "print(open(path).read())"])
@@ -234,14 +234,14 @@ def test_m20_absolute_path_names_the_right_copy(project, expression):
     colleague.check()
 
 
-def test_m20_task_that_resolves_a_path_internally_is_reused(project):
+def test_task_that_resolves_a_path_internally_is_reused(project):
     project.write_file("mask", "1")
     definition = "import os\n" + DEFINE_READ.replace("open(path)", "open(os.path.abspath(path))")
     project.check([definition, "print(read.submit('mask').result())"])
     assert project.copy_for_colleague().check().counts == {}
 
 
-def test_m23_directory_recreated_in_another_order(project, write_work):
+def test_directory_recreated_in_another_order(project, write_work):
     write_work("return sorted(os.listdir('data'))")
     for names, expected_count in [("abcdef", 1), ("fedcba", 0)]:
         shutil.rmtree(project.directory / "data", ignore_errors=True)
@@ -250,7 +250,7 @@ def test_m23_directory_recreated_in_another_order(project, write_work):
         check_executions(project, expected_count)
 
 
-def test_m31_equal_data_in_other_netcdf_bytes_stops_at_the_reader(project):
+def test_equal_data_in_other_netcdf_bytes_stops_at_the_reader(project):
     dataset = xarray.Dataset({"t": ("x", [1.0, 2.0])})
     dataset.to_netcdf(project.directory / "t.nc")
     project.check(["import xarray; values = xarray.load_dataset('t.nc').t.values", "print(values.sum())"])
@@ -258,7 +258,7 @@ def test_m31_equal_data_in_other_netcdf_bytes_stops_at_the_reader(project):
     project.check(executed=[1])
 
 
-def test_c5_input_changed_during_execution_is_not_saved(project, write_work):
+def test_input_changed_during_execution_is_not_saved(project, write_work):
     class RewritingBodies(dict):
         def get(self, path, default):
             project.write_file("input.txt", self[path])
@@ -277,7 +277,7 @@ def test_c5_input_changed_during_execution_is_not_saved(project, write_work):
         assert project.check().texts[1] == "22\n"
 
 
-def test_c25_append_runs_once_per_run(project, write_work):
+def test_append_runs_once_per_run(project, write_work):
     write_work("with open('series', 'a') as f: f.write('1')")
     for expected in ("1", "11"):
         check_executions(project, 1)
@@ -285,7 +285,7 @@ def test_c25_append_runs_once_per_run(project, write_work):
 
 
 @pytest.mark.parametrize("failure", ["raise OSError('after append')", "os._exit(1)"])
-def test_c25_failed_append_is_not_retried(project, failure):
+def test_failed_append_is_not_retried(project, failure):
     body = f"COUNT('work')\n    with open('series', 'a') as f: f.write('1')\n    {failure}"
     project.run(
         [f"import os, recell\n@recell.task(retries=2)\ndef work():\n    {body}\nwork.submit().result()"],

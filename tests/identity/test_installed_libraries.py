@@ -1,4 +1,4 @@
-"""Failure catalogue S11, S13 and S14: what installed libraries import, read and keep."""
+"""What installed libraries import, read and keep."""
 
 import shutil
 import subprocess
@@ -71,9 +71,7 @@ def private_cluster(site_directory, create_cluster, monkeypatch):
     return cluster
 
 
-def test_s11_undeclared_dependencies_count_when_installed_or_upgraded(
-    tmp_path, site_directory, private_cluster
-):
+def test_undeclared_dependencies_count_when_installed_or_upgraded(tmp_path, site_directory, private_cluster):
     for name, source in LOOKUPS.items():
         install_library(site_directory, name, "1.0", source)
     cells = [f"import recell, {', '.join(LOOKUPS)}", OPTIONAL_IMPORT + "\nprint(k)"]
@@ -95,14 +93,14 @@ def test_s11_undeclared_dependencies_count_when_installed_or_upgraded(
         project.check(cells)
 
 
-def test_s11_module_without_metadata_counts_by_content(tmp_path, site_directory, cluster):
+def test_module_without_metadata_counts_by_content(tmp_path, site_directory, cluster):
     project = Project(tmp_path)
     for value in (1, 2):
         (site_directory / "copied.py").write_text(f"k = {value}")
         project.check(["import copied", "print(copied.k)"], executed=[1, 2])
 
 
-def test_s11_library_of_a_python_subprocess_counts(tmp_path, site_directory, cluster):
+def test_library_of_a_python_subprocess_counts(tmp_path, site_directory, cluster):
     project = Project(tmp_path)
     command = "[sys.executable, '-Pc', 'import solver; print(solver.k)']"
     for version in (1, 2):
@@ -111,7 +109,7 @@ def test_s11_library_of_a_python_subprocess_counts(tmp_path, site_directory, clu
     project.check(executed=[])
 
 
-def test_s11_local_plugin_counts_for_later_cells(tmp_path, site_directory, cluster):
+def test_local_plugin_counts_for_later_cells(tmp_path, site_directory, cluster):
     install_library(site_directory, "regrid", "1.0", OPTIONAL_IMPORT)
     project = Project(tmp_path)
     for value in (1, 2):
@@ -119,7 +117,7 @@ def test_s11_local_plugin_counts_for_later_cells(tmp_path, site_directory, clust
         project.check(["import regrid", "print(regrid.get_value())"])
 
 
-def test_s11_tasks_move_to_a_worker_with_the_same_optional_dependencies(
+def test_tasks_move_to_a_worker_with_the_same_optional_dependencies(
     tmp_path, site_directory, create_cluster, monkeypatch
 ):
     install_library(site_directory, "regrid", "1.0", OPTIONAL_IMPORT)
@@ -139,7 +137,7 @@ def test_s11_tasks_move_to_a_worker_with_the_same_optional_dependencies(
         assert run_script(project, script) == f"{{{expected}}}\n"
 
 
-def test_s14_variables_that_libraries_read_at_import_rerun(tmp_path, site_directory, private_cluster):
+def test_variables_that_libraries_read_at_import_rerun(tmp_path, site_directory, private_cluster):
     sources = {
         "named": "import os\nk = os.environ.setdefault('METHOD', 'default')",
         "scanned": "import os\nk = [item for item in os.environ.items() if item[0].startswith('SCANNED_')]",
@@ -159,7 +157,7 @@ def test_s14_variables_that_libraries_read_at_import_rerun(tmp_path, site_direct
     project.check(cells, executed=[1, 4, 5])
 
 
-def test_s14_library_call_that_searches_the_variables_reruns(tmp_path, site_directory, cluster):
+def test_library_call_that_searches_the_variables_reruns(tmp_path, site_directory, cluster):
     source = (
         "import os\ndef copy(): return bool(dict(os.environ))\n"
         "def find(field): return [value for name, value in os.environ.items() if name.lower() == field]"
@@ -172,7 +170,7 @@ def test_s14_library_call_that_searches_the_variables_reruns(tmp_path, site_dire
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="cc is not installed")
-def test_s14_compiled_library_reads_variables_and_keeps_state(tmp_path, site_directory, private_cluster):
+def test_compiled_library_reads_variables_and_keeps_state(tmp_path, site_directory, private_cluster):
     source = (
         '#include <stdlib.h>\nint count; int get_value(void) { return atoi(getenv("SCENARIO")) + count++; }'
     )

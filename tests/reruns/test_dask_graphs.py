@@ -23,12 +23,12 @@ def project(cluster, tmp_path):
     return Project(tmp_path)
 
 
-def test_s26_reused_graph_key_gets_its_own_result(project):
+def test_reused_graph_key_gets_its_own_result(project):
     source = "print(*[recell.dask_get({'x': task}, 'x') for task in [(abs, -1), (abs, -2), (str, -2)]])"
     assert run_script(project, source)[0] == "1 2 -2"
 
 
-def test_s27_s28_operand_roles_and_dict_order_are_part_of_identity(project):
+def test_operand_roles_and_dict_order_are_part_of_identity(project):
     source = """
     one, two = dask.delayed(abs)(1), dask.delayed(abs)(2)
     print((one - two).compute(), (two - one).compute())
@@ -37,20 +37,20 @@ def test_s27_s28_operand_roles_and_dict_order_are_part_of_identity(project):
     assert run_script(project, source)[0] == "-1 1\nab ba"
 
 
-def test_s04_global_of_a_block_function_is_read_at_compute(project):
+def test_global_of_a_block_function_is_read_at_compute(project):
     lazy_cell = "scaled = da.ones(4, chunks=2).map_blocks(lambda block: block * factor, dtype=float)"
     for factor in (2, 3):
         project.check([IMPORTS, lazy_cell, f"factor = {factor}", "print(scaled.sum().compute())"])
 
 
-def test_s31_rewritten_zarr_chunk_executes_only_its_block(project):
+def test_rewritten_zarr_chunk_executes_only_its_block(project):
     path = write_zarr_store(project.directory)
     assert project.run(build_analysis(OPEN_ZARR)).counts == {"smooth": 4}
     zarr.open_array(path / "tas")[15] = 0.9
     assert project.check().counts == {"smooth": 1}
 
 
-def test_s33_file_replaced_after_lazy_open_does_not_poison_the_index(project):
+def test_file_replaced_after_lazy_open_does_not_poison_the_index(project):
     write_netcdf_files(project.directory)
     source = """
     import os, shutil
@@ -64,7 +64,7 @@ def test_s33_file_replaced_after_lazy_open_does_not_poison_the_index(project):
     run_script(project, source)
 
 
-def test_s46_equal_random_calls_in_one_graph_stay_independent(project):
+def test_equal_random_calls_in_one_graph_stay_independent(project):
     source = """
     def add_noise(block):
         COUNT("noise")
@@ -79,7 +79,7 @@ def test_s46_equal_random_calls_in_one_graph_stay_independent(project):
     assert run_script(project, source) == (output, {})
 
 
-def test_m17_random_delayed_keys_do_not_cause_misses(project):
+def test_random_delayed_keys_do_not_cause_misses(project):
     source = """
     @dask.delayed
     def add(left, right):
@@ -93,13 +93,13 @@ def test_m17_random_delayed_keys_do_not_cause_misses(project):
     assert run_script(project, source.format(5)) == ("11", {"add": 2})
 
 
-def test_m18_threshold_edit_does_not_repeat_costly_steps(project):
+def test_threshold_edit_does_not_repeat_costly_steps(project):
     write_netcdf_files(project.directory)
     assert project.check(build_analysis(OPEN_NETCDF, 0.5)).counts == {"smooth": 4}
     assert project.check(build_analysis(OPEN_NETCDF, 0.7), executed=[4, 5]).counts == {}
 
 
-def test_m18_user_function_passed_as_data_is_a_saved_step(project):
+def test_user_function_passed_as_data_is_a_saved_step(project):
     source = """
     def label(block, block_id):
         COUNT("label")
@@ -111,7 +111,7 @@ def test_m18_user_function_passed_as_data_is_a_saved_step(project):
     assert run_script(project, source.format(0)) == ("2", {})
 
 
-def test_m18_fused_dataframe_steps_are_separated(project):
+def test_fused_dataframe_steps_are_separated(project):
     source = """
     import dask.dataframe as dd, pandas as pd
 
@@ -126,7 +126,7 @@ def test_m18_fused_dataframe_steps_are_separated(project):
     assert run_script(project, source.format(9)) == ("3", {})
 
 
-def test_m24_reduction_receives_inputs_in_graph_order(project):
+def test_reduction_receives_inputs_in_graph_order(project):
     source = """
     import time
 
@@ -141,28 +141,28 @@ def test_m24_reduction_receives_inputs_in_graph_order(project):
     assert run_script(project, source) == ("(0.3, 0.1, 0)", {"task": 3})
 
 
-def test_m36_added_files_execute_only_their_blocks(project):
+def test_added_files_execute_only_their_blocks(project):
     write_netcdf_files(project.directory)
     project.run(build_analysis(OPEN_NETCDF))
     write_netcdf_files(project.directory, range(2000, 2006, 5))
     assert project.check().counts == {"smooth": 2}
 
 
-def test_m36_year_appended_to_a_zarr_store_executes_only_its_block(project):
+def test_year_appended_to_a_zarr_store_executes_only_its_block(project):
     path = write_zarr_store(project.directory)
     project.run(build_analysis(OPEN_ZARR))
     create_year(2005).to_zarr(path, append_dim="time", consolidated=False)
     assert project.check().counts == {"smooth": 1}
 
 
-def test_m36_year_appended_to_one_netcdf_file_executes_only_its_block(project):
+def test_year_appended_to_one_netcdf_file_executes_only_its_block(project):
     cells = build_analysis('dataset = xr.open_dataset("all.nc", chunks={"time": 12})')
     for years, expected_count in ((YEARS, 4), ([*YEARS, 2005], 1)):
         xr.concat(map(create_year, years), "time").to_netcdf(project.directory / "all.nc")
         assert project.check(cells).counts == {"smooth": expected_count}
 
 
-def test_c23_blocks_that_share_a_zarr_chunk_are_all_written(project):
+def test_blocks_that_share_a_zarr_chunk_are_all_written(project):
     source = """
     import zarr
     target = zarr.create_array("output.zarr", shape=(60,), chunks=(60,), dtype="i8")
@@ -172,7 +172,7 @@ def test_c23_blocks_that_share_a_zarr_chunk_are_all_written(project):
     assert zarr.open_array(project.directory / "output.zarr")[:].tolist() == list(range(1, 61))
 
 
-def test_c24_update_in_place_reads_every_block_before_writing(project):
+def test_update_in_place_reads_every_block_before_writing(project):
     path = write_zarr_store(project.directory)
     original = zarr.open_array(path / "tas")[:]
     source = """
@@ -183,7 +183,7 @@ def test_c24_update_in_place_reads_every_block_before_writing(project):
     assert (zarr.open_array(path / "tas")[:] == original[::-1]).all()
 
 
-def test_c24_replacing_a_store_that_is_read_lazily_is_refused(project):
+def test_replacing_a_store_that_is_read_lazily_is_refused(project):
     path = write_zarr_store(project.directory)
     original = zarr.open_array(path / "tas")[:]
     result = project.run([IMPORTS, OPEN_ZARR, "(dataset + 1).to_zarr('data.zarr', mode='w')"], exit_code=1)
@@ -191,14 +191,14 @@ def test_c24_replacing_a_store_that_is_read_lazily_is_refused(project):
     assert (zarr.open_array(path / "tas")[:] == original).all()
 
 
-def test_c26_lost_zarr_chunk_is_named_as_the_reason_for_a_rerun(project):
+def test_lost_zarr_chunk_is_named_as_the_reason_for_a_rerun(project):
     path = write_zarr_store(project.directory)
     project.run(build_analysis(OPEN_ZARR))
     (path / "tas/c/2/0/0").unlink()
     assert "tas/c/2/0/0" in project.check().get_reason(5)
 
 
-def test_r18_restored_future_needs_no_live_client(project):
+def test_restored_future_needs_no_live_client(project):
     cells = [
         "from dask.distributed import Client\nclient = Client()",
         "def double(x):\n    COUNT('double')\n    return 2 * x\nfuture = client.submit(double, 4)",

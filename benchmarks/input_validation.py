@@ -12,8 +12,8 @@ from pathlib import Path
 from benchmarks.harness import check_equal, print_record, summarize_samples
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.validation import Validator
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.validation import Validator
 from recell.tracing.view import capture_view
 
 FILE_SIZE = 4096

@@ -29,8 +29,8 @@ STAGES = {
     "fingerprint.variables:serialize_variables": "serialize",
     "formats.merkle:build_tree": "hash_values",
     "fingerprint.adapters.xarray_cache:CachedData.__init__": "lazy_arrays",
-    "tracing.file_digests:FileDigests.get_versions": "hash_files",
-    "tracing.effects:save_effects": "save_files",
+    "tracing.files.digests:FileDigests.get_versions": "hash_files",
+    "tracing.outputs.effects:save_effects": "save_files",
     "notebook.engine:Engine.store_cell": "save_cell",
 }
 

@@ -11,7 +11,7 @@ from benchmarks.harness import check_equal, drop_inode_cache, print_record, summ
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.embedded import resolve_cluster
 from recell.execution.files.client import ClusterFileWorkers
-from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.signatures import STATUS_SIGNATURE_SIZE, get_signature
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.threads import map_on_threads

@@ -23,7 +23,7 @@ rules and a clone detector.
 | An Effects record with its links; version observations | `formats/trace.py` |
 | Temporary file, rename and fsync | `storage/durability.py` |
 | Keeping background tasks alive | `rpc/background.py` |
-| Listing selectors; the location's digest | `tracing/paths.py`, `tracing/identity.py` |
+| Listing selectors; the location's digest | `tracing/locations/paths.py`, `tracing/observations/identity.py` |
 
 A `utilities` package below `formats` was the alternative. It would have no single job, so each function went to the
 lowest package that has a user for it. The worker's store skipped its base class's constructor to avoid the I/O thread;
@@ -39,7 +39,7 @@ lowest package that has a user for it. The worker's store skipped its base class
 
 ## Left as it is
 
-- `tracing/effects.py` and `bundle/extraction.py` replace files themselves: their temporary names must be hidden from
+- `tracing/outputs/effects.py` and `bundle/extraction.py` replace files themselves: their temporary names must be hidden from
   observed listings, and tracing is below storage.
 - The tracer's channel and the task process's channel both frame messages by length. They raise different errors, and
   both are on hot paths.

@@ -13,7 +13,7 @@ gaps seen in the source, so this is no estimate of the rate in real notebooks.
 
 | Kind | Example | Fix |
 | --- | --- | --- |
-| Data loss | A cell empties `out/` and its tasks fill it. A hit replayed the deletion last. Zarr regions came back as NaN. | Order the two sets of effects by what exists when the cell is saved (`tracing/nested_work.py`). |
+| Data loss | A cell empties `out/` and its tasks fill it. A hit replayed the deletion last. Zarr regions came back as NaN. | Order the two sets of effects by what exists when the cell is saved (`tracing/observations/nested_work.py`). |
 | Data loss | The same with nested tasks, which also could not see their parent's staged files. | The parent stops staging when it submits, and is volatile. |
 | Exposure | A restored output lost the mode 0600 of the file that it replaced. | Keep that file's mode and group. |
 | Secret | A token loaded into `os.environ`, or in a URL's query, was stored and exported. | Store neither; the cell is volatile. |
@@ -21,7 +21,7 @@ gaps seen in the source, so this is no estimate of the rate in real notebooks.
 | Wrong | `np.nan in values`; numba functions with a private copy of their globals; pint registries; `nonlocal` callbacks; lists in `attrs`; Dask's global seed. | Serializer rules; a saved generator. |
 | Wrong | A handle was rebuilt against files that later cells had replaced. | Rebuild against the files of its own cell. |
 | Stale | `st_mtime`, modes, `islink`, `ls -t`, user and host names, data in `~/.cache`, `matplotlibrc`, libraries' memory caches. | New observations. |
-| Stale | A colleague's copy: literal paths, `abspath` passed to a task, `../data` or `~/data` in a lazy dataset, `os.chdir("..")`, `abspath("../data")`, `%pwd`, `__file__` in `../src`. | Track each path's origin (`tracing/path_origins.py`). |
+| Stale | A colleague's copy: literal paths, `abspath` passed to a task, `../data` or `~/data` in a lazy dataset, `os.chdir("..")`, `abspath("../data")`, `%pwd`, `__file__` in `../src`. | Track each path's origin (`tracing/locations/path_origins.py`). |
 | Stale | State in a local module's classes and defaults; modules imported by path, by name, by pickle or inside a task; `x = dask.config.set(...)`. | Track them as module data and setup. |
 | Failure | Tasks that list their common output directory never validated. | Accept the task's own execution if only such listings changed. |
 | Failure | Another task created a directory between the recorder's check and the staged call, which then went unrecorded. | One check decides both. |

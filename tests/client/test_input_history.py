@@ -14,9 +14,9 @@ from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
 from recell.formats.history import MAX_SELECTOR_COUNT
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind, View, compute_variant
-from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.validation import Validator
+from recell.tracing.environment.variables import get_variable_state
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.validation import Validator
 from tests.support.notebooks import Project
 
 

@@ -57,7 +57,7 @@ def run_with_remote_check(project, cells, awaited_module):
     launcher = f"""
 import sys, threading, time
 from recell.__main__ import main
-from recell.tracing.validation import Validator
+from recell.tracing.observations.validation import Validator
 
 def find_changes(self, observations, original=Validator.find_changes):
     while "validation" in threading.current_thread().name and {awaited_module!r} not in sys.modules:

@@ -6,9 +6,9 @@ import pytest
 
 from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
-from recell.tracing.access_log import AccessLog
 from recell.tracing.files.signatures import get_signature
 from recell.tracing.outputs.updates import hash_before_update
+from recell.tracing.recording.access_log import AccessLog
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
 from tests.support.notebooks import Project
 

@@ -7,9 +7,9 @@ import pytest
 
 from recell.formats.content import get_digest
 from recell.formats.trace import EffectKind, FileEffect
-from recell.tracing.effects import install_effects
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import TEMPORARY_PREFIX
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.states import TEMPORARY_PREFIX
+from recell.tracing.outputs.effects import install_effects
 from recell.tracing.outputs.handoff import MIN_HANDOFF_SIZE, create_entry, offer_file
 from recell.tracing.view import capture_view
 from tests.support.cluster import wait_until

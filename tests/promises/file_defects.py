@@ -51,7 +51,7 @@ def ignore_write_conflicts() -> None:
 
 def ignore_changed_inputs() -> None:
     """Every recorded version of a file counts as present, as if a stale cache answered."""
-    from recell.tracing.validation import Validator
+    from recell.tracing.observations.validation import Validator
 
     Validator._compare_files = lambda self, observations, paths: {}
 

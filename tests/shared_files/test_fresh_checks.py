@@ -9,9 +9,9 @@ import pytest
 
 from recell.formats.content import get_digest
 from recell.formats.merkle import CHUNK_SIZE, hash_stream
-from recell.tracing.file_digests import FileDigests
 from recell.tracing.files import hashing
 from recell.tracing.files.diagnosis import describe_file_system
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.snapshot import MAX_EARLY_FILE_COUNT, FileSnapshot
 from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project

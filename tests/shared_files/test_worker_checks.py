@@ -19,13 +19,13 @@ from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.files.messages import ROUTE_FILE_REQUEST, FileRequest
 from recell.execution.files.router import FileRequestRouter
 from recell.execution.protocol import GET_QUEUE_STATUS
-from recell.tracing.file_digests import FileDigests
 from recell.tracing.files import snapshot
 from recell.tracing.files.checks import is_signature
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import RANGE_SIZE
 from recell.tracing.files.snapshot import FileSnapshot
-from recell.tracing.validation import Validator
+from recell.tracing.observations.validation import Validator
 from tests.support.cluster import RECELL_COMMAND, wait_until
 from tests.support.network_file_system import mount_network_file_system
 from tests.support.traced_process import TracedProcess

@@ -12,11 +12,11 @@ from typing import Any
 
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import ObservationKind, View
-from recell.tracing.access_log import AccessLog
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.resolution import Trace, resolve_trace
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.resolution import Trace, resolve_trace
+from recell.tracing.observations.validation import Validator
+from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.tracer import start_tracer
-from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 
 

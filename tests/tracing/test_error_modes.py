@@ -5,7 +5,7 @@ import warnings
 import pytest
 from IPython.core.completer import ProvisionalCompleterWarning
 
-from recell.tracing.error_modes import capture_error_modes
+from recell.tracing.options.error_modes import capture_error_modes
 from tests.support.notebooks import Project
 
 

@@ -5,11 +5,11 @@ import types
 import pytest
 
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.file_digests import MIN_SHARED_BYTES, FileDigests
-from recell.tracing.file_resolver import ViewFileResolver
 from recell.tracing.files.delegation import MIN_LARGE_FILE_SIZE
+from recell.tracing.files.digests import MIN_SHARED_BYTES, FileDigests
+from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.files.serving import serve_request
-from recell.tracing.validation import Validator
+from recell.tracing.observations.validation import Validator
 from recell.tracing.view import capture_view
 
 

@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from recell.formats.trace import ObservationKind
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import get_directory_signature, guard_racy_read
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.states import get_directory_signature, guard_racy_read
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.timestamps import is_settled
-from recell.tracing.resolution import resolve_trace
+from recell.tracing.observations.resolution import resolve_trace
 from tests.support.cluster import wait_until
 from tests.support.traced_process import TracedProcess
 

@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from recell.tracing.effects import discard_staged, install_effects, save_effects
-from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.outputs.effects import discard_staged, install_effects, save_effects
 from tests.support.traced_process import MemoryFileStore, read_tree
 
 SEED_COUNT = int(os.environ.get("RECELL_TEST_FILE_SEEDS", 300))

@@ -7,10 +7,10 @@ import pytest
 
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing import signatures
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import get_signature
-from recell.tracing.validation import Validator
+from recell.tracing.files import local_records
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.states import get_signature
+from recell.tracing.observations.validation import Validator
 from recell.tracing.view import capture_view
 
 
@@ -30,7 +30,7 @@ def test_subprocesses_report_exactly_the_touched_files(tmp_path, monkeypatch, ex
     paths[599].write_text("changed")
 
     frames, roots = list(encode_record(observations).frames), {".": str(tmp_path)}
-    unproven = signatures.decode_unproven_observations(frames, roots, lambda: None)
+    unproven = local_records.decode_unproven_observations(frames, roots, lambda: None)
 
     touched = [observations[3], observations[300], observations[599]]
     assert unproven == (touched if is_available else observations)

@@ -5,9 +5,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from recell.tracing.effects import install_effects, save_effects
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.resolution import resolve_trace
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.resolution import resolve_trace
+from recell.tracing.outputs.effects import install_effects, save_effects
 from tests.support.cluster import wait_until
 from tests.support.traced_process import MemoryFileStore, TracedProcess, read_tree
 

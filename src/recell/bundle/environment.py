@@ -10,8 +10,8 @@ from recell.cluster.imports import ImportDetails
 from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.environment import PYTHON, find_differences
 from recell.formats.trace import ObservationKind, View
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.validation import Validator
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.validation import Validator
 
 LOCK_FILE_NAME = "recell-requirements.txt"
 

@@ -16,7 +16,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.records import encode_record
 from recell.formats.trace import Effects, FileEffect, encode_effects
 from recell.notebook.records import CellRecord, Dependency, Group, ReadKind, Variable
-from recell.tracing.paths import format_subject, iterate_ancestors
+from recell.tracing.locations.paths import format_subject, iterate_ancestors
 
 EXCLUDED = "it was excluded from the bundle"
 

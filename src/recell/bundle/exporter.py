@@ -27,7 +27,7 @@ from recell.formats.errors import ContentMissingError, InvalidInputError, Recell
 from recell.formats.merkle import StreamTree
 from recell.formats.records import encode_record
 from recell.formats.trace import EffectKind, FileEffect, Observation, View
-from recell.tracing.paths import PathMapper
+from recell.tracing.locations.paths import PathMapper
 
 
 class ExportReport(msgspec.Struct):

@@ -19,8 +19,8 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKind, View
 from recell.notebook.records import NotebookSource
-from recell.tracing.file_states import TEMPORARY_PREFIX
-from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject
+from recell.tracing.files.states import TEMPORARY_PREFIX
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, format_subject
 
 
 class Extractor:

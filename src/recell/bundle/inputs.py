@@ -20,7 +20,7 @@ from recell.formats.content import get_digest
 from recell.formats.digest import Digest
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
-from recell.tracing.paths import PathMapper, is_covered
+from recell.tracing.locations.paths import PathMapper, is_covered
 
 # The metadata files of the Zarr formats 2 and 3.
 _ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json"})

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from recell.bundle.errors import InvalidBundleError
 from recell.formats.trace import EffectKind, FileEffect
 from recell.notebook.records import NotebookSource
-from recell.tracing.paths import is_inside_root
+from recell.tracing.locations.paths import is_inside_root
 
 
 def is_confined(effect: FileEffect) -> bool:

@@ -25,9 +25,9 @@ from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
-from recell.tracing.file_states import ABSENT
-from recell.tracing.library_inputs import LIBRARY_KINDS
-from recell.tracing.paths import PathMapper, is_inside_root
+from recell.tracing.environment.library_inputs import LIBRARY_KINDS
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.paths import PathMapper, is_inside_root
 
 ENTRY_BATCH_SIZE = 16384
 _MIN_SEARCHED_LENGTH = 6

@@ -10,7 +10,7 @@ from recell.cluster.imports import ImportDetails
 from recell.formats.content import get_digest, get_size
 from recell.formats.trace import EffectKind, ObservationKind, View
 from recell.notebook.records import Variable
-from recell.tracing.paths import format_subject
+from recell.tracing.locations.paths import format_subject
 
 
 class VariableSummary(msgspec.Struct, omit_defaults=True):

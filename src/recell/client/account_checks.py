@@ -5,7 +5,7 @@ import tempfile
 
 from recell.client.session import get_session
 from recell.client.task import task
-from recell.tracing.accounts import ACCOUNT_REMEDY, describe_user
+from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, describe_user
 from recell.tracing.outputs.free_space import measure_free_space
 from recell.tracing.outputs.staging_area import MIN_LOCAL_FREE_SIZE
 from recell.tracing.scope import suspend_tracing

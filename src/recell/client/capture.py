@@ -17,8 +17,8 @@ from recell.formats.batches import split_by_length
 from recell.formats.content import Content, Payload, get_size
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
-from recell.tracing.access_log import NoteKind
-from recell.tracing.paths import NOTEBOOK_ROOT
+from recell.tracing.locations.paths import NOTEBOOK_ROOT
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note
 
 # Captured bytes beyond this are uploaded at submit instead of being held until a task misses.

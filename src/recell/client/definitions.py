@@ -11,7 +11,7 @@ from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree
-from recell.tracing.path_literals import source_paths
+from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import hash_settings
 

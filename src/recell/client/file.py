@@ -17,7 +17,7 @@ from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_li
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import hash_stream
-from recell.tracing.file_states import get_signature
+from recell.tracing.files.states import get_signature
 from recell.tracing.scope import locate_output, make_absolute, record_read, suspend_tracing
 
 _get_cache = functools.cache(FileCache)

@@ -43,8 +43,8 @@ from recell.formats.history import (
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records
 from recell.formats.trace import Observation, ObservationKind, compute_variant
-from recell.tracing.library_inputs import unpack_observations
-from recell.tracing.validation import Validator
+from recell.tracing.environment.library_inputs import unpack_observations
+from recell.tracing.observations.validation import Validator
 
 # What an observation is about, apart from the state that it found.
 Input: TypeAlias = tuple[ObservationKind, str, bytes]

@@ -14,7 +14,7 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.history import has_selectors
 from recell.formats.records import load_available_records
 from recell.formats.trace import Effects, Observation, ObservationKind, View
-from recell.tracing.paths import iterate_ancestors, split_listing_subject
+from recell.tracing.locations.paths import iterate_ancestors, split_listing_subject
 
 if TYPE_CHECKING:
     from recell.client.session import Session

@@ -14,11 +14,11 @@ import msgspec
 from recell.client.failures import TaskError
 from recell.cluster.config import ClusterConfig
 from recell.formats.trace import View
-from recell.tracing.access_log import NoteKind
-from recell.tracing.accounts import AccountError, is_foreign
-from recell.tracing.paths import PathMapper
+from recell.tracing.locations.paths import PathMapper
+from recell.tracing.outputs.accounts import AccountError, is_foreign
+from recell.tracing.outputs.update_gate import process_gates
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, suspend_thread
-from recell.tracing.update_gate import process_gates
 
 # Has the worker's `owner` in its task processes, whose nested tasks can then use the same worker.
 OWNER_VARIABLE = "RECELL_PRIVATE_WORKER"

@@ -25,8 +25,8 @@ from recell.formats.errors import InputChangedError
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
-from recell.tracing.file_states import ABSENT, get_status, list_directory
-from recell.tracing.paths import PathMapper, is_covered, iterate_ancestors
+from recell.tracing.files.states import ABSENT, get_status, list_directory
+from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
 
 if TYPE_CHECKING:

@@ -22,8 +22,8 @@ from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
-from recell.tracing.accounts import ACCOUNT_REMEDY, find_account_mismatch
-from recell.tracing.library_inputs import find_required_versions
+from recell.tracing.environment.library_inputs import find_required_versions
+from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, find_account_mismatch
 from recell.tracing.scope import suspend_thread
 
 if TYPE_CHECKING:

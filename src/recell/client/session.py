@@ -32,14 +32,14 @@ from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import InvalidInputError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
-from recell.tracing.error_modes import capture_error_modes
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_resolver import ViewFileResolver
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.validation import Validator
+from recell.tracing.options.error_modes import capture_error_modes
 from recell.tracing.options.tasks import capture_options
-from recell.tracing.paths import PathMapper
 from recell.tracing.scope import share_staged_writes, suspend_tracing
-from recell.tracing.validation import Validator
 from recell.tracing.view import capture_view
 
 if TYPE_CHECKING:
@@ -104,7 +104,7 @@ class Session:
     ) -> None:
         """Publish the files of work that was reused, or that has just executed if `is_fresh`."""
         from recell.client.private_worker import authorize_nested_publication
-        from recell.tracing.effects import install_effects
+        from recell.tracing.outputs.effects import install_effects
 
         view = view or self.get_view()
         if get_task_context():
@@ -252,7 +252,7 @@ class Session:
 
     def _describe_parent_conflicts(self, log: TaskLog, view: View) -> list[str]:
         """Check what the finished task itself saw of the files that its nested tasks in `log` wrote."""
-        from recell.tracing.resolution import resolve_trace
+        from recell.tracing.observations.resolution import resolve_trace
         from recell.tracing.tracer import start_tracer
 
         observations = resolve_trace(start_tracer().log, view, self.digests).observations

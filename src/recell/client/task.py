@@ -16,7 +16,7 @@ from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.values import serialize_many
 from recell.formats.content import Payload
-from recell.tracing.path_literals import source_paths
+from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import mark_volatile
 
 P = ParamSpec("P")

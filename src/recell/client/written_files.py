@@ -17,9 +17,9 @@ from collections.abc import Iterable, Iterator
 
 from recell.formats.content import NO_CONTENT, Content, get_digest, get_size
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
-from recell.tracing.access_log import AccessLog
-from recell.tracing.file_states import ABSENT
-from recell.tracing.paths import PathMapper, iterate_ancestors
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.paths import PathMapper, iterate_ancestors
+from recell.tracing.recording.access_log import AccessLog
 
 MAX_DESCRIBED_PATHS = 3
 

@@ -25,11 +25,11 @@ from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import VariableChanges
 from recell.notebook.variables.cell_variables import CellVariables
 from recell.notebook.variables.live_variables import is_tracked_name
-from recell.tracing.access_log import AccessLog
-from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.library_graph import take_imports
-from recell.tracing.resolution import Trace, observe_location, resolve_trace
+from recell.tracing.environment.library_graph import take_imports
+from recell.tracing.environment.variables import get_variable_state
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.resolution import Trace, observe_location, resolve_trace
+from recell.tracing.recording.access_log import AccessLog
 
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.URL)
 

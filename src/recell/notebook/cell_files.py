@@ -19,8 +19,8 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell
+from recell.tracing.locations.paths import PathMapper, strip_selector
 from recell.tracing.outputs.log_files import get_handler, write_log_text
-from recell.tracing.paths import PathMapper, strip_selector
 
 
 class CellFiles:
@@ -40,7 +40,7 @@ class CellFiles:
     def restore_files(self, cell: SavedCell) -> None:
         if not cell.entry.effects:
             return
-        from recell.tracing.effects import collapse_effects
+        from recell.tracing.outputs.effects import collapse_effects
         from recell.tracing.outputs.trees import list_kept_paths, list_removals
 
         entries, deleted_trees = collapse_effects(self._load_effects([cell]), self._create_mapper())
@@ -74,7 +74,7 @@ class CellFiles:
 
     def get_outputs(self, cells: Iterable[SavedCell]) -> dict[str, FileEffect]:
         """Return the entries that `cells` leave, by path."""
-        from recell.tracing.effects import collapse_effects
+        from recell.tracing.outputs.effects import collapse_effects
 
         try:
             return collapse_effects(self._load_effects(cells), self._create_mapper())[0]

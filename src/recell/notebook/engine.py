@@ -31,7 +31,7 @@ from recell.notebook.saving.cell_publication import CellPublication
 from recell.notebook.saving.invalidation import invalidate_cell
 from recell.notebook.state import Origin, State
 from recell.tracing.files.mounts import get_mount_table
-from recell.tracing.path_literals import source_paths
+from recell.tracing.locations.path_literals import source_paths
 
 if TYPE_CHECKING:
     from recell.client.import_prefetch import ImportPrefetcher

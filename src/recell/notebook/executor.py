@@ -45,10 +45,10 @@ from recell.notebook.state import Origin, State
 from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
-from recell.tracing.effects import BatchedFiles, save_effects
-from recell.tracing.nested_work import merge_effects, merge_observations
+from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.nested_work import merge_effects, merge_observations
+from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
-from recell.tracing.paths import PathMapper
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer

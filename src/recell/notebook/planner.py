@@ -12,8 +12,8 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.engine import Engine
 from recell.notebook.records import CellRecord
-from recell.tracing.file_states import ABSENT
-from recell.tracing.paths import format_subject
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.paths import format_subject
 
 
 class PlannedCell(msgspec.Struct):

@@ -35,7 +35,7 @@ from recell.notebook.saving.background_saves import BackgroundSaves
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.state import State
 from recell.notebook.widget_state import build_widget_metadata
-from recell.tracing.paths import format_subject
+from recell.tracing.locations.paths import format_subject
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog

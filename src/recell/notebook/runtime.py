@@ -45,11 +45,11 @@ from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.lazy_arrays import LazyArrayMonitor, fill_cache
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 from recell.notebook.variables.value_description import search_references
-from recell.tracing.environment_variables import is_session_variable
+from recell.tracing.environment.variables import is_session_variable
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
-from recell.tracing.library_caches import LibraryCaches
+from recell.tracing.library_state.library_caches import LibraryCaches
 from recell.tracing.library_state.owners import find_defining_package
 from recell.tracing.scope import is_recording, mark_volatile, suspend_tracing
 

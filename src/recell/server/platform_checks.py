@@ -19,8 +19,8 @@ from recell.fingerprint.environment import (
 )
 from recell.libraries.core import TESTED_VERSIONS, is_core
 from recell.server.status import NodeStatus
-from recell.tracing.accounts import describe_user
 from recell.tracing.files.diagnosis import describe_file_system
+from recell.tracing.outputs.accounts import describe_user
 from recell.tracing.tracer import start_tracer
 from recell.tracing.view import capture_view
 

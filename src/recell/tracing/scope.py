@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from recell.formats.trace import Sandbox, View
-from recell.tracing.access_log import Note, NoteKind
+from recell.tracing.recording.access_log import Note, NoteKind
 
 AnyPath = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 

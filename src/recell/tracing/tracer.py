@@ -8,8 +8,6 @@ from typing import Protocol
 from recell.fingerprint.write_guard import set_native_guard
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
-from recell.tracing.access_log import AccessLog, Note, NoteKind
-from recell.tracing.early_threads import EarlyThreads
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.identity import install_identity_hooks
@@ -21,18 +19,20 @@ from recell.tracing.hooks.network import install_network_hooks
 from recell.tracing.hooks.numba_compiler import install_numba_hooks
 from recell.tracing.hooks.path_functions import install_path_hooks
 from recell.tracing.hooks.signals import install_signal_hooks
-from recell.tracing.identity import WORKING_DIRECTORY
-from recell.tracing.open_handles import OpenHandles
-from recell.tracing.path_literals import mark_dual_paths, mark_exposed_paths, source_paths
-from recell.tracing.path_origins import apply_origins
-from recell.tracing.policy import PathPolicy, create_policy
+from recell.tracing.locations.path_literals import mark_dual_paths, mark_exposed_paths, source_paths
+from recell.tracing.locations.path_origins import apply_origins
+from recell.tracing.observations.identity import WORKING_DIRECTORY
+from recell.tracing.outputs.update_gate import UpdateGate
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.recording.early_threads import EarlyThreads
+from recell.tracing.recording.open_handles import OpenHandles
+from recell.tracing.recording.policy import PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
 from recell.tracing.seccomp.backend import SeccompBackend
 from recell.tracing.seccomp.kernel import check_support
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.seccomp.transport import TransportKind
 from recell.tracing.seccomp.write_denial import deny_native_writes
-from recell.tracing.update_gate import UpdateGate
 
 _EMPTY_LOG = AccessLog()
 
@@ -171,7 +171,7 @@ def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tr
         transport = TransportKind.PTRACE if backend.ptrace_reason else TransportKind.NOTIFICATION
         tracer = Tracer(backend, supervisor.staging_root, transport, backend.ptrace_reason)
     except OSError as error:
-        from recell.tracing.unobserved import UnobservedBackend
+        from recell.tracing.recording.unobserved import UnobservedBackend
 
         backend = UnobservedBackend(str(error), gate)
         tracer = Tracer(backend, os.devnull, None, str(error))

@@ -7,10 +7,10 @@ import time
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
-from recell.tracing.accounts import UNREACHABLE_ROOT_NAME, capture_account
-from recell.tracing.environment_variables import copy_environ, is_host_variable
-from recell.tracing.error_modes import encode_error_modes
-from recell.tracing.paths import is_utf8, name_working_directory
+from recell.tracing.environment.variables import copy_environ, is_host_variable
+from recell.tracing.locations.paths import is_utf8, name_working_directory
+from recell.tracing.options.error_modes import encode_error_modes
+from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, capture_account
 from recell.tracing.scope import state, suspend_tracing
 
 # Part of every fingerprint, so that a task that uses only numpy needs no observations.

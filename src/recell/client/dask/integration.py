@@ -5,8 +5,8 @@ import re
 import sys
 from typing import Any
 
+from recell.libraries.import_hooks import call_after_import
 from recell.libraries.patching import patch_function
-from recell.tracing.import_hooks import call_after_import
 
 # With older releases a task's changes to its arguments would be lost, so Dask's own schedulers stay in use.
 MIN_DASK_VERSION = (2025, 5)

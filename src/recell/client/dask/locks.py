@@ -21,7 +21,7 @@ from recell.formats.content import INLINE_TAG
 from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.trace import EffectKind
-from recell.tracing.access_log import Write
+from recell.tracing.recording.access_log import Write
 from recell.tracing.scope import share_staged_writes
 from recell.tracing.tracer import start_tracer
 

@@ -26,7 +26,7 @@ from recell.client.dask.graph.nodes import (
     evaluate_node,
     list_read_constants,
 )
-from recell.tracing.file_states import list_directory
+from recell.tracing.files.states import list_directory
 from recell.tracing.scope import ignore_reads, suspend_tracing
 
 _RETURN_OPERAND = Operation(msgspec.msgpack.encode([OPERAND, 0]), (), Profile(Kind.LOCAL), is_data=False)

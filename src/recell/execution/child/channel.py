@@ -14,7 +14,7 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.trace import FileEffect, Observation
-from recell.tracing.access_log import AccessLog
+from recell.tracing.recording.access_log import AccessLog
 
 HEADER_SIZE = 8
 

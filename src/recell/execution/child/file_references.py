@@ -14,12 +14,12 @@ from recell.fingerprint.values import serialize_many
 from recell.formats.content import Content, Payload
 from recell.formats.digest import Buffer
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.access_log import AccessLog
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_resolver import ViewFileResolver
-from recell.tracing.path_literals import find_literals, mark_dual_paths, mark_exposed_paths
-from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper
-from recell.tracing.resolution import is_written, observe_location
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.resolver import ViewFileResolver
+from recell.tracing.locations.path_literals import find_literals, mark_dual_paths, mark_exposed_paths
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper
+from recell.tracing.observations.resolution import is_written, observe_location
+from recell.tracing.recording.access_log import AccessLog
 
 _STATUS_CLASS = re.compile(b"stat_result")
 

@@ -14,8 +14,8 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
-from recell.tracing.access_log import AccessLog, NoteKind
-from recell.tracing.library_caches import NON_CACHING_LIBRARIES
+from recell.tracing.library_state.library_caches import NON_CACHING_LIBRARIES
+from recell.tracing.recording.access_log import AccessLog, NoteKind
 
 # Packages that keep no data from a user's file once its handle is closed. Loading unit
 # definitions counts as a change of state (library_changes.py).

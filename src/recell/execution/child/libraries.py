@@ -10,8 +10,7 @@ from recell.fingerprint import environment
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.environment_variables import select_library_variables
-from recell.tracing.library_graph import (
+from recell.tracing.environment.library_graph import (
     Subject,
     Usage,
     find_usage,
@@ -19,7 +18,13 @@ from recell.tracing.library_graph import (
     pending_imports,
     take_imports,
 )
-from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, list_changed_names, pack_observations
+from recell.tracing.environment.library_inputs import (
+    VARIABLE_KINDS,
+    LibraryInputs,
+    list_changed_names,
+    pack_observations,
+)
+from recell.tracing.environment.variables import select_library_variables
 from recell.tracing.options.monitor import read_options
 from recell.tracing.options.tasks import TaskOptions, list_option_subjects
 from recell.tracing.view import IMPLICIT_VARIABLES

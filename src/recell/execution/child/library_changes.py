@@ -16,9 +16,9 @@ from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.libraries.generators import NUMBA_GENERATORS
 from recell.libraries.packages import AUDITED_PACKAGES, ENGINE_PACKAGES, SELF_CONTAINED_PACKAGES, is_audited
+from recell.tracing.environment.import_contexts import observe_imports
+from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.hooks.numba_cache import enable_compilation_cache
-from recell.tracing.import_contexts import observe_imports
-from recell.tracing.library_graph import find_usage
 from recell.tracing.library_state.containers import FUNCTION_CACHE, MAPPING, SEQUENCE
 from recell.tracing.library_state.exemptions import is_cache, is_exempt_module
 from recell.tracing.library_state.nodes import Node

@@ -11,7 +11,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES, Options, subtract_options
 from recell.libraries.packages import AUDITED_PACKAGES, SELF_CONTAINED_PACKAGES
-from recell.tracing.library_graph import find_usage
+from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.library_state.containers import NAMESPACE
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import INITIAL_EPOCH

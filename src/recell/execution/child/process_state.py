@@ -16,7 +16,7 @@ from recell.fingerprint.code import decoded_code
 from recell.formats.module_names import get_package
 from recell.libraries.loggers import read_logger_settings
 from recell.libraries.option_stores import OPTION_STORES, copy_containers, is_equal
-from recell.tracing.library_graph import find_usage
+from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.scope import suspend_tracing
 
 # For each module, a function that returns its present settings without copying them.

@@ -13,7 +13,7 @@ from typing import Any
 from recell.libraries.generators import NUMBA_GENERATORS, read_numba_states, seed_numba_generators
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.patching import Function, patch_function
-from recell.tracing.entropy import install_entropy_hooks, take_entropy_use
+from recell.tracing.library_state.entropy import install_entropy_hooks, take_entropy_use
 
 _PREDICTION_LENGTH = 128
 

@@ -31,18 +31,18 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
-from recell.tracing.access_log import AccessLog, NoteKind
-from recell.tracing.accounts import is_foreign
-from recell.tracing.error_modes import call_with_error_modes
-from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.mounts import find_device_mount
+from recell.tracing.options.error_modes import call_with_error_modes
+from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.staging_area import moved_directories
+from recell.tracing.outputs.update_gate import UpdateGate, process_gates
+from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.sandbox.clock import is_clock_shifted, shift_clock
 from recell.tracing.sandbox.tasks import prepare_task
 from recell.tracing.scope import state
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
-from recell.tracing.update_gate import UpdateGate, process_gates
 from recell.tracing.view import apply_view
 
 # The worker hashes smaller results, many at a time, while the slot runs the next task.

@@ -4,10 +4,10 @@ import os
 
 from recell.execution.messages import Failure, TaskGroup
 from recell.formats.trace import EffectKind
-from recell.tracing.access_log import AccessLog
-from recell.tracing.accounts import ACCOUNT_REMEDY, describe_user, find_denied_input, is_foreign
-from recell.tracing.file_states import get_status
+from recell.tracing.files.states import get_status
+from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, describe_user, find_denied_input, is_foreign
 from recell.tracing.outputs.handoff import find_existing_parent
+from recell.tracing.recording.access_log import AccessLog
 
 
 def find_abandonment(group: TaskGroup, log: AccessLog | None, is_saved: bool) -> Failure | None:

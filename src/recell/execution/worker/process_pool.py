@@ -11,7 +11,7 @@ from recell.execution.protocol import GroupId
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.task_process import TaskProcess
 from recell.formats.module_names import get_package
-from recell.tracing.library_state.packages import SELF_CONTAINED_PACKAGES
+from recell.libraries.packages import SELF_CONTAINED_PACKAGES
 
 MAX_FORK_SERVERS = 8
 # After evicting a fork server, a worker prefers the groups of the remaining ones for this many seconds. That

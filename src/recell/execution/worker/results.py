@@ -32,11 +32,11 @@ from recell.formats.trace import (
     compute_variant,
     encode_effects,
 )
-from recell.tracing.accounts import is_foreign
-from recell.tracing.effects import BatchedFiles, discard_staged, save_effects
+from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.resolution import resolve_trace
+from recell.tracing.outputs.accounts import is_foreign
+from recell.tracing.outputs.effects import BatchedFiles, discard_staged, save_effects
 from recell.tracing.outputs.handoff import offer_file, remove_entries
-from recell.tracing.paths import PathMapper
-from recell.tracing.resolution import resolve_trace
 
 OFFER_LIFETIME = 300.0
 UNCACHED_REASON = "has cache=False"

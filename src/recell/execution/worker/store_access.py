@@ -19,7 +19,7 @@ from recell.execution.worker.uploads import Uploader
 from recell.formats.content import Content, get_size
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.rpc.background import BackgroundTasks
-from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.digests import FileDigests
 
 # Each takes a descriptor. Keeping a few spares the tasks of a lease the download of their shared inputs.
 MAX_MEMORY_FILE_COUNT = 4

@@ -16,7 +16,7 @@ from recell.formats.errors import RecellError
 from recell.notebook.outputs import OutputRecorder
 from recell.notebook.variables.access_tracker import PassiveListener
 from recell.notebook.variables.namespace import Namespace, NamespaceListener
-from recell.tracing.access_log import NoteKind
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, mark_volatile, suspend_tracing
 
 _SINGLE_LINE = re.compile(r"\s*(\w+).*\s*")

@@ -29,7 +29,7 @@ from recell.notebook.jupyter.magic_cells import is_magic_cell
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.records import RAISED_EXCEPTION, CellRecord, ReadKind
 from recell.notebook.state import Origin, State
-from recell.tracing.paths import format_subject
+from recell.tracing.locations.paths import format_subject
 
 
 class OrderedCell(NamedTuple):

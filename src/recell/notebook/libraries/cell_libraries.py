@@ -34,9 +34,9 @@ from recell.notebook.runtime import Runtime
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import VariableChanges
 from recell.notebook.variables.live_variables import is_tracked_name
-from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.library_graph import Usage, find_subpackages, find_usage, take_imports
-from recell.tracing.library_inputs import LibraryInputs
+from recell.tracing.environment.library_graph import Usage, find_subpackages, find_usage, take_imports
+from recell.tracing.environment.library_inputs import LibraryInputs
+from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.options import monitor
 
 

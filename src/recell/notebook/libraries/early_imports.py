@@ -16,7 +16,7 @@ from recell.notebook.libraries.tracker import RepeatedImports
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.runtime import Runtime
 from recell.notebook.state import State
-from recell.tracing.library_graph import pending_imports, take_imports
+from recell.tracing.environment.library_graph import pending_imports, take_imports
 from recell.tracing.options.monitor import ignore_accesses
 from recell.tracing.scope import suspend_tracing
 

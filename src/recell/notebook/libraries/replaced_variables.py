@@ -6,9 +6,9 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from recell.formats.module_names import get_package
-from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.library_graph import find_usage
-from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs
+from recell.tracing.environment.library_graph import find_usage
+from recell.tracing.environment.library_inputs import VARIABLE_KINDS, LibraryInputs
+from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.scope import suspend_tracing
 
 

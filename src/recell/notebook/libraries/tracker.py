@@ -25,8 +25,8 @@ from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.libraries.objects import LibraryObjects
 from recell.notebook.replay.lineage import get_state_setting, get_use_setting
 from recell.notebook.replay.stopwatch import preparation_time
-from recell.tracing.import_contexts import observe_imports
-from recell.tracing.library_graph import find_usage
+from recell.tracing.environment.import_contexts import observe_imports
+from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import (

@@ -18,8 +18,8 @@ from recell.client.dask.sample_counts import SampleCounts, sample_counts
 from recell.fingerprint.environment import is_library_path
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.patching import Function, patch_function
-from recell.tracing.entropy import install_entropy_hooks, take_entropy_use
-from recell.tracing.import_contexts import observe_imports
+from recell.tracing.environment.import_contexts import observe_imports
+from recell.tracing.library_state.entropy import install_entropy_hooks, take_entropy_use
 
 
 class RandomState:

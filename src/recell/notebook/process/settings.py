@@ -12,7 +12,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 
 from recell.formats.digest import hash_parts
-from recell.tracing.environment_variables import copy_environ, is_session_variable
+from recell.tracing.environment.variables import copy_environ, is_session_variable
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"

@@ -13,9 +13,9 @@ from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.variables.packed_values import pack_values, unpack_values
-from recell.tracing.error_modes import import_filters
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.patching import Function, wrap_permanently
+from recell.tracing.options.error_modes import import_filters
 
 WARNING_FILTERS = "warning filters"
 # Equals WARNING_FILTERS if one of them makes a warning an exception, which can affect any cell.

@@ -28,7 +28,7 @@ from recell.notebook.state import State
 from recell.tracing.files.signatures import get_signature, get_signature_size
 
 if TYPE_CHECKING:
-    from recell.tracing.access_log import AccessLog
+    from recell.tracing.recording.access_log import AccessLog
 
 # The starts of the volatile reasons that leave nothing in the process. Any other cell executes again.
 _EXTERNAL_PREFIXES = ("modified ", "used the network", "connected to", "sent a datagram", "read ", "wrote ")

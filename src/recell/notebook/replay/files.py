@@ -13,9 +13,9 @@ from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.engine import Engine, Step
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.state import Origin
-from recell.tracing.effects import discard_staged
+from recell.tracing.locations.paths import format_subject, is_covered
+from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
-from recell.tracing.paths import format_subject, is_covered
 from recell.tracing.scope import resume_tracing, suspend_tracing
 from recell.tracing.scope import state as tracing_state
 from recell.tracing.tracer import Tracer

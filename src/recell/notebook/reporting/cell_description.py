@@ -10,7 +10,7 @@ from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import ReadKind
 from recell.notebook.report import format_duration
-from recell.tracing.paths import format_subject
+from recell.tracing.locations.paths import format_subject
 
 MAX_LISTED_ITEMS = 12
 

@@ -9,7 +9,7 @@ from recell.formats.content import ContentStore
 from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.checkpoints import StoredCheckpoint
-from recell.tracing.paths import format_subject
+from recell.tracing.locations.paths import format_subject
 
 # Name -> (identity, preview)
 Items = dict[str, tuple[bytes, str]]

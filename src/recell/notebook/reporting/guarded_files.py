@@ -20,8 +20,8 @@ from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.engine import Engine, Step
 from recell.notebook.records import GuardedFile, ReadKind
-from recell.tracing.file_states import ABSENT
-from recell.tracing.paths import format_subject, iterate_ancestors
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.paths import format_subject, iterate_ancestors
 
 # A checkpoint lists at most this many guarded files of a cell, and this many of the files that it read.
 MAX_FILE_COUNT = 10

@@ -28,7 +28,7 @@ from recell.notebook.verification.comparison import compare_outputs, compare_var
 from recell.notebook.verification.files import NotebookFiles
 from recell.notebook.verification.report import CellVerification, Difference, Request
 from recell.notebook.verification.tasks import SamplingResolver
-from recell.tracing.path_literals import source_paths
+from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.sandbox.clock import shift_clock
 from recell.tracing.sandbox.files import describe_sandbox
 from recell.tracing.scope import state as tracing_state

@@ -19,9 +19,15 @@ from recell.formats.trace import (
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.verification.comparison import compare_files
 from recell.notebook.verification.report import CellVerification
-from recell.tracing.effects import BatchedFiles, collapse_effects
-from recell.tracing.file_states import ABSENT
-from recell.tracing.paths import PathMapper, format_subject, is_covered, iterate_ancestors, strip_selector
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.paths import (
+    PathMapper,
+    format_subject,
+    is_covered,
+    iterate_ancestors,
+    strip_selector,
+)
+from recell.tracing.outputs.effects import BatchedFiles, collapse_effects
 from recell.tracing.sandbox.files import (
     describe_sandbox,
     hash_files,

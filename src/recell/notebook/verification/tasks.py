@@ -37,7 +37,7 @@ from recell.notebook.records import Message
 from recell.notebook.verification.comparison import compare_files, compare_outputs
 from recell.notebook.verification.files import DELETED, NotebookFiles, describe_effects, shorten_paths
 from recell.notebook.verification.report import CellVerification, Difference, Request
-from recell.tracing.paths import PathMapper
+from recell.tracing.locations.paths import PathMapper
 from recell.tracing.sandbox.protocol import UPDATE_REASON
 from recell.tracing.scope import suspend_thread
 

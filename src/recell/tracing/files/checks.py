@@ -13,7 +13,6 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from recell.formats.batches import split_by_length
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
-from recell.tracing.file_states import ABSENT, get_probe_state, hash_listing, list_directory
 from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.signatures import (
     STATUS_SIGNATURE_SIZE,
@@ -21,6 +20,7 @@ from recell.tracing.files.signatures import (
     get_version_signature,
     pack_signature,
 )
+from recell.tracing.files.states import ABSENT, get_probe_state, hash_listing, list_directory
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.threads import map_file_operation, map_on_threads
 from recell.tracing.files.timestamps import SECOND_NS

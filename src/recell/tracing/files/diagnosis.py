@@ -5,9 +5,9 @@ import os
 import tempfile
 import time
 
-from recell.tracing.file_states import TEMPORARY_PREFIX
 from recell.tracing.files.mounts import IMAGE_TYPES, Mount, get_mount_table
 from recell.tracing.files.signatures import get_version_signature, is_verifiable
+from recell.tracing.files.states import TEMPORARY_PREFIX
 from recell.tracing.files.status import StatusReader, fetch_status
 from recell.tracing.files.timestamps import MAX_WRITER_SKEW_NS, SECOND_NS, get_resolution_ns
 

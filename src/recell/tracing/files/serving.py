@@ -10,7 +10,6 @@ import time
 import msgspec
 
 from recell.formats.digest import hash_parts
-from recell.tracing.file_states import ABSENT, get_probe_state
 from recell.tracing.files.checks import (
     LISTING_SEPARATOR,
     UNAVAILABLE,
@@ -21,8 +20,9 @@ from recell.tracing.files.delegation import CheckRequest, CheckResponse, HashReq
 from recell.tracing.files.hashing import hash_ranges
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.signatures import get_version_signature
+from recell.tracing.files.states import ABSENT, get_probe_state
 from recell.tracing.files.status import ABSENCE_ERRORS, StatusReader
-from recell.tracing.paths import is_covered
+from recell.tracing.locations.paths import is_covered
 
 MAX_CACHED_ACLS = 200_000
 # Setting an ACL updates the change time, but a file system may serve the old ACL from a cache for this long.

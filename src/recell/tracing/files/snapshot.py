@@ -20,7 +20,6 @@ from collections.abc import Iterable, Sequence
 
 from recell.formats.command_start import take_command_start
 from recell.formats.trace import Observation
-from recell.tracing.file_digests import FileDigests
 from recell.tracing.files.activity import report_activity
 from recell.tracing.files.change_feed import ChangeFeed
 from recell.tracing.files.checks import (
@@ -33,12 +32,13 @@ from recell.tracing.files.checks import (
     is_signature,
 )
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH, check_on_workers
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.signatures import is_verifiable, mark_unverifiable
 from recell.tracing.files.stamp_cache import StampCache
 from recell.tracing.files.status import StatusReader
-from recell.tracing.paths import is_utf8
+from recell.tracing.locations.paths import is_utf8
 from recell.tracing.scope import state, suspend_tracing
 
 # Once separate calls have asked about this many names of a directory, and that is at least this fraction of

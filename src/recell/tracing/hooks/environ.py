@@ -9,13 +9,13 @@ from typing import Any
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.libraries.packages import is_audited
-from recell.tracing.access_log import Note, NoteKind
-from recell.tracing.environment_variables import is_session_variable
+from recell.tracing.environment.library_graph import add_library_input
+from recell.tracing.environment.library_inputs import SOURCE_PREFIX
+from recell.tracing.environment.programs import LOCALE_VARIABLES
+from recell.tracing.environment.variables import is_session_variable
 from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call, list_calling_libraries
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
-from recell.tracing.library_graph import add_library_input
-from recell.tracing.library_inputs import SOURCE_PREFIX
-from recell.tracing.programs import LOCALE_VARIABLES
+from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import add_note, is_recording, state
 
 _MAPPING_MODULES = frozenset(

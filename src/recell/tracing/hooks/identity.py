@@ -3,10 +3,10 @@
 import functools
 from typing import Any
 
-from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function
-from recell.tracing.identity import HOST_NAME, USER_ID
+from recell.tracing.observations.identity import HOST_NAME, USER_ID
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording, state
 
 _LOGIN_VARIABLES = ("LOGNAME", "USER", "LNAME", "USERNAME")

@@ -12,10 +12,10 @@ from typing import Any
 
 from recell.formats.errors import InvalidInputError
 from recell.formats.untraced_files import read_untraced, stat_untraced
-from recell.tracing.access_log import NoteKind
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
-from recell.tracing.paths import NOTEBOOK_ROOT
+from recell.tracing.locations.paths import NOTEBOOK_ROOT
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording, resume_tracing, state
 
 _IMPORT_MODULES = frozenset(

@@ -17,21 +17,21 @@ from recell.fingerprint.environment import (
 )
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
-from recell.tracing.access_log import NoteKind
-from recell.tracing.binaries import is_platform_library
-from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
-from recell.tracing.hooks.imports import check_shadowed_library
-from recell.tracing.hooks.patching import Function, wrap_permanently
-from recell.tracing.library_graph import (
+from recell.tracing.environment.binaries import is_platform_library
+from recell.tracing.environment.library_graph import (
     VERSIONLESS_PACKAGES,
     add_dynamic_import,
     add_library_input,
     add_module,
     pending_imports,
 )
-from recell.tracing.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX, find_conda_dependencies
-from recell.tracing.package_variables import NATIVE_VARIABLES
-from recell.tracing.path_literals import source_paths
+from recell.tracing.environment.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX, find_conda_dependencies
+from recell.tracing.environment.package_variables import NATIVE_VARIABLES
+from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
+from recell.tracing.hooks.imports import check_shadowed_library
+from recell.tracing.hooks.patching import Function, wrap_permanently
+from recell.tracing.locations.path_literals import source_paths
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording
 
 # xarray imports every installed backend to list them. Only the one that opens a dataset is used.

@@ -9,13 +9,13 @@ from typing import Any
 from recell.fingerprint.files import PortablePath
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.libraries.import_hooks import call_after_import
-from recell.tracing.access_log import Note, NoteKind
-from recell.tracing.file_states import get_signature, get_status
 from recell.tracing.files.mounts import get_mount_table
+from recell.tracing.files.states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.hooks.writers import install_writer_hooks
-from recell.tracing.path_origins import find_origin
+from recell.tracing.locations.path_origins import find_origin
+from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
     Mode,

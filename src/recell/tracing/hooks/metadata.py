@@ -6,12 +6,12 @@ import os
 import sys
 from typing import Any
 
-from recell.tracing.access_log import NoteKind
-from recell.tracing.accounts import is_foreign
-from recell.tracing.file_states import get_file_id
+from recell.tracing.files.states import get_file_id
 from recell.tracing.hooks.callers import is_library_code, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function
-from recell.tracing.identity import USER_ID
+from recell.tracing.observations.identity import USER_ID
+from recell.tracing.outputs.accounts import is_foreign
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, add_path_note, is_recording, state
 
 _PATH_MODULES = frozenset({"genericpath", "posixpath", "pathlib", "pathlib._local", "pathlib._abc"})

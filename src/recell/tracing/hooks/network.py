@@ -12,11 +12,9 @@ from types import ModuleType
 from typing import Any
 from urllib.parse import urlsplit
 
-from recell.tracing.access_log import NoteKind
+from recell.libraries.import_hooks import call_after_import
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
-from recell.tracing.import_hooks import call_after_import
-from recell.tracing.scope import add_note, is_recording, mark_volatile, state
-from recell.tracing.urls import (
+from recell.tracing.observations.urls import (
     DELIMITED_EXTENT,
     VersionUnavailableError,
     account_network,
@@ -24,6 +22,8 @@ from recell.tracing.urls import (
     is_network_accounted,
     make_url_subject,
 )
+from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.scope import add_note, is_recording, mark_volatile, state
 
 _FILE_SYSTEMS = (("fsspec.implementations.http", "HTTPFileSystem"), ("s3fs.core", "S3FileSystem"))
 _FILE_CLASSES = (

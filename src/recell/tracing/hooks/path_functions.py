@@ -7,13 +7,13 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from recell.formats.module_names import get_package
-from recell.tracing.access_log import NoteKind
-from recell.tracing.file_states import TEMPORARY_PREFIX
+from recell.libraries.packages import is_audited
+from recell.tracing.files.states import TEMPORARY_PREFIX
 from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
-from recell.tracing.library_state.packages import is_audited
-from recell.tracing.path_origins import DIRECTORY_ONLY, LITERAL, find_origin
-from recell.tracing.paths import HOME_ROOT, NOTEBOOK_ROOT, is_notebook_relative, iterate_ancestors
+from recell.tracing.locations.path_origins import DIRECTORY_ONLY, LITERAL, find_origin
+from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT, is_notebook_relative, iterate_ancestors
+from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, add_path_note, is_recording, make_absolute, state, suspend_tracing
 
 _PATHLIB_MODULES = frozenset({"pathlib", "pathlib._local", "pathlib._abc"})

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
-from recell.tracing.access_log import Note, NoteKind
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.outputs.log_files import emit_log_record
+from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import (
     Mode,
     ThreadMode,

@@ -4,7 +4,6 @@ import sys
 from typing import Any
 
 from recell.formats.module_names import get_package
-from recell.libraries.generators import NUMBA_GENERATORS as NUMBA_GENERATORS
 from recell.libraries.native_settings import SETTINGS_READERS
 from recell.libraries.setters import SETTERS
 from recell.tracing.library_state.containers import Accessor, Items

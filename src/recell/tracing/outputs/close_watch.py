@@ -22,9 +22,9 @@ from dataclasses import dataclass, field
 
 from recell.formats.digest import hash_parts
 from recell.formats.system_calls import check_result, libc
-from recell.tracing.access_log import AccessLog
 from recell.tracing.files.status import fetch_status
-from recell.tracing.paths import is_covered
+from recell.tracing.locations.paths import is_covered
+from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import suspend_thread, suspend_tracing
 
 # All processes of a user share a limit, which was 8,192 before Linux 5.11.

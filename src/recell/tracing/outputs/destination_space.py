@@ -9,7 +9,7 @@ import os
 import stat
 import time
 
-from recell.tracing.file_states import TEMPORARY_PREFIX
+from recell.tracing.files.states import TEMPORARY_PREFIX
 from recell.tracing.outputs.free_space import is_over_quota, may_be_truncated, measure_free_space
 
 # Deletions less than this many seconds apart, with no open for writing between them, share one check.

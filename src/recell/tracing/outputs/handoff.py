@@ -22,9 +22,9 @@ import time
 from collections.abc import Callable, Collection, Iterable
 
 from recell.formats.digest import Digest, hash_parts
-from recell.tracing.file_states import TEMPORARY_PREFIX
 from recell.tracing.files.mounts import find_device_mount, get_mount_table
-from recell.tracing.paths import iterate_ancestors
+from recell.tracing.files.states import TEMPORARY_PREFIX
+from recell.tracing.locations.paths import iterate_ancestors
 
 # On a shared file system, a smaller file is not worth the extra round trips (journal/publishing-outputs.md).
 MIN_HANDOFF_SIZE = 2**20

@@ -18,13 +18,13 @@ from recell.formats.batches import split_by_size
 from recell.formats.content import ContentStore, get_digest, get_size
 from recell.formats.digest import Buffer, Digest
 from recell.formats.trace import EffectKind, FileEffect
-from recell.tracing.accounts import describe_user
-from recell.tracing.file_states import TEMPORARY_PREFIX, get_status, read_link
 from recell.tracing.files.checks import is_signature
 from recell.tracing.files.mounts import find_device_mount, get_mount_table
 from recell.tracing.files.signatures import get_file_size
 from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_status, read_link
 from recell.tracing.files.threads import map_file_operation
+from recell.tracing.outputs.accounts import describe_user
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.handoff import (
     MAX_ATTEMPT_COUNT,

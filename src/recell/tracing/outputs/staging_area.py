@@ -13,7 +13,7 @@ import os
 import time
 from collections.abc import Iterable
 
-from recell.tracing.file_states import TEMPORARY_PREFIX
+from recell.tracing.files.states import TEMPORARY_PREFIX
 from recell.tracing.outputs.free_space import (
     SAMPLE_INTERVAL,
     SpaceMonitor,

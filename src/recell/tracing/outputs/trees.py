@@ -13,10 +13,10 @@ import stat
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import TypeVar
 
-from recell.tracing.file_states import TEMPORARY_PREFIX, get_status
 from recell.tracing.files.mounts import get_mount_table
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
 from recell.tracing.files.threads import MAX_IO_THREADS, map_file_operation
-from recell.tracing.paths import is_covered, iterate_ancestors
+from recell.tracing.locations.paths import is_covered, iterate_ancestors
 
 T = TypeVar("T")
 R = TypeVar("R")

@@ -16,12 +16,12 @@ from typing import TYPE_CHECKING
 from recell.formats.content import get_digest
 from recell.formats.digest import Digest
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
-from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
-from recell.tracing.identity import WORKING_DIRECTORY
+from recell.tracing.observations.identity import WORKING_DIRECTORY
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Write
 
 if TYPE_CHECKING:
-    from recell.tracing.file_digests import FileDigests
-    from recell.tracing.resolution import Trace
+    from recell.tracing.files.digests import FileDigests
+    from recell.tracing.observations.resolution import Trace
 
 MAX_ALWAYS_HASHED_SIZE = 4 * 2**20
 

@@ -13,9 +13,9 @@ from recell.formats.content import ContentStore, get_digest
 from recell.formats.errors import RecellError
 from recell.formats.system_calls import create_anonymous_file
 from recell.formats.trace import EffectKind, FileEffect
-from recell.tracing.access_log import Note, NoteKind
-from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.outputs.staging_area import find_staged_file
+from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.sandbox.protocol import Command, Description
 from recell.tracing.scope import resume_tracing, state, suspend_tracing
 from recell.tracing.seccomp.protocol import NOTE_PREFIX

@@ -19,12 +19,12 @@ from typing import NoReturn
 import msgspec
 
 from recell.formats.trace import EffectKind
-from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
-from recell.tracing.accounts import AccountError
-from recell.tracing.file_states import get_status
-from recell.tracing.overlay import Overlay
-from recell.tracing.policy import PathPolicy
-from recell.tracing.recorder import Recorder
+from recell.tracing.files.states import get_status
+from recell.tracing.outputs.accounts import AccountError
+from recell.tracing.outputs.overlay import Overlay
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Write
+from recell.tracing.recording.policy import PathPolicy
+from recell.tracing.recording.recorder import Recorder
 from recell.tracing.sandbox.protocol import UPDATE_REASON, Command, Description
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.handler import SyscallHandler

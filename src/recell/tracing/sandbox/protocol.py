@@ -4,7 +4,7 @@ import enum
 
 import msgspec
 
-from recell.tracing.access_log import Write
+from recell.tracing.recording.access_log import Write
 
 # The volatile reason of a task whose written files depend on their earlier content.
 UPDATE_REASON = "updated a private copy of a file"

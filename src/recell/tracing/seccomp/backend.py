@@ -16,9 +16,10 @@ import msgspec
 
 from recell.formats.errors import RecellError
 from recell.formats.system_calls import create_anonymous_file
-from recell.tracing.access_log import AccessLog, Note, NoteKind
-from recell.tracing.paths import is_utf8
-from recell.tracing.policy import PathPolicy
+from recell.tracing.locations.paths import is_utf8
+from recell.tracing.outputs.update_gate import UpdateGate
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.recording.policy import PathPolicy
 from recell.tracing.scope import ThreadModes
 from recell.tracing.seccomp import kernel
 from recell.tracing.seccomp.launcher import Supervisor
@@ -34,7 +35,6 @@ from recell.tracing.seccomp.protocol import (
 )
 from recell.tracing.seccomp.syscalls import UNTRACED_MESSAGE_FLAGS
 from recell.tracing.seccomp.transport import TransportKind
-from recell.tracing.update_gate import UpdateGate
 
 _LOG_DECODER = msgspec.msgpack.Decoder(AccessLog)
 

@@ -4,7 +4,7 @@ import collections
 import os
 import struct
 
-from recell.tracing.overlay import Overlay
+from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.kernel import MAX_STRING_SIZE, read_process_fields
 from recell.tracing.seccomp.transport import Transport

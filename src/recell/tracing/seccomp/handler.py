@@ -7,10 +7,10 @@ from collections.abc import Callable
 
 import msgspec
 
-from recell.tracing.access_log import Note, NoteKind
-from recell.tracing.accounts import AccountError
-from recell.tracing.programs import overwrites_outputs
-from recell.tracing.recorder import Recorder
+from recell.tracing.environment.programs import overwrites_outputs
+from recell.tracing.outputs.accounts import AccountError
+from recell.tracing.recording.access_log import Note, NoteKind
+from recell.tracing.recording.recorder import Recorder
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams

@@ -11,8 +11,8 @@ import socket
 
 import msgspec
 
-from recell.tracing.access_log import Note
-from recell.tracing.policy import PathPolicy
+from recell.tracing.recording.access_log import Note
+from recell.tracing.recording.policy import PathPolicy
 from recell.tracing.seccomp.transport import TransportKind
 
 # A probe of this prefix, followed by a hex-encoded Note, delivers the note in order with the other

@@ -10,9 +10,10 @@ import weakref
 
 import msgspec
 
-from recell.tracing.access_log import AccessLog
 from recell.tracing.outputs.staging_area import remove_staging_root
-from recell.tracing.recorder import Recorder
+from recell.tracing.outputs.update_gate import UpdateGate
+from recell.tracing.recording.access_log import AccessLog
+from recell.tracing.recording.recorder import Recorder
 from recell.tracing.sandbox.handler import SandboxHandler, SandboxRecorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
@@ -24,7 +25,6 @@ from recell.tracing.seccomp.transport import Notification, Transport, TransportK
 from recell.tracing.seccomp.untracked_calls import UntrackedCalls
 from recell.tracing.seccomp.update_journal import UpdateJournal
 from recell.tracing.seccomp.write_denial import is_write
-from recell.tracing.update_gate import UpdateGate
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Attach | Configure | Collect)
 

@@ -3,7 +3,7 @@
 import os
 
 from recell.formats.trace import ObservationKind
-from recell.tracing.input_set import InputSet
+from recell.tracing.recording.input_set import InputSet
 
 # Python always adds O_CLOEXEC, so its opens never match these flags.
 _TRUNCATING_FLAGS = os.O_RDWR | os.O_CREAT | os.O_TRUNC

@@ -5,7 +5,7 @@ import os
 import re
 
 from recell.formats.system_calls import MACHINE
-from recell.tracing.policy import PathPolicy
+from recell.tracing.recording.policy import PathPolicy
 from recell.tracing.seccomp.call import memory
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
 from recell.tracing.seccomp.syscalls import AUDIT_ARCHITECTURES, SYSCALLS

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from recell.tracing.file_states import ABSENT, get_signature, get_status
+from recell.tracing.files.states import ABSENT, get_signature, get_status
 
 
 class UpdateJournal:

@@ -37,7 +37,7 @@ from recell.fingerprint.registry import (
 )
 from recell.formats.content import Links, pack_links
 from recell.formats.digest import Digest
-from recell.tracing.paths import PathMapper
+from recell.tracing.locations.paths import PathMapper
 
 
 class _Manifest(msgspec.Struct, array_like=True):

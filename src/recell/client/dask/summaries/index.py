@@ -28,7 +28,7 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import Observation, ObservationKind, compute_variant
-from recell.tracing.path_literals import source_paths
+from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import hash_settings
 

@@ -19,7 +19,7 @@ import struct
 from collections.abc import Iterable
 
 from recell.formats.trace import Account, Observation, ObservationKind, View
-from recell.tracing.paths import PathMapper, iterate_ancestors, strip_selector
+from recell.tracing.locations.paths import PathMapper, iterate_ancestors, strip_selector
 
 # A task whose working directory is unreachable runs in an empty copy of that path below this name.
 UNREACHABLE_ROOT_NAME = "/recell-unreachable"

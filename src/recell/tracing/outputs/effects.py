@@ -8,14 +8,14 @@ from typing import Protocol
 from recell.formats.content import INLINE_TAG, Content, ContentStore, Payload, get_size
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.trace import EffectKind, FileEffect, View
-from recell.tracing.access_log import AccessLog, Write
-from recell.tracing.file_digests import FileDigests
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.threads import map_file_operation
+from recell.tracing.locations.paths import PathMapper, is_covered
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.handoff import remove_entries
 from recell.tracing.outputs.publisher import Publisher
-from recell.tracing.paths import PathMapper, is_covered
+from recell.tracing.recording.access_log import AccessLog, Write
 from recell.tracing.scope import suspend_tracing
 
 MAX_BATCHED_FILE_SIZE = 4 * 2**20

@@ -7,12 +7,12 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
-from recell.tracing.access_log import Write
-from recell.tracing.file_states import get_status
+from recell.tracing.files.states import get_status
+from recell.tracing.locations.paths import iterate_ancestors
 from recell.tracing.outputs.free_space import may_be_truncated
+from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import EXACT_MODE, infer_creation_mode
-from recell.tracing.overlay import Overlay
-from recell.tracing.paths import iterate_ancestors
+from recell.tracing.recording.access_log import Write
 
 
 class _Output(NamedTuple):

@@ -7,14 +7,14 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
-from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.file_states import ABSENT
-from recell.tracing.identity import WORKING_DIRECTORY, observe_identity
-from recell.tracing.library_inputs import VARIABLE_KINDS, LibraryInputs, unpack_observations
+from recell.tracing.environment.library_inputs import VARIABLE_KINDS, LibraryInputs, unpack_observations
+from recell.tracing.environment.variables import get_variable_state
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.path_origins import match_origin
+from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
+from recell.tracing.observations.identity import WORKING_DIRECTORY, observe_identity
+from recell.tracing.observations.resolution import Trace, observe_location
 from recell.tracing.outputs.trees import list_kept_paths, map_requests
-from recell.tracing.path_origins import match_origin
-from recell.tracing.paths import PathMapper, is_covered, strip_selector
-from recell.tracing.resolution import Trace, observe_location
 from recell.tracing.scope import suspend_tracing
 
 

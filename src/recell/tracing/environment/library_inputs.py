@@ -10,12 +10,12 @@ from recell.fingerprint import environment
 from recell.fingerprint.conda import CONDA_PREFIX
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.binaries import find_library, list_shared_libraries, select_variables
-from recell.tracing.environment_variables import select_library_variables
-from recell.tracing.library_state.packages import is_audited
-from recell.tracing.package_variables import NATIVE_VARIABLES, select_source_variables
-from recell.tracing.paths import PathMapper
-from recell.tracing.programs import find_program
+from recell.libraries.packages import is_audited
+from recell.tracing.environment.binaries import find_library, list_shared_libraries, select_variables
+from recell.tracing.environment.package_variables import NATIVE_VARIABLES, select_source_variables
+from recell.tracing.environment.programs import find_program
+from recell.tracing.environment.variables import select_library_variables
+from recell.tracing.locations.paths import PathMapper
 from recell.tracing.scope import suspend_tracing
 
 # A binary is named by a path subject, or by one of these and a name.

@@ -19,7 +19,7 @@ from recell.tracing.unfiltered_thread import call_unfiltered
 MIN_PARALLEL_RECORD_SIZE = 2**20
 PROCESS_COUNT = 8
 
-_PROGRAM_PATH = os.path.join(os.path.dirname(__file__), "signature_process.py")
+_PROGRAM_PATH = os.path.join(os.path.dirname(__file__), "local_record_process.py")
 
 
 def decode_unproven_observations(
@@ -38,7 +38,7 @@ def decode_unproven_observations(
 
 
 def _run_program(request: bytes, on_wait: Callable[[], object]) -> bytes:
-    """Return the output of signature_process.py, or b"" if it fails, for example at the process limit."""
+    """Return the output of local_record_process.py, or b"" if it fails, for example at the process limit."""
     try:
         process = call_unfiltered(_start_program, request)
     except OSError:

@@ -11,25 +11,8 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.idle_work import run_idle_work
 from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.binaries import list_shared_libraries
-from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import (
-    ABSENT,
-    get_directory_signature,
-    get_metadata_state,
-    hash_listing,
-    list_directory,
-    read_link,
-)
-from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state, make_listing_path
-from recell.tracing.files.delegation import MIN_SHARD_LENGTH
-from recell.tracing.files.mounts import get_mount_table
-from recell.tracing.files.snapshot import FileSnapshot
-from recell.tracing.files.status import StatusReader
-from recell.tracing.files.threads import map_file_operation
-from recell.tracing.identity import hash_location, observe_identity
-from recell.tracing.library_inputs import (
+from recell.tracing.environment.binaries import list_shared_libraries
+from recell.tracing.environment.library_inputs import (
     LIBRARY_KINDS,
     VARIABLE_KINDS,
     LibraryInputs,
@@ -37,14 +20,31 @@ from recell.tracing.library_inputs import (
     pack_observations,
     unpack_observations,
 )
-from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
-from recell.tracing.programs import find_program
-from recell.tracing.scope import suspend_tracing
-from recell.tracing.signatures import (
+from recell.tracing.environment.programs import find_program
+from recell.tracing.environment.variables import get_variable_state
+from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state, make_listing_path
+from recell.tracing.files.delegation import MIN_SHARD_LENGTH
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.local_records import (
     MIN_PARALLEL_RECORD_SIZE,
     decode_unproven_observations,
 )
-from recell.tracing.urls import VersionUnavailableError, fetch_version, get_url
+from recell.tracing.files.mounts import get_mount_table
+from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.states import (
+    ABSENT,
+    get_directory_signature,
+    get_metadata_state,
+    hash_listing,
+    list_directory,
+    read_link,
+)
+from recell.tracing.files.status import StatusReader
+from recell.tracing.files.threads import map_file_operation
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
+from recell.tracing.observations.identity import hash_location, observe_identity
+from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
+from recell.tracing.scope import suspend_tracing
 
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
 _STAMPED_KINDS = frozenset({*_CONTENT_KINDS, ObservationKind.PROBE})

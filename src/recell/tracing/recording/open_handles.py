@@ -12,9 +12,9 @@ from collections.abc import Iterator
 
 from recell.formats.trace import EffectKind
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
-from recell.tracing.access_log import AccessLog
 from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.outputs.log_files import logged_sizes, register_log_file, take_logged_texts
+from recell.tracing.recording.access_log import AccessLog
 
 _TCP_BYTES_ACKNOWLEDGED = slice(120, 128)  # tcpi_bytes_acked in struct tcp_info
 # For more files than this, examining every descriptor of the process is faster.

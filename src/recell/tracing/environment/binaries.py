@@ -9,7 +9,7 @@ import sys
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from recell.tracing.file_states import get_signature
+from recell.tracing.files.states import get_signature
 
 # Fortran strings have no terminator and linkers merge suffixes, so a long name matches anywhere.
 MIN_UNDELIMITED_LENGTH = 6

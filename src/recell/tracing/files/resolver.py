@@ -5,15 +5,15 @@ from collections.abc import Iterable, Sequence
 
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.file_digests import FileDigests
-from recell.tracing.file_states import ABSENT
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import FileVersion
 from recell.tracing.files.signatures import get_signature
 from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.states import ABSENT
 from recell.tracing.files.status import fetch_status
 from recell.tracing.files.timestamps import is_settled
-from recell.tracing.path_origins import LITERAL, find_origin
-from recell.tracing.paths import NOTEBOOK_ROOT, PathMapper, is_covered
+from recell.tracing.locations.path_origins import LITERAL, find_origin
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, is_covered
 from recell.tracing.scope import locate_output, make_absolute, state, suspend_tracing
 
 

@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
 
-from recell.tracing.environment_variables import is_session_variable
+from recell.tracing.environment.variables import is_session_variable
 
 MAX_SCRIPT_SIZE = 256 * 1024
 LOCALE_VARIABLES = ("LANG", "LC_ALL", "LC_COLLATE", "LC_CTYPE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME")

@@ -6,8 +6,17 @@ import time
 from collections.abc import Collection
 
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.access_log import AccessLog, NoteKind
-from recell.tracing.file_states import (
+from recell.tracing.environment.programs import uses_file_times
+from recell.tracing.files.change_feed import (
+    Event,
+    FileOpened,
+    PathChanging,
+    PeerContacted,
+    WorkEnded,
+    append_event,
+)
+from recell.tracing.files.mounts import find_device_mount
+from recell.tracing.files.states import (
     ABSENT,
     DIRECTORY,
     get_directory_signature,
@@ -19,21 +28,12 @@ from recell.tracing.file_states import (
     hash_file_content,
     hash_listing,
 )
-from recell.tracing.files.change_feed import (
-    Event,
-    FileOpened,
-    PathChanging,
-    PeerContacted,
-    WorkEnded,
-    append_event,
-)
-from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.files.status import StatusReader
-from recell.tracing.output_set import OutputSet
-from recell.tracing.overlay import Overlay
-from recell.tracing.paths import is_covered, iterate_ancestors, make_listing_subject
-from recell.tracing.policy import PathPolicy
-from recell.tracing.programs import uses_file_times
+from recell.tracing.locations.paths import is_covered, iterate_ancestors, make_listing_subject
+from recell.tracing.outputs.output_set import OutputSet
+from recell.tracing.outputs.overlay import Overlay
+from recell.tracing.recording.access_log import AccessLog, NoteKind
+from recell.tracing.recording.policy import PathPolicy
 
 # If a write changes a file's times late, a signature does not prove what the work read. Inputs within these
 # limits are hashed when they are opened and when the work ends. Beyond them, the last check awaits the times.

@@ -12,9 +12,9 @@ import sys
 from collections.abc import Iterable, Iterator
 
 from recell.formats.trace import ObservationKind, View
-from recell.tracing.access_log import AccessLog, Note, NoteKind
-from recell.tracing.paths import NOTEBOOK_ROOT
-from recell.tracing.programs import LOCATION_REFERENCE, MAX_SCRIPT_SIZE
+from recell.tracing.environment.programs import LOCATION_REFERENCE, MAX_SCRIPT_SIZE
+from recell.tracing.locations.paths import NOTEBOOK_ROOT
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.scope import state, suspend_tracing
 
 _CONFIGURATION_SUFFIXES = (".cfg", ".ini", ".json", ".py", ".toml", ".txt", ".yaml", ".yml")

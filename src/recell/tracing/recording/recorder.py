@@ -8,20 +8,20 @@ import stat
 import time
 
 from recell.formats.trace import ObservationKind
-from recell.tracing.access_log import AccessLog, Note, NoteKind
-from recell.tracing.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
-from recell.tracing.file_states import ABSENT, get_signature, get_status, read_link
-from recell.tracing.input_set import InputSet
-from recell.tracing.output_set import OutputSet
+from recell.tracing.files.states import ABSENT, get_signature, get_status, read_link
+from recell.tracing.locations.paths import is_utf8
+from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
+from recell.tracing.outputs.output_set import OutputSet
+from recell.tracing.outputs.overlay import Overlay, remove_hidden_entries
 from recell.tracing.outputs.staging_area import StagingArea
+from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
-from recell.tracing.overlay import Overlay, remove_hidden_entries
-from recell.tracing.path_normalizer import PathNormalizer
-from recell.tracing.paths import is_utf8
-from recell.tracing.policy import PathPolicy
-from recell.tracing.update_gate import UpdateGate
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.recording.input_set import InputSet
+from recell.tracing.recording.path_normalizer import PathNormalizer
+from recell.tracing.recording.policy import PathPolicy
 
 _PATH_NOTE_KINDS = (
     NoteKind.READ,

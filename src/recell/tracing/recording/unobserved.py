@@ -6,11 +6,11 @@ Python's audit events are no substitute, because any extension module can read a
 import collections
 import threading
 
-from recell.tracing.access_log import AccessLog, Note
-from recell.tracing.policy import PathPolicy
-from recell.tracing.recorder import Recorder
+from recell.tracing.outputs.update_gate import UpdateGate
+from recell.tracing.recording.access_log import AccessLog, Note
+from recell.tracing.recording.policy import PathPolicy
+from recell.tracing.recording.recorder import Recorder
 from recell.tracing.scope import ThreadModes, suspend_tracing
-from recell.tracing.update_gate import UpdateGate
 
 
 class UnobservedBackend:

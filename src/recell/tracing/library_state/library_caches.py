@@ -12,7 +12,7 @@ from recell.libraries.packages import is_audited
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.library_state.watch import LibraryWatch
-from recell.tracing.paths import PathMapper
+from recell.tracing.locations.paths import PathMapper
 from recell.tracing.scope import is_recording, make_absolute, record_read
 
 # These keep no data from a user's file once its handle is closed.

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import msgspec
 
 from recell.formats.trace import Account, View
-from recell.tracing.accounts import UNREACHABLE_ROOT_NAME
+from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME
 from recell.tracing.scope import state
 
 _SYSTEM_PATHS = (

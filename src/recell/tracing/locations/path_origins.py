@@ -8,8 +8,8 @@ import os
 from collections.abc import Mapping
 
 from recell.formats.trace import ObservationKind
-from recell.tracing.access_log import AccessLog
-from recell.tracing.paths import iterate_ancestors, strip_selector
+from recell.tracing.locations.paths import iterate_ancestors, strip_selector
+from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import state
 
 LITERAL = ""

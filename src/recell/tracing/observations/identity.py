@@ -5,7 +5,7 @@ import posix
 
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.paths import NOTEBOOK_ROOT, name_working_directory
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, name_working_directory
 
 HOST_NAME = "host name"
 USER_ID = "user id"

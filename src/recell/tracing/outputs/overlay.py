@@ -7,12 +7,12 @@ import stat
 from collections.abc import Callable
 
 from recell.formats.trace import Account
-from recell.tracing.accounts import has_permission, is_foreign
-from recell.tracing.file_states import TEMPORARY_PREFIX, get_signature, get_status, list_directory
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_signature, get_status, list_directory
+from recell.tracing.locations.paths import iterate_ancestors
+from recell.tracing.outputs.accounts import has_permission, is_foreign
 from recell.tracing.outputs.handoff import remove_entries
 from recell.tracing.outputs.permissions import EXACT_MODE, apply_permissions, create_file, read_permissions
 from recell.tracing.outputs.staging_area import StagingArea
-from recell.tracing.paths import iterate_ancestors
 
 
 class Overlay:

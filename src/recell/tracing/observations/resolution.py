@@ -10,17 +10,16 @@ import msgspec
 
 from recell.formats.digest import Buffer
 from recell.formats.trace import EffectKind, Observation, ObservationKind, View
-from recell.tracing.access_log import AccessLog, Note, NoteKind, Write
-from recell.tracing.environment_variables import get_variable_state
-from recell.tracing.file_digests import FileDigests
+from recell.tracing.environment.library_graph import resolve_providers
+from recell.tracing.environment.library_inputs import PROGRAM_PREFIX, SOURCE_PREFIX, LibraryInputs
+from recell.tracing.environment.programs import find_program, find_variable_subjects, uses_location
+from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH
+from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import FileVersion
 from recell.tracing.files.signatures import get_change_time
 from recell.tracing.files.snapshot import FileSnapshot
-from recell.tracing.identity import hash_location, observe_identity
-from recell.tracing.library_graph import resolve_providers
-from recell.tracing.library_inputs import PROGRAM_PREFIX, SOURCE_PREFIX, LibraryInputs
-from recell.tracing.paths import (
+from recell.tracing.locations.paths import (
     HOME_ROOT,
     NOTEBOOK_ROOT,
     PathMapper,
@@ -30,10 +29,11 @@ from recell.tracing.paths import (
     split_listing_subject,
     strip_selector,
 )
-from recell.tracing.programs import find_program, find_variable_subjects, uses_location
+from recell.tracing.observations.identity import hash_location, observe_identity
+from recell.tracing.observations.urls import get_url, is_immutable_peer
+from recell.tracing.observations.validation import Validator
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.scope import suspend_tracing
-from recell.tracing.urls import get_url, is_immutable_peer
-from recell.tracing.validation import Validator
 
 _SEARCH_BLOCK_SIZE = 2**20
 _URL_KINDS = {NoteKind.URL: ObservationKind.URL, NoteKind.URL_LISTING: ObservationKind.URL_LISTING}

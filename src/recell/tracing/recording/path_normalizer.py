@@ -3,11 +3,11 @@
 import os
 import re
 
-from recell.tracing.access_log import AccessLog, Note, NoteKind
-from recell.tracing.accounts import UNREACHABLE_ROOT_NAME
-from recell.tracing.output_set import OutputSet
-from recell.tracing.paths import NOTEBOOK_ROOT, is_notebook_relative, is_utf8, iterate_ancestors
-from recell.tracing.policy import PathPolicy
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, is_notebook_relative, is_utf8, iterate_ancestors
+from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME
+from recell.tracing.outputs.output_set import OutputSet
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.recording.policy import PathPolicy
 
 _MAX_LINK_DEPTH = 8
 _INSTALLED_MODULE = re.compile(r"/(?:site|dist)-packages/(?!recell/)([A-Za-z]\w*)(?:/__init__)?\.py$")

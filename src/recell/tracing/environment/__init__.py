@@ -1,0 +1,1 @@
+"""Environment variables, programs, and installed libraries and their imports, as inputs."""

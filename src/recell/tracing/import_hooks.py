@@ -1,3 +1,0 @@
-"""An alias of `recell.libraries.import_hooks`."""
-
-from recell.libraries.import_hooks import *  # noqa: F403

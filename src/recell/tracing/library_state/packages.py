@@ -1,3 +1,0 @@
-"""An alias of `recell.libraries.packages`."""
-
-from recell.libraries.packages import *  # noqa: F403

@@ -1,0 +1,1 @@
+"""Turning an access log into observations (resolution.py), and checking them later (validation.py)."""

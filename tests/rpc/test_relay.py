@@ -102,6 +102,10 @@ async def test_open_connection_is_relayed_when_its_packets_are_lost(monkeypatch,
         with pytest.raises(ConnectionLostError, match="connection closed"):
             await pool.call(address, GET_USER, None)
         assert await pool.call(address, GET_USER, None) == "alice"
+        # A slow handshake overlaps a second attempt, whose cancellation reaches the relay a little later.
+        async with asyncio.timeout(30):
+            while len(relay.peers) > 1:
+                await asyncio.sleep(0.01)
         assert len(relay.peers) == 1
 
 

@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from recell.cluster.catalog_tables import SESSIONS
-from recell.cluster.coordinator import open_coordinator
+from recell.cluster.coordinator_factory import open_coordinator
 from tests.support.bundles import create_author, create_partner, list_names, run_json
 from tests.support.cluster import wait_until
 

@@ -12,7 +12,7 @@ from recell.bundle import attachment
 from recell.bundle.reader import BundleReader
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_messages import ImportRecord
-from recell.cluster.coordinator import open_coordinator
+from recell.cluster.coordinator_factory import open_coordinator
 from recell.formats.content import make_stored_content
 from recell.formats.errors import ContentMissingError
 from tests.support.bundles import FILE_COUNT, build_cells, create_partner

@@ -9,7 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from recell.cluster.config import CoordinatorConfig
-from recell.cluster.coordinator import MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Record, open_coordinator
+from recell.cluster.coordinator import MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Record
+from recell.cluster.coordinator_factory import open_coordinator
 from recell.formats.errors import ClusterUnavailableError, LimitExceededError
 from recell.server.etcd_member import is_member_healthy
 from tests.support.cluster import LocalCluster, run_recell, wait_until

@@ -5,8 +5,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from recell.cluster.config import CoordinatorConfig
-from recell.formats.errors import InvalidInputError, LimitExceededError
+from recell.formats.errors import LimitExceededError
 
 MAX_OPERATIONS = 128
 """Limit on a transaction's conditions, and on its writes plus prefixes. This is etcd's default."""
@@ -76,18 +75,3 @@ class Coordinator(ABC):
 
     @abstractmethod
     def close(self) -> None: ...
-
-
-def open_coordinator(config: CoordinatorConfig, cluster_id: str) -> Coordinator:
-    """Return the coordinator that `config` describes. Clusters that share an etcd differ in `cluster_id`."""
-    if config.endpoints:
-        from recell.cluster.coordinator_etcd import EtcdCoordinator
-
-        return EtcdCoordinator(config.endpoints, config.credential, f"/recell/{cluster_id}/")
-    if config.path:
-        from recell.cluster.coordinator_sqlite import SqliteCoordinator
-
-        return SqliteCoordinator(config.path)
-    raise InvalidInputError(
-        "the cluster file has no [coordinator] section; use a store node's or the admin's"
-    )

@@ -9,7 +9,7 @@ from typing import TypeVar
 from recell.bundle.service import BundleService
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
-from recell.cluster.coordinator import open_coordinator
+from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.gc.services import create_maintenance_services
 from recell.cluster.running_cells import RunningCellService
 from recell.cluster.store_client import StoreClient

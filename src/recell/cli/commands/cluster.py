@@ -13,7 +13,7 @@ from recell.cli.cluster_options import directory_option
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json, print_table
 from recell.cluster.config import load_config
-from recell.cluster.coordinator import open_coordinator
+from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
 from recell.cluster.deployment.planning import DEFAULT_REMOTE_SHELL, ClusterRequest, configure_cluster

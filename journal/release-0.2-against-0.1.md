@@ -1,0 +1,162 @@
+# Release 0.2 against 0.1 on one machine
+
+The changes since 0.1.0 (9b181f8) were made for correctness and for shared file systems, and many add a check to a path that runs for
+every task or cell. T1 to T10 measure those paths on a local disk. Each had to stay within 10% of 0.1.0, or its loss had to buy something.
+
+At 6edba0e, the median of every measured row is within 10% of 0.1.0 or better. One of T8's twelve cells is not: an assignment takes
+24 ms instead of 21. Three runs do not resolve a few percent, and [CPU times](#what-costs-more-and-what-it-buys) show two more losses
+that the final wall times hide: about 10% for each no-op task, and 17% for an unchanged run.
+
+## The final comparison (6edba0e)
+
+The two commits ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with 3 store nodes and 12 workers
+(one for T8). Each had its own virtual environment with compiled bytecode, and its own benchmark code. Every run had new clusters, and
+every answer was checked. Data was new for each run, except that all six read the same 40,000 files for T6.
+
+**The host favoured 6edba0e.** The virtual CPUs waited for it for 139, 19 and 4 s in the runs of 0.1.0, and for 1 to 3 s in the others.
+The first of those runs has T2's 11.28 s, and the second has the maxima of T6. Against the undisturbed third run alone, T1 is 11% slower,
+T9's first run 8%, and T7's import 7%. Every other row of this table is level or better.
+
+Seconds, median (range):
+
+| Work | 0.1.0 | 6edba0e | Ratio |
+| --- | --- | --- | --- |
+| T1, 40,000 no-op tasks | 0.87 (0.77–0.89) | 0.85 (0.82–0.86) | 0.98 |
+| T2, time above the 33.3 s bound | 1.92 (1.87–11.28) | 1.79 (1.75–1.98) | 0.93 |
+| T3, no-op, unchanged | 0.33 (0.32–0.35) | 0.25 (0.23–0.31) | 0.76 |
+| T3, no-op, 1% changed | 0.35 (0.30–0.36) | 0.30 (0.21–0.32) | 0.87 |
+| T3, 16 KiB, unchanged | 1.27 (1.20–1.36) | 1.10 (1.09–1.23) | 0.87 |
+| T3, 16 KiB, 1% changed | 1.31 (1.18–1.34) | 1.30 (1.26–1.32) | 0.99 |
+| T4, unchanged notebook, 15 commands | 0.35 (0.27–0.39) | 0.31 (0.28–0.37) | 0.88 |
+| T5, checkpoint of 1 GB | 1.00 (0.72–1.02) | 0.89 (0.75–1.02) | 0.89 |
+| T5 with the fixed cost of a run | 1.50 (1.36–1.69) | 1.50 (1.48–1.72) | 1.00 |
+| T6, overhead of the cell 9 edit, 9 edits | 3.14 (3.03–3.75) | 2.57 (2.37–2.63) | 0.82 |
+| T6, first run of 84,000 tasks | 25.3 (24.9–29.6) | 22.4 (22.3–22.9) | 0.89 |
+| T6, unchanged, 9 commands | 0.51 (0.46–0.67) | 0.51 (0.47–0.60) | 0.99 |
+| T7, export of 1 GB | 1.29 (1.11–1.31) | 1.16 (1.06–1.20) | 0.90 |
+| T7, import of 1 GB | 1.77 (1.66–1.91) | 1.89 (1.85–2.15) | 1.07 |
+| T8, all 12 cells | 6.28 (5.25–6.34) | 5.37 (5.16–5.75) | 0.86 |
+| T9, anomaly, first run | 2.80 (2.77–2.87) | 3.04 (2.83–3.11) | 1.08 |
+| T9, threshold edit | 2.57 (2.47–3.13) | 2.56 (2.46–2.94) | 1.00 |
+| T10, three medians of 9 checks | 0.122 (0.103–0.142) | 0.110 (0.110–0.132) | 0.90 |
+
+The clear gain is T6: the slowest edit beats the fastest of 0.1.0 ([edit-latency.md](edit-latency.md)). The gain of T3's no-op rows is
+not credible, since the earlier comparison below has the opposite sign. T9's first run lost 8%; its `compute` took 1.46 s (1.39–1.47)
+against 1.33 s (1.32–1.37), which was not profiled.
+
+Peers in the runs of 6edba0e: ipykernel took 4.42 s (4.37–4.90) for T8, Dask 14.2 s (13.6–15.9) and 15.8 s (14.0–16.7) for T9, and the
+`os.stat` loop 0.108 s (0.108–0.112) for T10. Dask was slower than beside 0.1.0 (13.1 and 13.6 s), so T9's loss may be the machine's.
+
+T8 by cell, in milliseconds. The allowance is the median of the three runs of 6edba0e.
+
+| Cell | 0.1.0 | 6edba0e | Ratio | Allowed |
+| --- | --- | --- | --- | --- |
+| First cell | 45 (37–49) | 47 (45–48) | 1.04 | 52 |
+| Imports | 1,136 (951–1,160) | 1,149 (1,090–1,238) | 1.01 | 961: **missed** |
+| Assignment | 21 (21–25) | 24 (24–28) | **1.14** | 28 |
+| Top-level loop | 710 (698–773) | 717 (710–897) | 1.01 | 941 |
+| Loop over a function | 775 (639–804) | 662 (650–734) | 0.85 | 741 |
+| Building a 64 MB frame | 289 (274–300) | 201 (198–221) | 0.70 | 253 |
+| `groupby` | 254 (239–298) | 243 (239–255) | 0.96 | 277 |
+| `iterrows` | 662 (599–805) | 629 (616–644) | 0.95 | 679 |
+| 100,000 dictionaries | 255 (218–275) | 243 (218–253) | 0.95 | 278 |
+| Writing 40 netCDF files | 1,211 (991–1,338) | 726 (707–805) | 0.60 | 852 |
+| Reading them | 275 (234–341) | 287 (250–328) | 1.04 | 159: **missed** |
+| Plot | 376 (332–452) | 389 (354–412) | 1.03 | 276: **missed** |
+| Starting the kernel | 750 (709–773) | 690 (680–715) | 0.92 | |
+
+### Commands
+
+Each follows `python -m benchmarks.`. T1 to T6 called the same functions from a short script, to fit the six runs into 22 minutes.
+
+| Rows | Command | Difference |
+| --- | --- | --- |
+| T1 to T5 | `one_machine --suites fanout state --tools recell --repeats 1` | Five unchanged commands for T4 |
+| T6 | `edit_overhead --edits 3` | Only the first run, three unchanged runs and the edits; files and expected answers made once |
+| T7 | `bundles local --size-gb 1 --no-peers --repeats 1` | |
+| T8 | `kernel_overhead --repeats 1` | |
+| T9 | `xarray_anomaly --workloads anomaly --repeats 1 --skip-notebook` | |
+| T10 | `input_validation` | Only the unchanged case |
+
+**Not run:** T6 without imports, and with 16 concurrent users; T7 at 4 and 10 GB; T9 with the median filter, and the plain reduction;
+and the peers joblib, nbclient, marimo, dill and restic. [release-0.1-figures.md](release-0.1-figures.md) has their last figures, and
+the rooflines.
+
+## What costs more, and what it buys
+
+These profiles come from a machine of the same size that other work shared, so they use CPU time where they can.
+
+### A task that is new to the store
+
+CPU seconds for T1, median (range) of 7 alternating runs at a load average of about 30. The last column is 80bddcf with the checks of
+misses disabled for the measurement.
+
+| Processes | 0.1.0 | 80bddcf | Without checks of misses |
+| --- | --- | --- | --- |
+| Store nodes | 1.04 (0.97–1.13) | 1.23 (1.12–1.28) | 1.11 (1.01–1.18) |
+| Workers | 0.67 (0.61–0.73) | 0.72 (0.63–0.75) | 0.69 (0.61–0.76) |
+| Task processes | 2.44 (2.34–2.57) | 2.70 (2.50–2.90) | 2.73 (2.56–2.90) |
+| Supervisors | 0.74 (0.74–0.79) | 0.80 (0.75–0.88) | 0.82 (0.76–0.88) |
+| Wall time | 0.56 (0.52–0.57) | 0.57 (0.55–0.62) | 0.58 (0.56–0.64) |
+
+A task costs 136 µs instead of 122.
+
+- **Store nodes, 5 µs.** The checks of misses take 3 µs: the primary and its backup verify the index rows on both sides of an absent key.
+  In 0.1.0 a damaged key read as a miss, so nondeterministic work got a second result ([damaged-replicas.md](damaged-replicas.md)).
+  Publishing also looks for archived variants now ([input-history.md](input-history.md)), which was not measured alone.
+- **Task processes, 6.5 µs.** No function stood out in a sampled profile. By the source, each task is now also checked for a modified file in
+  the worker's cache, for received files that its result refers to, and for a tracer, a profiler or a disabled collector that it left
+  behind. Each prevents a wrong or stale result, or state that leaks into the next task. They were not measured singly.
+- **Workers and supervisors, 3 µs.** Their ranges overlap those of 0.1.0.
+
+### An unchanged run
+
+An unchanged `recell run` of 15 small cells takes 0.32 s (0.22–0.39) of CPU time at 0.1.0 and 0.38 s (0.29–0.46) at 80bddcf, in 50
+alternating runs. Imports were four fifths of the difference in a profile: the command loaded 445 modules instead of 385, nearly all of
+the new ones at under 1 ms each. They hold the file checks for shared mounts, the identity of conda packages, input histories, accounts and
+the replay policy.
+
+One import bought nothing, and 0.1.0 had it too: packing the changed library options loaded the whole serializer even if no option had
+changed. 80bddcf removes it, and a test keeps it out. `-X importtime` charged it 16 ms, but **its own gain was not measurable**:
+5 ms, with a standard error of 7 ms, over 50 pairs.
+
+### An assignment in the kernel
+
+In three alternating sessions of 40 assignments, the median cell took 15.5, 16.0 and 22.0 ms at 0.1.0, and 18.1, 22.2 and 27.8 ms with
+the source of 6edba0e. Between the fastest sessions, the lookup grew from 1.4 to 2.2 ms, saving from 3.0 to 3.4 ms, capturing from 1.8 to 2.1 ms and
+entering the idle state from 1.5 to 1.7 ms. About 0.9 ms of the loss is outside the timed stages. A new cell's lookups are misses, which
+the backup now confirms. That is the likely cause of the largest part, but it was not isolated, and the rest is not explained.
+The cell stays within its allowance of 28 ms.
+
+## An earlier comparison (5f3e4ba)
+
+The same method, with smaller inputs and at most 6 s of waiting for the host in any run. It selected what to profile.
+
+| Work | 0.1.0 | 5f3e4ba | Ratio |
+| --- | --- | --- | --- |
+| T1 | 0.77 (0.76–0.79) | 0.90 (0.84–0.92) | **1.17** |
+| T3, no-op, unchanged | 0.25 (0.20–0.26) | 0.27 (0.26–0.28) | **1.11** |
+| T3, no-op, 1% changed | 0.26 (0.25–0.31) | 0.29 (0.27–0.33) | **1.12** |
+| T4 | 0.33 (0.26–0.36) | 0.37 (0.35–0.41) | **1.11** |
+| T5 | 0.85 (0.70–1.83) | 1.05 (0.91–1.05) | **1.24** |
+| T6 with 4,000 files, 6 edits | 2.79 (2.70–3.04) | 2.52 (2.48–2.92) | 0.90 |
+| The same, unchanged | 0.33 (0.32–0.37) | 0.38 (0.37–0.47) | **1.17** |
+| T8, all 12 cells | 5.86 (5.68–6.59) | 5.64 (5.47–6.01) | 0.96 |
+| T8, first cell | 0.036 (0.036–0.045) | 0.048 (0.045–0.054) | **1.33** |
+| T8, imports | 1.11 (0.96–1.12) | 1.25 (1.07–1.27) | **1.12** |
+| T8, assignment | 0.020 (0.019–0.023) | 0.023 (0.020–0.027) | **1.15** |
+| T9 with 5 years, first run | 2.16 (1.83–2.61) | 2.05 (2.00–2.06) | 0.95 |
+| Its edit | 1.43 (1.42–1.54) | 1.43 (1.36–1.44) | 1.00 |
+| T10 with 20,000 files | 0.091 (0.089–0.097) | 0.085 (0.084–0.090) | 0.93 |
+
+## Wrong guesses, and what was left
+
+- No fix explains why T1, T3 and T5 look better in the final comparison. 0.1.0 itself moved between the two: T1 from 0.77 to 0.87 s,
+  T3 from 0.25 to 0.33 s and T5 from 0.85 to 1.00 s. Over all six runs, T1 took 0.78 s at 0.1.0 and 0.86 s since. That is 10%, as its CPU
+  time says, so **T1 is at the limit, not level**.
+- T3 seemed to have lost 11%. A profile of the client's main thread counted 318,000 calls against 309,000, with the same work for each task.
+- T5 seemed to have lost 24%. It is a difference of four wall times, and one commit's runs span 0.70 to 1.83 s. The client's CPU time
+  for the whole command grew by 8%, from 3.01 to 3.24 s (medians of 7), and 0.15 s of that is there without any state.
+- Compiling regular expressions was 18% of an unchanged run under `cProfile`. Without the profiler it is about 10 ms.
+- The backup's check of neighboring rows is one of three for each new task, so dropping it might save 1 µs. It stays, because without it a
+  damaged backup would confirm a false miss.

@@ -38,14 +38,15 @@ def distribute_requests(store, method, requests, run_locally, on_finish, *option
         on_finish(*arguments)
         if signals and len(requests) > 1:
             os.kill(os.getpid(), signals.pop())
-    # With the default concurrency, store nodes can finish every pack while this process is stopped.
-    arguments = (store, method, requests, run_locally, finish_pack, *(options or [2]))
+    arguments = (store, method, requests, run_locally, finish_pack, *options)
     return distribution.distribute_requests(*arguments, **keywords)
 
 writer.distribute_requests = ingestion.distribute_requests = distribute_requests
 writer.PACK_SIZE = 2**21
 main()
 """
+# With the default concurrency, store nodes can finish every pack of an export while its client is stopped.
+PARTIAL_EXPORT_COMMAND = STOPPING_COMMAND.replace("(*arguments, **keywords)", "(*arguments, concurrency=2)")
 # Runs the command line. It stops itself before the first call of each method.
 STEPPING_COMMAND = """
 import signal
@@ -98,7 +99,7 @@ def check_results_arrive(partner, bundle_path):
 
 def test_killed_export_and_import_resume(author, partner, bundle_path):
     author.run(CELLS)
-    with start_stopped(author, "export", author.name, bundle_path):
+    with start_stopped(author, "export", author.name, bundle_path, script=PARTIAL_EXPORT_COMMAND):
         pass
     assert "incomplete" in partner.run_command("import", bundle_path, exit_code=2).stderr
     assert str(bundle_path) in author.run_command("export", "--list").stdout

@@ -75,8 +75,8 @@ class Kernel:
 
     def execute_cell(self, code: str, cell_id: str = "", expected_status: str = "ok") -> Execution:
         execution = self.collect_execution(self.send_cell(code, cell_id))
-        assert execution.reply["status"] == expected_status, (
-            "\n".join(execution.reply.get("traceback", ())) + execution.text
+        assert execution.reply["status"] == expected_status, "\n".join(
+            [execution.reply.get("evalue", ""), *execution.reply.get("traceback", ()), execution.text]
         )
         return execution
 

@@ -243,3 +243,21 @@ In the rehearsal, one 4.5 MB file was still in a hidden handoff directory at the
 11. **Concurrent `gc` commands queued, one cycle each.** Under load a cycle took 5 to 55 s, and commands arrived faster. The ten failures
     had waited until over a minute after the flapping, and ended under later faults. Four reported 120 s of unavailability at the start of a
     partition, although other cycles had finished during that time. The queue also kept the flapping node out for 70 s after it was healthy.
+
+## After the fixes of findings 8 to 11
+
+Checks on MooseFS now wait for late timestamps, a cell's file is hashed when it is closed (0bb2ea5), GC marks the references of every entry
+that leaves a key (2eb5124), and waiting `gc` commands share a cycle (5f3e4ba). The same fault plan then ran once at 6edba0e.
+
+| Measure | Count |
+| --- | --- |
+| Operations; values read | 7,997; 210,951 |
+| Executions, for 20,200 saved values | 20,787 |
+| Output files inspected; Zarr datasets read | 4,259; 915 |
+| Runs that raced on a shared output path | 64 |
+| `gc` commands that finished while a store node flapped | 27 of 27 |
+| All `gc` commands: finished; interrupted; failed | 116; 11; 0 |
+| Entries reclaimed | 1,768 (246 MB) |
+| Violations | 0 |
+
+The planned replacement of a store disk was skipped because partitions were still recovering, so this run says nothing about it.

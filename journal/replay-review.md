@@ -72,3 +72,16 @@ counted, which favours the quick ones and the failures. "After" repeats only the
 | The fuzzer's own error | 2 | 0 | A cell had no status line. |
 
 Of 4,858 executed cells, 66 had run before with equal inputs. Replays are not part of that count.
+
+### The full campaign
+
+At 6edba0e, 600 new seeds ran on 30 machines. 567 notebooks finished their 11,340 edits with no wrong answer, and 360 of their 16,293
+executed cells had run before with equal inputs. Nine were still running when the machines were stopped. The other 24 ended with an error:
+
+| Error | Notebooks |
+| --- | --- |
+| Jupyter refuses a replay in mid-cell, because the cell wrote files | 11 |
+| Jupyter refuses a replay that gives other values or library changes | 11 |
+| `load_checkpoint` refuses a variable that a library also holds | 2 |
+
+So 22 of the 120 notebooks that used the kernel met a refusal within 20 edits. None of these is fixed.

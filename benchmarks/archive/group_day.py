@@ -2,6 +2,7 @@
 
 Run `python -m benchmarks.archive DIRECTORY --interfaces xarray tasks --edits 0` first. Then run `edit` on
 each login machine with its users' cluster files, and pass all the output to `summarize`.
+Two commands must not run as one user at the same time, because they would share that user's files.
 
 An edit sets a new threshold and selects consecutive members. Their number and the first one both follow
 Zipf's law with exponent 1. The affected tasks compute for about 0.1 ms each, so the wait is reported as the

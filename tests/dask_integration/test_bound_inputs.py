@@ -1,5 +1,6 @@
 """A saved lazy value gives its recorded values or an error, at any site and whatever became of its files."""
 
+import re
 import shutil
 
 import pytest
@@ -52,9 +53,10 @@ def test_editable_bundle_has_saved_blocks_and_only_the_inputs_of_later_cells(
     partner = import_for_partner(project, create_cluster, "--thin", "--editable-from", "4")
     assert {path.name for path in partner.directory.iterdir()} == {"analysis.ipynb", "threshold.txt"}
     assert evaluate_in_checkpoint(partner, "int((state['smoothed'] > 0.5).sum())") == expected
-    assert (
-        "data" in evaluate_in_checkpoint(partner, "state['dataset'].load()", exit_code=1).split("Error: ")[-1]
-    )
+    error_output = evaluate_in_checkpoint(partner, "state['dataset'].load()", exit_code=1)
+    # The finalizer of xarray's partly loaded file manager also prints an error, whenever it is collected.
+    error_output = re.sub(r"Exception ignored in.*?\nAttributeError: [^\n]*", "", error_output, flags=re.S)
+    assert "data" in error_output.split("Error: ")[-1]
     cells[3] = cells[3].replace(">", "<")
     edited = partner.run(cells)
     assert (edited.texts, edited.counts) == (project.check(cells).texts, {})

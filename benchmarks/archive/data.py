@@ -7,11 +7,12 @@ without reading the archive again.
 
 import contextlib
 import functools
+import io
 import json
 import multiprocessing
 import os
 import random
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -23,6 +24,13 @@ DAYS_PER_YEAR = 360
 SEASON_DAYS = 120
 WINDOW_DAYS = 9
 THRESHOLDS = 285 + np.arange(8192) / 1024  # Exact in float32.
+
+
+@functools.cache
+def _load_checksums(directory: Path, member_count: int) -> np.ndarray:
+    paths = [directory / "expected" / f"{member}.npy" for member in range(member_count)]
+    with ThreadPoolExecutor(32) as pool:
+        return np.stack([np.load(io.BytesIO(data)) for data in pool.map(Path.read_bytes, paths)])
 
 
 @dataclass(frozen=True)
@@ -79,12 +87,10 @@ class Archive:
 
     def is_expected_answer(self, hot_days: np.ndarray, threshold: float, members: range) -> bool:
         index = np.searchsorted(THRESHOLDS, threshold)
-        return int((hot_days * self._make_weights()).sum()) == self._checksums[members, index].sum()
+        return int((hot_days * self._make_weights()).sum()) == self.load_checksums()[members, index].sum()
 
-    @functools.cached_property
-    def _checksums(self) -> np.ndarray:
-        paths = [self.directory / "expected" / f"{member}.npy" for member in range(self.member_count)]
-        return np.stack([np.load(path) for path in paths])
+    def load_checksums(self) -> np.ndarray:
+        return _load_checksums(self.directory, self.member_count)
 
     def _make_weights(self) -> np.ndarray:
         return np.random.default_rng(0).integers(1, 2**20, self.grid_shape)

@@ -10,6 +10,7 @@ overhead, with nothing subtracted.
 """
 
 import argparse
+import itertools
 import json
 import random
 import resource
@@ -33,11 +34,14 @@ def draw_zipf_rank(rank_count: int) -> int:
     return random.choices(ranks, [1 / rank for rank in ranks])[0]
 
 
-def run_user(archive: Archive, cluster_file: Path, edit_count: int, mean_pause: float) -> None:
-    first_index = random.randrange(len(INTERFACES))
-    for index in range(first_index, first_index + edit_count):
-        time.sleep(random.uniform(0, 2 * mean_pause))
-        interface = INTERFACES[index % len(INTERFACES)]
+def run_user(archive: Archive, cluster_file: Path, duration: float, mean_pause: float) -> None:
+    """Start edits for `duration` seconds. Every started edit finishes, so that no slow one is dropped."""
+    deadline = time.monotonic() + duration
+    for interface in itertools.cycle(random.sample(INTERFACES, len(INTERFACES))):
+        pause = random.uniform(0, 2 * mean_pause)
+        if time.monotonic() + pause > deadline:
+            return
+        time.sleep(pause)
         member_count = draw_zipf_rank(archive.member_count)
         first_member = draw_zipf_rank(archive.member_count - member_count + 1) - 1
         fields = {"interface": interface, "affected": member_count * archive.year_count, "start": time.time()}
@@ -57,9 +61,10 @@ def run_user(archive: Archive, cluster_file: Path, edit_count: int, mean_pause: 
 
 def run_users(options: argparse.Namespace) -> None:
     archive = Archive.load(options.directory.absolute())
+    archive.load_checksums()
     with ThreadPoolExecutor(len(options.cluster_files)) as pool:
         futures = [
-            pool.submit(run_user, archive, path.absolute(), options.edits, options.pause)
+            pool.submit(run_user, archive, path.absolute(), options.duration, options.pause)
             for path in options.cluster_files
         ]
     for future in futures:
@@ -90,7 +95,7 @@ if __name__ == "__main__":
     edit_parser = commands.add_parser("edit")
     edit_parser.add_argument("directory", type=Path)
     edit_parser.add_argument("cluster_files", type=Path, nargs="+", help="one for each user")
-    edit_parser.add_argument("--edits", type=int, default=17, help="of each user")
+    edit_parser.add_argument("--duration", type=float, default=300, help="seconds during which edits start")
     edit_parser.add_argument("--pause", type=float, default=10, help="mean seconds before each edit")
     edit_parser.set_defaults(function=run_users)
     summary_parser = commands.add_parser("summarize")

@@ -27,7 +27,7 @@ def parse_options() -> argparse.Namespace:
         "--generate-shard", type=int, nargs=2, metavar=("INDEX", "COUNT"), help="write this part and exit"
     )
     interfaces = ("xarray", "tasks", "dask")
-    parser.add_argument("--interfaces", nargs="+", choices=interfaces, default=interfaces)
+    parser.add_argument("--interfaces", nargs="+", choices=(*interfaces, "kernel"), default=interfaces)
     parser.add_argument(
         "--first-runs", type=int, choices=(0, 1), default=1, help="0 continues from an earlier command"
     )
@@ -53,7 +53,7 @@ def create_workloads(
                 peer = LocalCluster(n_workers=options.workers, threads_per_worker=1, dashboard_address=None)
                 scheduler = stack.enter_context(peer).scheduler_address
             workloads.append(Workload(archive, interface, interface, scheduler))
-        elif interface == "xarray" or archive.layout != "zarr":
+        elif interface != "tasks" or archive.layout != "zarr":
             cluster = (
                 cluster or stack.enter_context(start_cluster(3, options.workers)) / "cluster/cluster.toml"
             )

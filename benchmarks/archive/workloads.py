@@ -6,6 +6,8 @@ is a script on dask.distributed that saves the filtered seasons to Zarr by hand 
 
 import shutil
 import sys
+import tempfile
+import time
 import uuid
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -14,6 +16,7 @@ import numpy as np
 
 from benchmarks.archive.data import FIRST_YEAR, SEASON_DAYS, WINDOW_DAYS, Archive
 from benchmarks.harness import check_equal, run_timed, run_with_empty_cache, write_notebook
+from tests.support.kernels import start_kernel
 
 EDITED_CELL = 4
 
@@ -99,7 +102,10 @@ class Run:
 
 @dataclass
 class Workload:
-    """`interface` is "xarray", "tasks" or "dask". `cluster` is a cluster file, or a Dask scheduler's URL."""
+    """`cluster` is a cluster file, or a Dask scheduler's URL.
+
+    `interface` is "xarray" or "tasks" for `recell run`, "kernel" for xarray in a Jupyter kernel, or "dask".
+    """
 
     archive: Archive
     name: str
@@ -129,6 +135,10 @@ class Workload:
         return self.archive.directory / "state" / self.name
 
     @property
+    def _environment(self) -> dict[str, str]:
+        return {"RECELL_CLUSTER": self.cluster, "RECELL_IGNORE_PATHS": str(self._state_directory)}
+
+    @property
     def _marker_path(self) -> Path:
         """An untracked file whose existence makes the filter fail."""
         return self._state_directory / (self._state_directory / "run-id").read_text()
@@ -140,7 +150,8 @@ class Workload:
         threshold = self.archive.reserve_threshold()
         parameters = f"threshold = {threshold}\nfirst_member, end_member = {members.start}, {members.stop}\n"
         sources = self._format_cells(self._list_cells(parameters, is_edit))
-        run = (self._run_script if self.interface == "dask" else self._run_notebook)(directory, sources)
+        runners = {"dask": self._run_script, "kernel": self._run_kernel}
+        run = runners.get(self.interface, self._run_notebook)(directory, sources)
         is_right = self.archive.is_expected_answer(np.load(directory / "hot_days.npy"), threshold, members)
         check_equal(f"{self.name} is right for threshold={threshold}, members={members}", is_right, True)
         return run
@@ -152,7 +163,7 @@ class Workload:
             return [imports, _LIST_FILES, _FILTER + _MAP_TASKS, parameters, _COUNT_TASKS, plot]
         imports = _IMPORTS + "from dask.distributed import Client\n"
         preparation = [_OPEN_ZARR if self.archive.layout == "zarr" else _OPEN_NETCDF, _FILTER + _MAP_BLOCKS]
-        if self.interface == "xarray":
+        if self.interface != "dask":
             return [imports + "client = Client()", *preparation, parameters, _COUNT_BLOCKS, plot]
         saving = "client.compute(seasons.to_zarr({zarr_path!r}, compute=False), retries=3).result()"
         loading = "seasons = xr.open_zarr({zarr_path!r}).seasons"
@@ -179,5 +190,15 @@ class Workload:
     def _run_notebook(self, directory: Path, sources: list[str]) -> Run:
         notebook_path = directory / f"{directory.name}.ipynb"
         write_notebook(notebook_path, sources)
-        environment = {"RECELL_CLUSTER": self.cluster, "RECELL_IGNORE_PATHS": self._state_directory}
-        return Run(*run_with_empty_cache(notebook_path, self.python, environment))
+        return Run(*run_with_empty_cache(notebook_path, self.python, self._environment))
+
+    def _run_kernel(self, directory: Path, sources: list[str]) -> Run:
+        """Time Run All in a kernel that has just started."""
+        with (
+            tempfile.TemporaryDirectory() as home,
+            start_kernel(directory, self._environment | {"RECELL_HOME": home}) as kernel,
+        ):
+            start_time = time.perf_counter()
+            for source in sources:
+                kernel.execute_cell(source)
+            return Run(time.perf_counter() - start_time)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -9,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from recell.bundle import attachment
+from recell.bundle.manifest import PackKind
+from recell.bundle.packs import list_records, read_records
 from recell.bundle.reader import BundleReader
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_messages import ImportRecord
@@ -102,28 +105,61 @@ def test_removed_attached_bundle_does_not_turn_unrelated_misses_into_errors(
             store.get([content])
 
 
+def read_data_packs(bundle_path):
+    """Return the blobs of each data pack by its path. Their digests decide which blobs share a pack."""
+    reader = BundleReader(str(bundle_path))
+    footers = [pack.footer for pack in asyncio.run(reader.list_packs()) if pack.kind is PackKind.DATA]
+    return {
+        bundle_path / item.name: read_records(reader.location, item.name, list_records(reader.location, item))
+        for item in footers
+    }
+
+
+MARK_START = "open('started', 'w').close()\n"
+READ_IN_KERNEL = "print(block.result()[:8])"
+READ_IN_TASK = "print(recell.task(lambda data: data[:8]).submit(block).result())"
+
+
+# The variable `block` links to the root of the result, and that links to the chunks.
 @pytest.mark.parametrize(
-    "expression", ["block.result()[:8]", "recell.task(lambda data: data[:8]).submit(block).result()"]
+    ("ingested_depth", "new_cells"),
+    [
+        pytest.param(0, [MARK_START, READ_IN_KERNEL], id="variable"),
+        pytest.param(1, [MARK_START + READ_IN_KERNEL], id="root_in_kernel"),
+        pytest.param(1, [MARK_START + READ_IN_TASK], id="root_in_task"),
+        pytest.param(2, [MARK_START + READ_IN_KERNEL], id="chunks_in_kernel"),
+        pytest.param(2, [MARK_START + READ_IN_TASK], id="chunks_in_task"),
+    ],
 )
-def test_run_waits_for_an_absent_attached_bundle(author, create_cluster, bundle_path, tmp_path, expression):
-    cells = ["import os, recell", "block = recell.task(lambda: os.urandom(30_000_000)).submit()"]
+def test_run_waits_for_an_absent_attached_bundle(
+    author, create_cluster, bundle_path, tmp_path, ingested_depth, new_cells
+):
+    cells = [
+        "import os, recell",
+        "block = recell.task(lambda: COUNT('draw') and os.urandom(30_000_000)).submit()",
+    ]
     author.run(cells)
     author.run_command("export", author.name, bundle_path)
-    cells.append(f"open('started', 'w').close()\nprint({expression})")
+    cells += new_cells
     expected = author.run(cells).texts[-1]
     cluster = create_cluster(stores=1, workers=1)
     partner = create_partner(author, cluster)
     shutil.copytree(bundle_path, tmp_path / "intact")
-    path = max(bundle_path.glob("packs/*"), key=lambda item: item.stat().st_size)
-    path.write_bytes(bytes(path.stat().st_size))  # Keeps the bundle attached.
+    packs = read_data_packs(bundle_path)
+    for path in packs:
+        path.write_bytes(bytes(path.stat().st_size))  # Keeps the bundle attached.
     partner.run_command("import", bundle_path, "--attach", "--name", partner.name)
+    *chunks, variable, root = sorted(itertools.chain(*packs.values()), key=lambda blob: len(blob.children))
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        for blobs in [[variable], [root, *chunks[::2]]][:ingested_depth]:
+            store.run(store.client.put_blobs(blobs))
     cluster.stop()
     shutil.rmtree(bundle_path)
     cluster.start()
 
     with ThreadPoolExecutor() as executor:
         run = executor.submit(partner.run, cells)
-        wait_until((partner.directory / "started").exists)
-        assert not wait([run], timeout=5).done
+        wait_until((partner.directory / "started").exists, background=run)
+        assert not wait([run], timeout=5).done, run.result()
         (tmp_path / "intact").rename(bundle_path)
-    assert run.result().texts[-1] == expected
+    assert (run.result().texts[-1], run.result().counts) == (expected, {})

@@ -38,7 +38,7 @@ def test_next_run_executes_only_unsaved_tasks(create_cluster, tmp_path, kills_no
 
     with subprocess.Popen(command, cwd=tmp_path, env=environment) as client:
         try:
-            wait_until(lambda: len(started.read_text().split()) > GATED_INDEX)
+            wait_until(lambda: len(started.read_text().split()) > GATED_INDEX, background=client)
         finally:
             client.kill()
     if kills_nodes:

@@ -117,7 +117,7 @@ print(a[0], globals()[name])"""
     colleague = project.copy_for_colleague()
     with ThreadPoolExecutor() as pool:
         loser = pool.submit(project.run)
-        wait_until((barrier / "started-1").exists)
+        wait_until((barrier / "started-1").exists, background=loser)
         winner = colleague.run()
         (barrier / "open").touch()
     print(winner.texts, loser.result().texts, colleague.run().texts, sep="\n")

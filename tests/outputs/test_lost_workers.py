@@ -48,7 +48,7 @@ def test_resumed_worker_leaves_the_output_of_a_later_run(create_cluster, tmp_pat
     cluster.kill_nodes("worker-1")
     with ThreadPoolExecutor(1) as executor:
         first_run = executor.submit(project.run, [definitions, "wait_and_write.submit(1).result()"])
-        wait_until((project.log_directory / "started").exists)
+        wait_until((project.log_directory / "started").exists, background=first_run)
         cluster.pause_node("worker-0")
         cluster.start_nodes("worker-1")
         first_run.result()

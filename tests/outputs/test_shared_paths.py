@@ -69,7 +69,7 @@ def test_bytes_of_another_process_are_not_saved(project, writer_and_reader, inte
     project.write_notebook([DEFINITIONS.format(logs=str(logs)), CELLS[writer_and_reader]])
     with ThreadPoolExecutor(1) as executor:
         racing_run = executor.submit(project.run)
-        wait_until(lambda: (logs / "written").exists() or racing_run.done())
+        wait_until((logs / "written").exists, background=racing_run)
         INTERFERENCES[interference](path)
         (logs / "continue").touch()
         assert racing_run.result().get_reason(2).startswith("runs every time")

@@ -44,7 +44,7 @@ def block_first_attempt(run, operation=None):
     with ThreadPoolExecutor(1) as executor:
         computation = executor.submit(operation or (lambda: user.compute_topic(INLINE_TOPIC, [0])))
         try:
-            wait_until(lambda: count_events(run, "execution"))
+            wait_until(lambda: count_events(run, "execution"), background=computation)
             yield barrier
             run.cluster.pause_node("worker-0")
         finally:

@@ -56,8 +56,8 @@ def test_two_users_write_one_path(start_run, mode, defect):
     with ThreadPoolExecutor(2) as executor:
         try:
             for count, (text, files) in enumerate(users.items(), 1):
-                executor.submit(files.use_shared_path, f"admin/{text}", "path", mode, text)
-                wait_until(lambda count=count: count_events(run, "shared-write") == count)
+                use = executor.submit(files.use_shared_path, f"admin/{text}", "path", mode, text)
+                wait_until(lambda count=count: count_events(run, "shared-write") == count, background=use)
         finally:
             barrier.unlink()
     assert users["first"].use_shared_path("admin/first", "path", mode, "first")

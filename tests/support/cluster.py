@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -48,13 +49,36 @@ def run_recell(
     return result
 
 
-def wait_until(condition: Callable[[], Result], timeout: float = 60) -> Result:
-    """Poll `condition` and return its first truthy result."""
+def wait_until(
+    condition: Callable[[], Result], timeout: float = 60, background: Future | subprocess.Popen | None = None
+) -> Result:
+    """Poll `condition` and return its first truthy result.
+
+    `background` is the work that should make it true. If that ends first, the wait fails with its outcome.
+    """
     deadline = time.monotonic() + timeout
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"condition is still false after {timeout} s"
+    while True:
+        has_ended = (
+            background.done()
+            if isinstance(background, Future)
+            else background and background.poll() is not None
+        )
+        if result := condition():
+            return result
+        assert not has_ended, (
+            f"condition is false, and the background work ended with {_get_outcome(background)}"
+        )
+        assert time.monotonic() < deadline, f"condition is still false after {timeout} s" + (
+            f"; background work: {_get_outcome(background)}" if background else ""
+        )
         time.sleep(0.02)
-    return result
+
+
+def _get_outcome(background: Future | subprocess.Popen) -> object:
+    """Waits for a future until a blocked client gives up, because its error names the cause."""
+    if isinstance(background, Future) and wait([background], timeout=120).done:
+        return background.exception() or background.result()
+    return background
 
 
 class LocalCluster:

@@ -57,7 +57,7 @@ def run_proxy(target_port: int) -> Iterator[int]:
             f"--default-target=http://127.0.0.1:{target_port}",
         ]
         with run_process([PROXY_COMMAND, *options]) as proxy:
-            wait_until(lambda: psutil.Process(proxy.pid).net_connections("tcp"))
+            wait_until(lambda: psutil.Process(proxy.pid).net_connections("tcp"), background=proxy)
             yield port
 
 
@@ -85,7 +85,7 @@ def run_jupyterlab(directory: Path, environment: dict[str, str], is_proxied: boo
         [sys.executable, "-m", "jupyterlab", *options], cwd=directory, env=environment
     ) as server:
         server_file = directory.parent / "RUNTIME" / f"jpserver-{server.pid}.json"
-        wait_until(lambda: server_file.exists() and server_file.stat().st_size)
+        wait_until(lambda: server_file.exists() and server_file.stat().st_size, background=server)
         details = json.loads(server_file.read_text())
         with run_proxy(details["port"]) if is_proxied else contextlib.nullcontext(details["port"]) as port:
             yield f"http://127.0.0.1:{port}{base_url}doc/tree/{{}}?token={details['token']}"

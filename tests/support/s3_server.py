@@ -58,7 +58,7 @@ def run_s3_server(directory: Path) -> Iterator[dict[str, str]]:
             with pytest.MonkeyPatch.context() as monkeypatch:
                 for name, value in environment.items():
                     monkeypatch.setenv(name, value)
-                wait_until(lambda: _is_listening(ports["s3.port"]))
+                wait_until(lambda: _is_listening(ports["s3.port"]), background=server)
                 fsspec.filesystem("s3", **get_storage_options(environment)).mkdir(BUCKET)
                 yield environment
         finally:

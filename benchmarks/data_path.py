@@ -3,7 +3,11 @@
 `save` creates new fields. `edit` counts their values above a new threshold. `hot` does that for a Zipf
 sample of the fields, `new` after all workers were replaced, and `half` after half of them were. `chain` saves
 two dependent maps, `reduce` sums all fields in one task, and `fetch` loads them in the client. `designed`
-reads files of three times the results' size, and `joblib` does the same under joblib.Memory.
+reads files of three times the results' size, and `joblib` does the same under joblib.Memory. `compute` creates
+fields and discards them, which is the part of `save` that the tasks cost under any system.
+
+A virtual machine that returns free memory to its host pays up to several seconds per GB to touch it again,
+as a growing page cache does. `--touch-memory` pays that before each scenario, as if on a physical machine.
 """
 
 import argparse
@@ -25,7 +29,19 @@ from benchmarks.harness import RECELL_COMMAND, check_equal, print_record, run_ti
 from recell.client.session import get_session
 from recell.execution.protocol import GET_QUEUE_STATUS
 
-SCENARIOS = ("save", "edit", "hot", "half", "new", "chain", "reduce", "fetch", "designed", "joblib")
+SCENARIOS = (
+    "save",
+    "edit",
+    "hot",
+    "half",
+    "new",
+    "chain",
+    "reduce",
+    "fetch",
+    "designed",
+    "compute",
+    "joblib",
+)
 
 
 def create_field(seed, element_count):
@@ -33,6 +49,10 @@ def create_field(seed, element_count):
     field *= 30
     field += 270
     return field
+
+
+def discard_field(seed, element_count):
+    return len(create_field(seed, element_count))
 
 
 def count_above(field, threshold):
@@ -57,7 +77,7 @@ def wait_briefly(salt):
 
 
 class Workload:
-    """Each `run_*` method measures one scenario. All but `designed` and `joblib` follow a `save`."""
+    """Each `run_*` method measures one scenario. Those that read fields follow a `save`."""
 
     def __init__(self, directory: Path, options: argparse.Namespace) -> None:
         self.directory, self.options = directory, options
@@ -103,6 +123,8 @@ class Workload:
 
     @contextlib.contextmanager
     def measure_scenario(self, scenario: str):
+        if self.options.touch_memory:
+            np.ones(4 * self.options.count * self.element_count, "f4")
         counters, times = self.read_counters(), self.read_cpu_times()
         start_time, client_time = time.perf_counter(), time.process_time()
         yield
@@ -125,6 +147,12 @@ class Workload:
             self.refs = recell.task(create_field).map(seeds, element_count=self.element_count)
             self.refs.wait()
         self.fields = [create_field(seed, self.element_count) for seed in seeds]
+
+    def run_compute(self) -> None:
+        seeds = [random.getrandbits(60) for _ in range(self.options.count)]
+        with self.measure_scenario("compute"):
+            lengths = recell.task(discard_field).map(seeds, element_count=self.element_count).result()
+        check_equal("lengths", set(lengths), {self.element_count})
 
     def run_edit(self, scenario: str = "edit", indexes: list[int] | None = None) -> None:
         indexes = indexes or range(self.options.count)
@@ -211,6 +239,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--cache-size")
+    parser.add_argument("--touch-memory", action="store_true")
     options = parser.parse_args()
     with start_cluster(options.stores, 0) as directory:
         (directory / "tmp").mkdir()

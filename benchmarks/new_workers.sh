@@ -36,7 +36,7 @@ done
 
 sleep 5
 recell node "$cluster/files/cluster.toml" --slots 12 2> /dev/null &
-python -m benchmarks.archive "${options[@]:0:3}" --members "$member_count" --interfaces tasks --edits 0
+python -m benchmarks.archive "${options[@]:0:3}" --members "$member_count" --interfaces tasks xarray --edits 0
 kill $! && wait $!
 for index in {3..8}; do
     ip netns exec "host$index" python -m benchmarks.new_workers worker "${options[@]}" 2> /dev/null &

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -33,7 +34,7 @@ class CacheDriver:
         self.expected_frames = dict(zip(self.contents, [item.frames for item in payloads], strict=True))
         self.counters = Counter()
         self.disk = DiskCache(str(directory), capacity)
-        self.cache = InputCache(client, client, self.disk, self.counters)
+        self.cache = InputCache(client, client, AsyncMock(return_value=[]), self.disk, self.counters)
 
     def check_contents(self, contents):
         """Fetch and compare `contents`. The result keeps their files."""

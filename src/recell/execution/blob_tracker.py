@@ -4,7 +4,8 @@ from collections import OrderedDict
 
 from recell.formats.digest import Digest
 
-DIRECT_READER_COUNT = 12
+# As many again read a content from the store before it counts as popular.
+DIRECT_READER_COUNT = 6
 FAN_OUT = 4
 # Workers are assumed to cache a blob for this many seconds after its first reader asked for it.
 TREE_LIFETIME = 10.0

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import weakref
 from collections import Counter, OrderedDict
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from typing import TypeAlias
 
 from recell.cluster.content_client import BATCH_SIZE, ContentClient
@@ -35,13 +35,19 @@ def describe_input(item: Input) -> LocalContent:
 
 
 class InputCache:
-    """`shared_contents` may read from other workers, which is worth a round trip for a large content."""
+    """`shared_contents` may read from other workers. It serves the contents that `select_popular` returns."""
 
     def __init__(
-        self, contents: ContentClient, shared_contents: ContentClient, disk: DiskCache, counters: Counter[str]
+        self,
+        contents: ContentClient,
+        shared_contents: ContentClient,
+        select_popular: Callable[[list[Content]], Awaitable[list[Content]]],
+        disk: DiskCache,
+        counters: Counter[str],
     ) -> None:
         self._contents = contents
         self._shared_contents = shared_contents
+        self._select_popular = select_popular
         self._disk = disk
         self._counters = counters
         self._fetches: dict[Content, asyncio.Task[dict[Content, Input]]] = {}
@@ -148,7 +154,8 @@ class InputCache:
 
     async def _download_files(self, files: dict[Content, CacheFile]) -> None:
         writers = {content: functools.partial(_write_nodes, file) for content, file in files.items()}
-        for content, frame_count in (await self._shared_contents.stream_nodes(writers)).items():
+        client = self._shared_contents if await self._select_popular(list(files)) else self._contents
+        for content, frame_count in (await client.stream_nodes(writers)).items():
             files[content].chunked_frame_count = frame_count
         self._counters["cache_miss_bytes_total"] += sum(map(get_size, files))
 

@@ -1,14 +1,20 @@
-"""Fetches popular blobs from other workers, and serves them to others."""
+"""Fetches popular blobs from other workers, and serves them to others.
+
+Sharing a blob costs a request to its tracker and a copy in memory, and most contents have one reader. A worker
+therefore first asks once whether a content is popular, and otherwise reads its blobs from the store.
+"""
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter, OrderedDict
 
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.store_client import StoreClient
 from recell.execution.protocol import FIND_SOURCES, GET_PEER_BLOBS, FindSourcesRequest
 from recell.formats.blob import Blob, decode_blob
-from recell.formats.digest import Digest
+from recell.formats.content import Content
+from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.pool import ConnectionPool
@@ -31,6 +37,12 @@ class PeerBlobs:
         self._cache: OrderedDict[Digest, Blob] = OrderedDict()
         self._cache_size = 0
         self._arrivals: dict[Digest, asyncio.Event] = {}
+
+    async def select_popular(self, contents: list[Content]) -> list[Content]:
+        """Count this worker as a reader of `contents`, and return those that many have just read."""
+        names = list(map(hash_parts, contents))  # The digest of a content is that of its root blob.
+        sources = await self._store.route_items(names, names, self._find_sources, allow_readers=True)
+        return list(itertools.compress(contents, sources))
 
     async def get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
         found = {digest: self._cache[digest] for digest in digests if digest in self._cache}

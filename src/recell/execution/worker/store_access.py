@@ -7,7 +7,6 @@ from collections.abc import Callable
 import msgspec
 
 from recell.cluster.blocking_store import EventLoopStore
-from recell.cluster.content_client import BlobStore
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.execution.child import channel
@@ -15,6 +14,7 @@ from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.protocol import MIN_CACHED_SIZE
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
 from recell.execution.worker.input_cache import Input, InputCache, describe_input
+from recell.execution.worker.peer_blobs import PeerBlobs
 from recell.execution.worker.uploads import Uploader
 from recell.formats.content import Content, get_size
 from recell.formats.errors import ContentMissingError, RecellError
@@ -44,13 +44,15 @@ class StoreAccess(EventLoopStore):
         self,
         client: StoreClient,
         node_id: str,
-        peers: BlobStore,
+        peers: PeerBlobs,
         disk: DiskCache,
         counters: Counter[str],
         on_cached_result: Callable[[], None],
     ) -> None:
         super().__init__(client, asyncio.get_running_loop())
-        self.inputs = InputCache(self.contents, self.create_content_client(peers), disk, counters)
+        self.inputs = InputCache(
+            self.contents, self.create_content_client(peers), peers.select_popular, disk, counters
+        )
         self.digests = FileDigests(self, ClusterFileWorkers(self, node_id))
         self.uploader = Uploader(client)
         self._disk = disk

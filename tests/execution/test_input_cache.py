@@ -18,7 +18,7 @@ from recell.execution.worker.input_cache import InputCache, describe_input
 from recell.execution.worker.reporter import convert_error
 from recell.execution.worker.uploads import Uploader
 from recell.formats.content import Payload, get_digest, get_size
-from recell.formats.errors import ClusterUnavailableError, ContentMissingError
+from recell.formats.errors import ClusterUnavailableError, ContentMissingError, CorruptDataError
 from recell.formats.merkle import CHUNK_SIZE
 from tests.formats.test_content_round_trip import MemoryBlobStore
 from tests.support.cluster import wait_until
@@ -88,6 +88,17 @@ def test_damaged_file_is_never_loaded(tmp_path, size, damage_file):
         load_input(file)
     driver.check_contents(driver.contents)
     assert driver.counters["cache_damaged_files_total"] == 1
+
+
+def test_chunk_that_arrives_corrupt_is_never_loaded(tmp_path):
+    driver = CacheDriver(tmp_path, [3 * CHUNK_SIZE])
+    [content] = driver.contents
+    chunk = next(blob for blob in driver.store.values() if blob.size == CHUNK_SIZE)
+    chunk.data = memoryview(bytes(CHUNK_SIZE))
+    assert asyncio.run(driver.cache.get_contents([content])) == {content: None}
+    assert not driver.cache.is_cached(content)
+    with pytest.raises(CorruptDataError, match="does not match its digest"):
+        asyncio.run(driver.cache.get_in_memory(content))
 
 
 def test_later_lease_detects_damage_that_leaves_no_trace_in_the_file_status(tmp_path):

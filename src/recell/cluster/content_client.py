@@ -38,7 +38,7 @@ MIN_THREADED_BLOB_SIZE = 32 * 1024
 
 T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
-# Receives the index of the first chunk, and consecutive verified nodes.
+# Receives the index of the first chunk, and consecutive nodes whose bodies are not verified.
 NodeWriter = Callable[[int, Iterable[Node]], None]
 
 
@@ -52,7 +52,7 @@ class BlobStore(Protocol):
 
 
 class ContentClient:
-    """Every blob that it reads is verified here. `fallbacks` serve the blobs that `store` lacks."""
+    """Verifies what it reads, except in `stream_nodes`. `fallbacks` serve the blobs that `store` lacks."""
 
     def __init__(self, store: BlobStore) -> None:
         self.fallbacks: list[BlobSource] = []
@@ -118,6 +118,7 @@ class ContentClient:
     async def stream_nodes(self, writers: Mapping[Content, NodeWriter]) -> dict[Content, int]:
         """Pass the only blob of each content, or its chunks, to its writer. Writers run on threads.
 
+        Each node has the right digest, and the caller compares what its writer has stored with that.
         Returns the frame count of each chunked content. Raises one ContentMissingError as `get` does.
         """
         frame_counts: dict[Content, int] = {}
@@ -211,8 +212,8 @@ class ContentClient:
         digests = await self._list_chunks(root, layout)
 
         def write_blobs(start: int, blobs: list[Blob | None]) -> None:
-            # One at a time, so that a chunk is hashed and written while it is in the processor's cache.
-            nodes = (decode_blob(blob) if blob else None for blob in blobs)
+            # One at a time, so that a chunk is written while it is in the processor's cache.
+            nodes = (decode_blob(blob, checks_digest=False) if blob else None for blob in blobs)
             write_nodes(start, (_require_node(node, root.digest) for node in nodes))
 
         async def stream_batch(start: int) -> None:

@@ -47,14 +47,17 @@ def encode_blob(node: Node) -> Blob:
     return Blob(node.digest, node.children, codec, len(node.body), memoryview(data))
 
 
-def decode_blob(blob: Blob) -> Node:
-    """Decompress and verify `blob`. Raises CorruptDataError unless it matches `blob.digest`."""
+def decode_blob(blob: Blob, *, checks_digest: bool = True) -> Node:
+    """Decompress and verify `blob`. Raises CorruptDataError unless it matches `blob.digest`.
+
+    Without `checks_digest`, the caller must hash the body before anything uses it.
+    """
     if not 0 <= blob.size <= MAX_BLOB_SIZE - len(blob.children) or len(blob.children) % DIGEST_SIZE:
         raise CorruptDataError(
             f"Blob {blob.digest.hex()} has an invalid header: size={blob.size}, "
             f"child list of {len(blob.children)} bytes, limit {MAX_BLOB_SIZE} bytes"
         )
     body = decompress_data(blob.codec, blob.data, blob.size) if blob.codec else blob.data
-    if len(body) != blob.size or hash_node(blob.children, body) != blob.digest:
+    if len(body) != blob.size or (checks_digest and hash_node(blob.children, body) != blob.digest):
         raise CorruptDataError(f"Blob {blob.digest.hex()} does not match its digest")
     return Node(blob.digest, blob.children, body)

@@ -11,13 +11,13 @@ from typing import TypeAlias
 from recell.cluster.content_client import BATCH_SIZE, ContentClient
 from recell.cluster.pipeline import map_concurrently
 from recell.execution.child.channel import LocalContent
-from recell.execution.child.content_files import get_signature, write_nodes
+from recell.execution.child.content_files import write_nodes
 from recell.execution.protocol import MIN_CACHED_SIZE
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob, Node, decode_blob
-from recell.formats.content import Content, get_size
-from recell.formats.errors import ContentMissingError
+from recell.formats.content import Content, get_digest, get_size
+from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.memory import retain_freed_buffers
 
 MEMORY_CACHE_SIZE = 64 * 1024 * 1024
@@ -77,7 +77,8 @@ class InputCache:
         if (file := self._memory_files.get(content)) is None:
             file = CacheFile.create_in_memory()
             await self._download_files({content: file})
-            file.signature = get_signature(file.path)
+            if not await _select_intact({content: file}):
+                raise CorruptDataError(f"Content {get_digest(content).hex()} does not match its digest")
             self._memory_files[content] = file
         return file
 

@@ -68,8 +68,8 @@ class ProcessPool:
             return []
         return [group_id for group_id, key in self._group_keys.items() if key in self._servers]
 
-    def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
-        """Return a process that has imported the modules of `group`. It may still be starting."""
+    def preload_group(self, group_id: GroupId, group: TaskGroup) -> ForkClient:
+        """Return the fork server of `group`, which starts to import its modules."""
         self._group_keys.pop(group_id, None)
         self._group_keys[group_id] = key = self._compute_key(group)
         if len(self._group_keys) > MAX_PREFERRED_GROUPS:
@@ -77,6 +77,11 @@ class ProcessPool:
         server = self._use_server(key)
         if self._can_preload:
             server.preload_modules(group.preload_modules)
+        return server
+
+    def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
+        """Return a process that has imported the modules of `group`. It may still be starting."""
+        server = self.preload_group(group_id, group)
         required = server.modules.intersection(group.preload_modules)
         for process in sorted(self._list_idle(server), key=lambda idle: idle.group_id != group_id):
             self._idle.remove(process)

@@ -31,6 +31,16 @@ RECORD_HEADER_SIZE = _HEADER.size
 _CODECS = {codec.value: codec for codec in Codec}
 
 
+class SealedBlob(Blob, array_like=True, gc=False):
+    """A blob with the header of its record, which a store node computed before it verified the blob.
+
+    The header covers every field and has a checksum of the data. A copy that yields the same header therefore
+    needs no decompression to be verified. Any other blob decodes as one with an empty `record_header`.
+    """
+
+    record_header: bytes = b""
+
+
 def check_pack_header(header: Buffer) -> None:
     """Raise unless `header`, the first len(PACK_HEADER) bytes of a file, starts a readable pack."""
     if len(header) != len(PACK_HEADER) or header[: len(_PACK_MAGIC)] != _PACK_MAGIC:
@@ -46,8 +56,16 @@ def get_record_size(blob: Blob) -> int:
     return RECORD_HEADER_SIZE + len(blob.children) + len(blob.data)
 
 
+def seal_blob(blob: Blob) -> SealedBlob:
+    return SealedBlob(blob.digest, blob.children, blob.codec, blob.size, blob.data, _compute_header(blob))
+
+
 def encode_record_header(blob: Blob) -> bytes:
     """Return the bytes that precede `blob.data` in its record."""
+    return (isinstance(blob, SealedBlob) and blob.record_header) or _compute_header(blob)
+
+
+def _compute_header(blob: Blob) -> bytes:
     checksum = _compute_checksum(blob.data) if blob.codec else b""
     fields = _FIELDS.pack(blob.digest, blob.codec, len(blob.children), blob.size, len(blob.data), checksum)
     header = fields + blob.children

@@ -1,12 +1,13 @@
 """Local reads and writes that primaries and backups share."""
 
-import functools
 from collections.abc import Mapping, Sequence
 
 from recell.cluster.replication.records import Record
 from recell.formats.blob import Blob, decode_blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Key
+from recell.formats.errors import CorruptDataError
+from recell.formats.pack import SealedBlob, seal_blob
 from recell.storage.engine import StorageEngine
 from recell.storage.node_storage import MIN_THREADED_BLOB_SIZE, AsyncStorage
 
@@ -25,13 +26,22 @@ def apply_blobs(engine: StorageEngine, blobs: Mapping[Digest, Blob | None]) -> N
         engine.delete_blobs(digest for digest, blob in blobs.items() if blob is None)
 
 
-async def verify_blobs(storage: AsyncStorage, blobs: Sequence[Blob]) -> None:
-    """Raise CorruptDataError unless every blob matches its digest."""
-    _decode_blobs([blob for blob in blobs if blob.size < MIN_THREADED_BLOB_SIZE])
+async def verify_blobs(storage: AsyncStorage, blobs: Sequence[Blob]) -> list[Blob]:
+    """Raise CorruptDataError unless every blob matches its digest. Return them, the compressed ones sealed."""
+    verified = [_verify_blob(blob) for blob in blobs if blob.size < MIN_THREADED_BLOB_SIZE]
     if large_blobs := [blob for blob in blobs if blob.size >= MIN_THREADED_BLOB_SIZE]:
-        await storage.run_blocking(functools.partial(_decode_blobs, large_blobs))
+        verified += await storage.run_blocking(lambda: list(map(_verify_blob, large_blobs)))
+    return verified
 
 
-def _decode_blobs(blobs: list[Blob]) -> None:
-    for blob in blobs:
+def _verify_blob(blob: Blob) -> Blob:
+    """Only a WriteBatch decodes to SealedBlob, so the seal of a client is never trusted."""
+    if not blob.codec:
         decode_blob(blob)
+        return blob
+    sealed = seal_blob(blob)
+    if not (isinstance(blob, SealedBlob) and blob.record_header):
+        decode_blob(sealed)
+    elif sealed.record_header != blob.record_header:
+        raise CorruptDataError(f"Blob {blob.digest.hex()} changed after its primary verified it")
+    return sealed

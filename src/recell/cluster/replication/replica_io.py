@@ -27,7 +27,7 @@ def apply_blobs(engine: StorageEngine, blobs: Mapping[Digest, Blob | None]) -> N
 
 
 async def verify_blobs(storage: AsyncStorage, blobs: Sequence[Blob]) -> list[Blob]:
-    """Raise CorruptDataError unless every blob matches its digest. Return them, the compressed ones sealed."""
+    """Return `blobs` in any order, with the compressed ones sealed. Raises CorruptDataError."""
     verified = [_verify_blob(blob) for blob in blobs if blob.size < MIN_THREADED_BLOB_SIZE]
     if large_blobs := [blob for blob in blobs if blob.size >= MIN_THREADED_BLOB_SIZE]:
         verified += await storage.run_blocking(lambda: list(map(_verify_blob, large_blobs)))

@@ -1,7 +1,7 @@
 """Fetches popular blobs from other workers, and serves them to others.
 
-Sharing a blob costs a request to its tracker and a copy in memory, and most contents have one reader. A worker
-therefore first asks once whether a content is popular, and otherwise reads its blobs from the store.
+Sharing a blob costs a request to its tracker and a copy in memory, and most contents have one reader.
+A worker therefore first asks once whether a content is popular, and otherwise reads its blobs from the store.
 """
 
 import asyncio

@@ -4,12 +4,13 @@ import contextlib
 import contextvars
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeAlias
 
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.input_binding import InputBinding
 from recell.formats.content import NO_CONTENT, Content
+from recell.formats.context_variables import use_value
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
 from recell.formats.idle_work import run_idle_work
@@ -20,14 +21,9 @@ if TYPE_CHECKING:
 _is_waiting_forbidden = contextvars.ContextVar("is_waiting_forbidden", default=False)
 
 
-@contextlib.contextmanager
-def forbid_waiting() -> Iterator[None]:
+def forbid_waiting() -> contextlib.AbstractContextManager[None]:
     """Make the serialization of a pending Ref raise SerializationError instead of blocking."""
-    token = _is_waiting_forbidden.set(True)
-    try:
-        yield
-    finally:
-        _is_waiting_forbidden.reset(token)
+    return use_value(_is_waiting_forbidden, True)
 
 
 class ResultColumn:

@@ -5,11 +5,12 @@ import contextvars
 import io
 import pickle
 import types
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
 
+from recell.formats.context_variables import use_value
 from recell.formats.digest import Buffer, Digest
 from recell.formats.errors import RecellError, SerializationError
 
@@ -122,14 +123,9 @@ get_decoding_context = _decoding_context.get
 copies_arrays = contextvars.ContextVar("copies_arrays", default=False)
 
 
-@contextlib.contextmanager
-def copy_loaded_arrays() -> Iterator[None]:
+def copy_loaded_arrays() -> contextlib.AbstractContextManager[None]:
     """Make the arrays that are decoded meanwhile own their memory, unless they share it."""
-    token = copies_arrays.set(True)
-    try:
-        yield
-    finally:
-        copies_arrays.reset(token)
+    return use_value(copies_arrays, True)
 
 
 def is_decoding() -> bool:

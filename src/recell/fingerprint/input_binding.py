@@ -6,8 +6,9 @@ reads give what a fresh run would. `load_checkpoint` checks nothing, so its valu
 
 import contextlib
 import contextvars
-from collections.abc import Iterator
 from typing import Protocol
+
+from recell.formats.context_variables import use_value
 
 
 class RecordedDirectory(Protocol):
@@ -42,11 +43,6 @@ def set_process_binding(binding: InputBinding | None) -> None:
     _process_binding = binding
 
 
-@contextlib.contextmanager
-def bind_inputs(binding: InputBinding | None) -> Iterator[None]:
+def bind_inputs(binding: InputBinding | None) -> contextlib.AbstractContextManager[None]:
     """Bind the values that the calling thread loads meanwhile, in place of the binding of the process."""
-    token = _binding.set(binding)
-    try:
-        yield
-    finally:
-        _binding.reset(token)
+    return use_value(_binding, binding)

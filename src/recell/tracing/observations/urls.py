@@ -8,9 +8,10 @@ extent.
 import contextlib
 import contextvars
 import json
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
+from recell.formats.context_variables import use_value
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
 from recell.tracing.scope import suspend_tracing
@@ -32,14 +33,9 @@ class VersionUnavailableError(RecellError):
     """A server cannot be reached, or reports no version of an object."""
 
 
-@contextlib.contextmanager
-def account_network() -> Iterator[None]:
+def account_network() -> contextlib.AbstractContextManager[None]:
     """Exempt the connections of the calling context, and of coroutines that it starts, from volatility."""
-    token = is_network_accounted.set(True)
-    try:
-        yield
-    finally:
-        is_network_accounted.reset(token)
+    return use_value(is_network_accounted, True)
 
 
 def make_url_subject(url: str, options: Mapping[str, Any], extent: str = "") -> str:

@@ -59,6 +59,17 @@ class TracingState:
         self.has_module_location = False
         self.replaced_variables: dict[str, str | None] = {}
 
+    @contextlib.contextmanager
+    def pause_observation(self) -> Iterator[None]:
+        """Give the fields of the observation in progress their initial values meanwhile."""
+        names = ("view", "sent_notes", "url_versions", "staging_directory", "path_origins")
+        fields, initial_fields = {name: vars(self)[name] for name in names}, vars(TracingState())
+        try:
+            vars(self).update({name: initial_fields[name] for name in names})
+            yield
+        finally:
+            vars(self).update(fields)
+
 
 state = TracingState()
 _thread_data = threading.local()

@@ -67,8 +67,8 @@ def write_log_text(handler: Any, text: str) -> None:
 
 
 def take_logged_texts() -> dict[str, str]:
-    """Return, by path, what was logged during observations since the last call."""
-    return {path: "".join(_logged_texts.pop(path)) for path in list(_logged_texts)}
+    """Return, by path, what was logged during observations since the last call outside a replay."""
+    return {} if _is_muted else {path: "".join(_logged_texts.pop(path)) for path in list(_logged_texts)}
 
 
 @contextlib.contextmanager

@@ -45,9 +45,12 @@ class SyscallHandler:
 
     def report_running_programs(self) -> None:
         """Make the work volatile if a program that it started is still running, unobserved from now on."""
-        for process_id, name in self._programs.items():
-            if os.path.exists(f"/proc/{process_id}/exe"):
-                self.recorder.log.mark_volatile(f"left the program {name!a} running")
+        for name in self.list_running_programs():
+            self.recorder.log.mark_volatile(f"left the program {name!a} running")
+
+    def list_running_programs(self) -> list[str]:
+        programs = self._programs.items()
+        return [name for process_id, name in programs if os.path.exists(f"/proc/{process_id}/exe")]
 
     def handle_call(self, call: Call) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""

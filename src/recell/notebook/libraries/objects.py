@@ -23,7 +23,7 @@ from recell.tracing.library_state.owners import find_singleton_name
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH, INITIAL_EPOCH, LibraryWatch
 
-_SAVED_BY_NAME = (type, types.ModuleType, types.FunctionType, tuple)
+SAVED_BY_NAME = (type, types.ModuleType, types.FunctionType, tuple)
 
 
 class LibraryObjects:
@@ -80,6 +80,12 @@ class LibraryObjects:
                 addresses[key] = address
         return addresses
 
+    def list_addresses(self, node: Node) -> list[Address]:
+        """Return the addresses with which a variable that holds the object of `node` may be saved."""
+        if name := find_singleton_name(node.value):
+            return [(type(node.value).__module__, name)]
+        return list(filter(None, [self._create_address(node)]))
+
     def resolve_address(self, address: Address) -> Any:
         module_name, path = address
         module = importlib.import_module(module_name)
@@ -98,7 +104,7 @@ class LibraryObjects:
     def _iterate_held_objects(self, objects: Mapping[int, object]) -> Iterable[tuple[int, Node]]:
         for nodes in (self.watch.array_nodes, self.watch.nodes):
             for key in objects.keys() & nodes.keys():
-                if not issubclass(type(nodes[key].value), _SAVED_BY_NAME):
+                if not issubclass(type(nodes[key].value), SAVED_BY_NAME):
                     yield key, nodes[key]
 
     def _create_address(self, node: Node) -> Address | None:

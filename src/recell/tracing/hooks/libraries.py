@@ -125,9 +125,16 @@ def _start_program(original: Function, /, *args: Any, **kwargs: Any) -> Any:
         return original(*args, **kwargs)
 
 
-def _find_dataset_paths(original: Function, /, *args: Any, **kwargs: Any) -> list[Any]:
+def _find_dataset_paths(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     """`open_mfdataset(parallel=True)` passes these paths to tasks, which would take them as literals."""
-    return [PortablePath(path) if type(path) is str else path for path in original(*args, **kwargs)]
+    return _make_paths_portable(original(*args, **kwargs))
+
+
+def _make_paths_portable(paths: Any) -> Any:
+    """With `combine="nested"`, `paths` has one level of lists for each dimension."""
+    if type(paths) is list:
+        return list(map(_make_paths_portable, paths))
+    return PortablePath(paths) if isinstance(paths, str) else paths
 
 
 def _read_with_paths(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -1,8 +1,10 @@
 """The process-wide tracer, which observes one cell or task at a time."""
 
+import contextlib
 import functools
 import os
 import tempfile
+from collections.abc import Iterator
 from typing import Protocol
 
 from recell.fingerprint.write_guard import set_native_guard
@@ -23,7 +25,7 @@ from recell.tracing.locations.path_literals import mark_dual_paths, mark_exposed
 from recell.tracing.locations.path_origins import apply_origins
 from recell.tracing.observations.identity import WORKING_DIRECTORY
 from recell.tracing.outputs.update_gate import UpdateGate
-from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, PausedWork
 from recell.tracing.recording.early_threads import EarlyThreads
 from recell.tracing.recording.open_handles import OpenHandles
 from recell.tracing.recording.policy import PathPolicy, create_policy
@@ -49,6 +51,8 @@ class Backend(Protocol):
 
     def end_observation(self) -> AccessLog | None: ...
 
+    def pause_observation(self) -> contextlib.AbstractContextManager[PausedWork]: ...
+
     def send_note(self, note: Note) -> None: ...
 
 
@@ -70,11 +74,11 @@ class Tracer:
         self._early_threads = EarlyThreads()
 
     def observe(self, view: View, stage_writes: bool = False) -> "Tracer":
-        """Return a context that records the accesses of this process and its children. It does not nest.
+        """Return a context that records the accesses of this process and its children.
 
         Afterwards `log` holds them, or None if there were none. `stage_writes` is for tasks: written
         files stay private until they are installed, and the local modules that are imported are
-        inputs. A notebook tracks its local modules itself.
+        inputs. A notebook tracks its local modules itself. It nests only inside `pause_observation`.
         """
         if view is not self._view or stage_writes != bool(self._staging_prefix):
             if view != self._view or stage_writes != bool(self._staging_prefix):
@@ -84,6 +88,18 @@ class Tracer:
                 self._backend.configure(policy, self._staging_prefix)
             self._view, state.sandbox = view, view.sandbox
         return self
+
+    @contextlib.contextmanager
+    def pause_observation(self) -> Iterator[tuple["Tracer", PausedWork]]:
+        """Set aside the observation in progress, if there is one, and yield a tracer for another one.
+
+        The calls of all threads and child processes are missing from the paused observation meanwhile.
+        """
+        if state.view is None:
+            yield self, PausedWork()
+            return
+        with self._backend.pause_observation() as work, state.pause_observation():
+            yield Tracer(self._backend, self._staging_root, self.transport, self.fallback_reason), work
 
     def __enter__(self) -> "Tracer":
         self._observation_count += 1

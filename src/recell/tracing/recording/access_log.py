@@ -55,6 +55,13 @@ class Write(msgspec.Struct, array_like=True, frozen=True):
     mode: int = 0
 
 
+class PausedWork(msgspec.Struct):
+    """What the work of a paused observation has done so far. `running_programs` has their names."""
+
+    has_changed_files: bool = False
+    running_programs: list[str] = []
+
+
 class AccessLog(msgspec.Struct, omit_defaults=True):
     """`inputs` lacks the states of FILE observations; their signatures date from the first open.
 

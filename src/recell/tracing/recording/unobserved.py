@@ -4,10 +4,11 @@ Python's audit events are no substitute, because any extension module can read a
 """
 
 import collections
+import contextlib
 import threading
 
 from recell.tracing.outputs.update_gate import UpdateGate
-from recell.tracing.recording.access_log import AccessLog, Note
+from recell.tracing.recording.access_log import AccessLog, Note, PausedWork
 from recell.tracing.recording.policy import PathPolicy
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.scope import ThreadModes, suspend_tracing
@@ -37,6 +38,9 @@ class UnobservedBackend:
         log = recorder.finish_log() if recorder else AccessLog()
         log.mark_volatile(f"ran where file access cannot be observed ({self._reason})")
         return log
+
+    def pause_observation(self) -> contextlib.AbstractContextManager[PausedWork]:
+        raise OSError(f"An observation cannot be paused, because {self._reason}")
 
     def send_note(self, note: Note) -> None:
         with self._lock, suspend_tracing():

@@ -18,7 +18,7 @@ from recell.formats.errors import RecellError
 from recell.formats.system_calls import create_anonymous_file
 from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.update_gate import UpdateGate
-from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, PausedWork
 from recell.tracing.recording.policy import PathPolicy
 from recell.tracing.scope import ThreadModes
 from recell.tracing.seccomp import kernel
@@ -32,6 +32,9 @@ from recell.tracing.seccomp.protocol import (
     Channel,
     Collect,
     Configure,
+    Pause,
+    Request,
+    Resume,
 )
 from recell.tracing.seccomp.syscalls import UNTRACED_MESSAGE_FLAGS
 from recell.tracing.seccomp.transport import TransportKind
@@ -55,6 +58,8 @@ class SeccompBackend:
         self._poller = select.poll()
         self._poller.register(self._channel.connection, select.POLLIN)
         self._undelivered_notes: list[Note] = []
+        # Whether a request may have consumed the TOUCHED message of the observation in progress.
+        self._was_paused = False
         self.thread_modes: ThreadModes = self._channel.thread_modes
         self.ptrace_reason = ptrace_reason
         if not ptrace_reason:
@@ -109,13 +114,30 @@ class SeccompBackend:
     def end_observation(self) -> AccessLog | None:
         number = self._channel.observation_number[0]
         self._channel.observation_number[0] = 0
-        if not self._poller.poll(0) and not self._undelivered_notes:
+        if not (self._poller.poll(0) or self._undelivered_notes or self._was_paused):
             return None
-        notes, self._undelivered_notes = self._undelivered_notes, []
+        notes, self._undelivered_notes, self._was_paused = self._undelivered_notes, [], False
         log = _LOG_DECODER.decode(self._send_request(Collect(number, notes)))
         if log.failure:
             raise RecellError(f"Cannot determine the files that were read and written: {log.failure}")
         return log
+
+    @contextlib.contextmanager
+    def pause_observation(self) -> Iterator[PausedWork]:
+        number, notes = self._channel.observation_number[0], self._undelivered_notes
+
+        def resume_observation() -> None:
+            with _defer_interrupt():
+                self._send_request(Resume())
+                self._undelivered_notes, self._was_paused = notes, True
+                self.begin_observation(number)
+
+        with contextlib.ExitStack() as stack:
+            with _defer_interrupt():
+                self._channel.observation_number[0], self._undelivered_notes = 0, []
+                reply = self._send_request(Pause())
+                stack.callback(resume_observation)
+            yield msgspec.msgpack.decode(reply, type=PausedWork)
 
     def send_note(self, note: Note) -> None:
         if not is_utf8(note.subject + note.detail):
@@ -123,7 +145,7 @@ class SeccompBackend:
         if not os.access(NOTE_PREFIX + msgspec.msgpack.encode(note).hex(), os.F_OK):
             self._undelivered_notes.append(note)
 
-    def _send_request(self, request: Attach | Configure | Collect) -> bytes:
+    def _send_request(self, request: Request) -> bytes:
         # KeyboardInterrupt between a request and its reply would desynchronize the channel.
         with _defer_interrupt():
             try:

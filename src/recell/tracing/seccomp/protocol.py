@@ -52,6 +52,17 @@ class Collect(msgspec.Struct, tag=True):
     notes: list[Note]
 
 
+class Pause(msgspec.Struct, tag=True):
+    """Sets the observation in progress and its configuration aside. The reply is a PausedWork."""
+
+
+class Resume(msgspec.Struct, tag=True):
+    """Undoes the last Pause."""
+
+
+Request = Attach | Configure | Collect | Pause | Resume
+
+
 class _Endpoint:
     """`thread_modes` is a sparse table by thread id. `observation_number[0]` is 0 between observations.
 

@@ -12,21 +12,30 @@ import msgspec
 
 from recell.tracing.outputs.staging_area import remove_staging_root
 from recell.tracing.outputs.update_gate import UpdateGate
-from recell.tracing.recording.access_log import AccessLog
+from recell.tracing.recording.access_log import AccessLog, PausedWork
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.sandbox.handler import SandboxHandler, SandboxRecorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.listener import Listener
-from recell.tracing.seccomp.protocol import SUCCESS, TOUCHED, Attach, Collect, Configure, SupervisorChannel
+from recell.tracing.seccomp.protocol import (
+    SUCCESS,
+    TOUCHED,
+    Attach,
+    Configure,
+    Pause,
+    Request,
+    Resume,
+    SupervisorChannel,
+)
 from recell.tracing.seccomp.ptrace import PtraceTransport
 from recell.tracing.seccomp.transport import Notification, Transport, TransportKind
 from recell.tracing.seccomp.untracked_calls import UntrackedCalls
 from recell.tracing.seccomp.update_journal import UpdateJournal
 from recell.tracing.seccomp.write_denial import is_write
 
-_REQUEST_DECODER = msgspec.msgpack.Decoder(Attach | Configure | Collect)
+_REQUEST_DECODER = msgspec.msgpack.Decoder(Request)
 
 
 class _Tracee:
@@ -50,6 +59,7 @@ class _Tracee:
         # A notebook's sandbox serves every later call, also between observations. A task has its own.
         self._sandbox: SandboxHandler | None = None
         self._untracked_calls: UntrackedCalls | tuple[()] = ()
+        self._paused_observations: list[tuple[Configure, SyscallHandler | None, int]] = []
 
     def observe_call(self, notification: Notification) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
@@ -80,6 +90,11 @@ class _Tracee:
         if isinstance(request, Attach):
             self.channel.send_message(self._attach_thread(request))
             return
+        if isinstance(request, Pause):
+            self.channel.send_message(msgspec.msgpack.encode(self._pause_observation()))
+            return
+        if isinstance(request, Resume):
+            request, self._handler, self._handler_number = self._paused_observations.pop()
         if isinstance(request, Configure):
             self._configuration = request
             self._untracked_calls = UntrackedCalls(request.policy, self._process_id, self._memory_descriptor)
@@ -107,6 +122,14 @@ class _Tracee:
         if self._handler:
             self._handler.recorder.discard_changes()
         self._handler = None
+
+    def _pause_observation(self) -> PausedWork:
+        handler, self._handler = self._handler, None
+        self._paused_observations.append((self._configuration, handler, self._handler_number))
+        if handler is None:
+            return PausedWork()
+        has_changed_files = bool(handler.recorder.outputs or handler.recorder.signatures_before_update)
+        return PausedWork(has_changed_files, handler.list_running_programs())
 
     def _attach_thread(self, request: Attach) -> bytes:
         self._process_id = process_id = request.process_id

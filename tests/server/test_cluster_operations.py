@@ -6,9 +6,7 @@ import sys
 
 import pytest
 
-from recell.cluster.deployment.ports import choose_loopback_address
-from recell.rpc.address import split_address
-from tests.support.cluster import LocalCluster, run_recell, wait_until
+from tests.support.cluster import LocalCluster, reserve_port, run_recell, wait_until
 from tests.support.notebooks import Project
 from tests.support.ssh import configure_ssh
 from tests.support.task_load import run_task_load
@@ -103,7 +101,7 @@ def test_host_list_starts_nodes_through_ssh(tmp_path):
     remote_shell, hosts = configure_ssh(tmp_path), tmp_path / "hosts.txt"
     hosts.write_text("127.0.0.2\n127.0.0.3\n127.0.0.4 store worker=2\n")
     cluster = LocalCluster(tmp_path / "cluster directory")
-    base_port = split_address(choose_loopback_address())[1]
+    base_port = reserve_port()
     try:
         cluster.start("--hosts", hosts, "--base-port", base_port, "--remote-shell", remote_shell)
         assert len(cluster.config.etcd_nodes) == 3 and not cluster.config.is_single_machine

@@ -1,7 +1,15 @@
+"""Ports that other processes take."""
+
+import contextlib
+import shutil
 import socket
+
+import pytest
 
 from recell.cluster.deployment.ports import choose_loopback_address
 from recell.rpc.address import split_address
+from tests.support.cluster import LocalCluster, run_cluster, run_recell
+from tests.support.task_load import run_task_load
 
 
 def test_launchers_that_have_not_started_their_nodes_get_distinct_ports():
@@ -9,3 +17,21 @@ def test_launchers_that_have_not_started_their_nodes_get_distinct_ports():
 
     assert len(set(addresses)) == len(addresses)
     socket.create_server(split_address(addresses[0])).close()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [[], pytest.param(["--etcd"], marks=pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd"))],
+    ids=["sqlite", "etcd"],
+)
+def test_ports_taken_after_init_are_replaced(tmp_path, options):
+    run_recell("cluster", "init", "--dir", tmp_path / "cluster", "--stores", 2, "--workers", 1, *options)
+    config = LocalCluster(tmp_path / "cluster").config
+    with contextlib.ExitStack() as stack:
+        for node in [config.store_nodes[0], *config.etcd_nodes[:1]]:
+            host, port = split_address(node.address)
+            stack.enter_context(socket.create_server((host, port + ("etcd" in node.roles))))
+        cluster = stack.enter_context(run_cluster(tmp_path / "cluster"))
+        with run_task_load(cluster, tmp_path):
+            moved_ids = {node.id for node in cluster.config.nodes if node not in config.nodes}
+            assert moved_ids == ({"store-0", "etcd-0"} if options else {"store-0"})

@@ -15,7 +15,9 @@ from typing import Any, TypeVar
 
 from recell.cluster.config import ClusterConfig, load_config
 from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.ports import choose_loopback_address
 from recell.cluster.deployment.processes import get_node_pid, signal_node, start_nodes, stop_nodes
+from recell.rpc.address import split_address
 
 Result = TypeVar("Result")
 
@@ -47,6 +49,11 @@ def run_recell(
             f"recell {arguments} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
         )
     return result
+
+
+def reserve_port() -> int:
+    """Return a port for a server. For a minute, no other test or outgoing connection takes it or the next."""
+    return split_address(choose_loopback_address())[1]
 
 
 def wait_until(

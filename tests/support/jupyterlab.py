@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -13,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import reserve_port, wait_until
 from tests.support.kernels import JUPYTER_DATA_DIRECTORY
 
 PROXY_COMMAND = "configurable-http-proxy"
@@ -50,8 +49,7 @@ def run_process(command: list[str], **options) -> Iterator[subprocess.Popen]:
 def run_proxy(target_port: int) -> Iterator[int]:
     """Yield the port of a configurable-http-proxy that forwards to `target_port`."""
     with tempfile.TemporaryDirectory() as socket_directory:
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
+        port = reserve_port()
         options = [
             *("--ip=127.0.0.1", f"--port={port}", f"--api-socket={socket_directory}/api", "--log-level=warn"),
             f"--default-target=http://127.0.0.1:{target_port}",

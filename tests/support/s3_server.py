@@ -11,7 +11,7 @@ from pathlib import Path
 import fsspec
 import pytest
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import reserve_port, wait_until
 
 BUCKET = "climate"
 _ACCESS_KEY, _SECRET_KEY = "dummy-access-key", "dummy-secret-key"
@@ -27,11 +27,7 @@ def run_s3_server(directory: Path) -> Iterator[dict[str, str]]:
         for service in ("master", "volume", "filer", "s3")
         for suffix in ("", ".grpc")
     ]
-    with contextlib.ExitStack() as sockets:
-        ports = {
-            name: sockets.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-            for name in names
-        }
+    ports = {name: reserve_port() for name in names}
     credentials = [{"accessKey": _ACCESS_KEY, "secretKey": _SECRET_KEY}]
     identity = {"name": "tester", "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))

@@ -9,9 +9,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from recell.cluster.deployment.ports import choose_loopback_address
-from recell.rpc.address import split_address
-from tests.support.cluster import wait_until
+from tests.support.cluster import reserve_port, wait_until
 
 
 def is_slurm_available() -> bool:
@@ -53,7 +51,7 @@ def run_slurm() -> Iterator[Path]:
 
 
 def _write_config(directory: Path) -> Path:
-    host, port = socket.gethostname().partition(".")[0], split_address(choose_loopback_address())[1]
+    host, port = socket.gethostname().partition(".")[0], reserve_port()
     path = directory / "slurm.conf"
     path.write_text(f"""
 ClusterName=test

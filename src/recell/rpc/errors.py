@@ -1,11 +1,11 @@
 """Transport errors, and the encoding that carries a handler's exception to its caller."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import msgspec
 
-from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
+from recell.formats.errors import AuthenticationError, ClusterError, ClusterUnavailableError, RecellError
 
 DECODE_ERRORS = (msgspec.DecodeError, RecursionError, TypeError, ValueError)
 """What msgspec raises on malformed input."""
@@ -13,6 +13,14 @@ DECODE_ERRORS = (msgspec.DecodeError, RecursionError, TypeError, ValueError)
 
 class ConnectionLostError(ClusterUnavailableError):
     """The connection failed or closed. A request that was already sent may have taken effect."""
+
+
+class ForeignPeerError(AuthenticationError, ConnectionLostError):
+    """The peer belongs to another cluster.
+
+    Another cluster may take the address of a node that is down, so this alone means only that the node is
+    unavailable. If every store address gives it, the cluster file is wrong.
+    """
 
 
 class RpcTimeoutError(ClusterUnavailableError):
@@ -31,6 +39,12 @@ class _ErrorRecord(msgspec.Struct, array_like=True):
     type_names: list[str]
     message: str
     attributes: dict[str, Any]
+
+
+def raise_if_all_foreign(errors: Sequence[BaseException | None]) -> None:
+    """Raise an error that is not retried if `errors`, one per store address, are all ForeignPeerError."""
+    if all(isinstance(error, ForeignPeerError) for error in errors):
+        raise AuthenticationError(str(errors[0]))
 
 
 def encode_error(error: RecellError) -> bytes:

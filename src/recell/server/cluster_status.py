@@ -10,6 +10,7 @@ from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.processes import get_node_pid
 from recell.cluster.store_messages import WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterUnavailableError
+from recell.rpc.errors import raise_if_all_foreign
 from recell.rpc.pool import ConnectionPool
 from recell.server.etcd_member import is_member_healthy
 from recell.server.status import LIST_STATUSES, NodeState, NodeStatus
@@ -21,20 +22,24 @@ async def fetch_cluster_status(config: ClusterConfig, pool: ConnectionPool) -> l
     """Return the status of the nodes in `config`, in order, followed by those of the others."""
     statuses = {node.id: _describe_node(node, "down") for node in config.nodes}
     live_addresses: set[str] = set()
+    errors: dict[str, ClusterUnavailableError] = {}
 
     async def query_store(address: str) -> None:
-        with contextlib.suppress(ClusterUnavailableError):
+        try:
             for status in await pool.call(address, LIST_STATUSES, None, STATUS_TIMEOUT):
                 if status.id not in statuses or statuses[status.id].state in ("down", "unresponsive"):
                     statuses[status.id] = status
             if routes := await pool.call(address, WATCH_ROUTES, WatchRequest(-1, 0), STATUS_TIMEOUT):
                 live_addresses.update(routes.addresses.values())
+        except ClusterUnavailableError as error:
+            errors[address] = error
 
     async def query_etcd(node: NodeConfig) -> None:
         if await asyncio.to_thread(is_member_healthy, config, node):
             statuses[node.id] = _describe_node(node, "up")
 
     await asyncio.gather(*map(query_store, config.store_addresses), *map(query_etcd, config.etcd_nodes))
+    raise_if_all_foreign([errors.get(address) for address in config.store_addresses])
     await asyncio.gather(*map(query_store, live_addresses.difference(config.store_addresses)))
     return list(statuses.values())
 

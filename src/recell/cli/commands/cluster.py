@@ -16,7 +16,12 @@ from recell.cluster.config import load_config
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
-from recell.cluster.deployment.planning import DEFAULT_REMOTE_SHELL, ClusterRequest, configure_cluster
+from recell.cluster.deployment.planning import (
+    DEFAULT_REMOTE_SHELL,
+    ClusterRequest,
+    configure_cluster,
+    replace_occupied_addresses,
+)
 from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HostSpec, parse_hosts
 from recell.cluster.embedded import find_cluster_directory, load_default_config
 from recell.formats.errors import InvalidInputError
@@ -106,6 +111,7 @@ def start_cluster(directory: ClusterDirectory, timeout: float, **options: Any) -
     """Start a cluster, or its new and stopped nodes."""
     with hold_lock(directory.lock_file):
         config = configure_cluster(directory, ClusterRequest(**options))
+        config = replace_occupied_addresses(directory, config, click.echo)
         launcher.start_cluster(directory, config, timeout)
     slot_count = sum(node.slots for node in config.nodes if "worker" in node.roles)
     click.echo(f"The cluster is ready (store nodes: {len(config.store_nodes)}, worker slots: {slot_count}).")

@@ -1,15 +1,18 @@
 """Creates or extends a cluster directory to match what an administrator asks for."""
 
-from collections.abc import Sequence
+import os
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from recell.cluster.config import ClusterConfig, LauncherConfig, NodeConfig, NodeRole, load_config
-from recell.cluster.deployment import provision, topology
+from recell.cluster.deployment import ports, provision, topology
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.machine import choose_slot_count
+from recell.cluster.deployment.processes import get_node_pid
 from recell.formats.errors import InvalidInputError
+from recell.rpc.address import join_address, split_address
 
 DEFAULT_STORE_COUNT = 3
 DEFAULT_REMOTE_SHELL = "ssh -o BatchMode=yes -o ConnectTimeout=10"
@@ -51,6 +54,42 @@ def configure_cluster(directory: ClusterDirectory, request: ClusterRequest) -> C
     return provision.create_cluster(
         directory, nodes, replicas=replicas, partition_count=request.partition_count, launcher=launcher
     )
+
+
+def replace_occupied_addresses(
+    directory: ClusterDirectory, config: ClusterConfig, report: Callable[[str], None]
+) -> ClusterConfig:
+    """Choose other ports for the new nodes of a single-machine cluster whose ports are no longer free.
+
+    A node that has run keeps its address: users' cluster files and etcd's membership list it.
+    """
+
+    def is_occupied(node: NodeConfig) -> bool:
+        is_etcd_member, (host, port) = "etcd" in node.roles, split_address(node.address)
+        has_run = any(
+            os.path.exists(item.data_dir) or get_node_pid(directory, item.id)
+            for item in (config.etcd_nodes if is_etcd_member else [node])
+        )
+        if has_run or host != ports.LOOPBACK_HOST or config.launcher.remote_shell:
+            return False
+        return not all(
+            ports.is_address_free(join_address(host, item)) for item in {port, port + is_etcd_member}
+        )
+
+    nodes = list(config.nodes)
+    for index, node in enumerate(config.nodes):
+        if is_occupied(node):
+            nodes[index] = replace(node, address=ports.choose_loopback_address(nodes))
+            report(
+                f"Another process took a port of {node.id}, which moves from {node.address} to "
+                f"{nodes[index].address}. Issue again any credential whose file lists the old address."
+            )
+    updated = replace(config, nodes=tuple(nodes))
+    if updated.etcd_nodes != config.etcd_nodes:
+        updated = replace(
+            updated, coordinator=replace(config.coordinator, endpoints=provision.list_etcd_endpoints(nodes))
+        )
+    return config if updated == config else provision.save_cluster(directory, updated)
 
 
 def _extend_cluster(

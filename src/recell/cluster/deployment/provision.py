@@ -44,7 +44,7 @@ def create_cluster(
         create_authority(f"recell {cluster_id}"), create_authority(f"etcd {cluster_id}")
     )
     coordinator = CoordinatorConfig(path="data/coordinator.sqlite")
-    if endpoints := tuple(f"https://{node.address}" for node in nodes if "etcd" in node.roles):
+    if endpoints := list_etcd_endpoints(nodes):
         credential = authorities.etcd.issue_credential("admin", "admin")
         coordinator = CoordinatorConfig(endpoints=endpoints, credential=credential)
     config = ClusterConfig(
@@ -64,6 +64,10 @@ def create_cluster(
     )
     write_private_file(directory.authority_file, msgspec.json.encode(authorities).decode())
     return save_cluster(directory, replace(config, partition_count=partition_count), renew=True)
+
+
+def list_etcd_endpoints(nodes: Sequence[NodeConfig]) -> tuple[str, ...]:
+    return tuple(f"https://{node.address}" for node in nodes if "etcd" in node.roles)
 
 
 def save_cluster(directory: ClusterDirectory, config: ClusterConfig, *, renew: bool = False) -> ClusterConfig:

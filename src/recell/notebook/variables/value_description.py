@@ -1,5 +1,6 @@
 """Describing one live value: its digest, what it depends on and the objects that it can share."""
 
+import builtins
 import datetime
 import gc
 import os
@@ -210,7 +211,7 @@ def _is_searched(item: Any) -> bool:
     cls = type(item)
     if cls in _SCALAR_TYPES or issubclass(cls, type | types.ModuleType):
         return False
-    if cls is dict and "__builtins__" in item:
+    if cls is dict and ("__builtins__" in item or item is vars(builtins)):
         return False
     return get_package(cls.__module__) not in _ENGINE_PACKAGES
 

@@ -1,11 +1,12 @@
 """Variables that hold a mutable object of a library, such as `CONFIG` after `from library import CONFIG`.
 
 Such an object is saved with its address in the library, and a kernel loads the library's own object.
-A process that has no library state, as in `load_checkpoint`, loads the saved copy.
+A process that has no library state, as in `load_checkpoint`, loads a saved copy.
 """
 
+import contextvars
 import functools
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 from typing import Any, Protocol
 
 from recell.fingerprint.context import EncodingContext, get_decoding_context
@@ -35,6 +36,8 @@ class ObjectDirectory(Protocol):
 
 
 _directory: ObjectDirectory | None = None
+# If set, it replaces the directory. It returns the object for a holder key and the copy in the payload.
+copy_selector = contextvars.ContextVar[Callable[[str, Any], Any]]("copy_selector")
 
 
 def set_object_directory(directory: ObjectDirectory) -> None:
@@ -59,6 +62,8 @@ def encode_with_addresses(value: object, context: EncodingContext) -> Encoder:
 
 
 def load_library_object(address: Address, *copies: object) -> Any:
+    if copies and (select_copy := copy_selector.get(None)):
+        return select_copy(get_holder_key(address), copies[0])
     if copies and (_directory is None or get_decoding_context().is_isolated):
         return copies[0]
     if _directory is None:
@@ -119,3 +124,8 @@ class _AddressEncoder(Encoder):
 def get_holder_key(address: Address) -> str:
     """Return the entry of `global_names` that marks the variables that hold the object at `address`."""
     return f"an object of {address[0]} ({hash_parts(repr(address).encode()).hex()[:12]})"
+
+
+def get_holding_module(global_name: str) -> str:
+    """Return the module in a key of `get_holder_key`, or "" for any other name."""
+    return global_name.partition("an object of ")[2].partition(" ")[0]

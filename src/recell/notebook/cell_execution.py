@@ -1,6 +1,7 @@
 """Observing one execution of a cell, and turning what it read and changed into a cell record."""
 
 import ast
+import math
 import os
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.internal_writes import InternalWrites
 from recell.notebook.process.random_state import take_unseeded_draws
@@ -19,6 +21,7 @@ from recell.notebook.process.settings import is_secret
 from recell.notebook.records import CellRecord, Message, Read, get_owner_module
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.stopwatch import preparation_time
+from recell.notebook.replay.temporary_names import take_drawn_names
 from recell.notebook.runtime import Runtime
 from recell.notebook.state import State
 from recell.notebook.variables.access_tracker import AccessTracker
@@ -30,6 +33,9 @@ from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.observations.resolution import Trace, observe_location, resolve_trace
 from recell.tracing.recording.access_log import AccessLog
+
+# A kernel replays a cell that took fewer seconds than this in case it is needed, to spare the user a restart.
+MAX_SPECULATIVE_DURATION = 10.0
 
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.URL)
 
@@ -65,7 +71,7 @@ class CellExecution:
         runtime.modules.loaded_names.clear()
         runtime.modules.reloaded_names.clear()
         self.tracker = AccessTracker(runtime.variables)
-        self.is_cheap = True
+        self._duration = 0.0
         self._changes = LibraryChanges(runtime.libraries.objects, runtime.shell.namespace.globals)
         self._imports = CellImports(state, runtime.libraries, self._changes)
         runtime.on_assignment = self._imports.record_assignment
@@ -75,6 +81,7 @@ class CellExecution:
         self.tracker.read_variables(runtime.background_work.exposed_names)
         take_imports()
         take_unseeded_draws()
+        take_drawn_names()
         runtime.shell.namespace.set_listener(self.tracker)
         self._start_time = preparation_time.read_clock()
 
@@ -87,8 +94,7 @@ class CellExecution:
 
     def measure_cost(self, has_pending_tasks: bool) -> None:
         """Is called when the wait for the cell's tasks ends."""
-        duration = preparation_time.read_clock() - self._start_time
-        self.is_cheap = duration < MAX_CHEAP_DURATION and not has_pending_tasks
+        self._duration = math.inf if has_pending_tasks else preparation_time.read_clock() - self._start_time
 
     def stop_observing(self) -> None:
         self._runtime.shell.namespace.remove_traps()
@@ -122,7 +128,11 @@ class CellExecution:
         """Describe the cell, which produced `messages` and made the accesses in `log` under `view`."""
         runtime, tracker = self._runtime, self.tracker
         record = CellRecord(self._source.digest, volatile_reasons=self._find_volatile_reasons())
-        record.is_cheap, record.has_unseeded_draws = self.is_cheap, take_unseeded_draws()
+        record.is_cheap, record.has_unseeded_draws = (
+            self._duration < MAX_CHEAP_DURATION,
+            take_unseeded_draws(),
+        )
+        record.temporary_names = take_drawn_names()
         record.has_result = any(message.type == "execute_result" for message in messages)
         runtime.modules.record_initial_data()
         self._imports.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
@@ -152,6 +162,15 @@ class CellExecution:
         if libraries.unsaved_changes:
             self._changes.add_patch(["sys"], *self._identify_inputs(trace))
         record.settings = dict(sorted((settings | libraries.capture_lineages(record)).items()))
+        variables.trees += capture_library_objects(
+            record,
+            self._state,
+            runtime.libraries.objects,
+            self._changes.list_changed_nodes(),
+            runtime.shell.namespace.globals,
+        )
+        if record.used_libraries and MAX_CHEAP_DURATION <= self._duration < MAX_SPECULATIVE_DURATION:
+            record.is_replayed_early = any(group.has_errors() for group in record.groups)
         record.dependencies = resolve_reads(self._state, sorted(reads))
         record.volatile_reasons += [
             f"set the secret {name}" for name, value in settings.items() if is_secret(name, value)

@@ -7,20 +7,16 @@ from typing import Any
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.session import Session, get_session
 from recell.fingerprint.input_binding import bind_inputs
+from recell.fingerprint.library_objects import copy_selector, get_holding_module
+from recell.formats.context_variables import use_value
 from recell.formats.errors import SerializationError
-from recell.formats.module_names import get_package
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
-from recell.notebook.libraries.names import get_library
-from recell.notebook.replay.lineage import get_state_setting
-from recell.notebook.state import Binding
+from recell.notebook.libraries.held_objects import get_holder_setting
+from recell.notebook.records import Group
+from recell.notebook.state import Binding, Origin
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
 from recell.tracing.scope import mark_volatile
-
-
-def _get_holding_module(global_name: str) -> str:
-    """Return the module in a key of `library_objects.get_holder_key`, or "" for any other name."""
-    return global_name.partition("an object of ")[2].partition(" ")[0]
 
 
 class CheckpointMapping(Mapping[str, Any]):
@@ -35,6 +31,7 @@ class CheckpointMapping(Mapping[str, Any]):
             session, checkpoint.run, [cell.entry for _, cell in checkpoint.list_cells(last_index)]
         )
         self._loaded_bindings: set[Binding] = set()
+        self._library_objects: dict[str, Any] = {}
         self._namespace: dict[str, Any] = {"__name__": "__main__", "__builtins__": builtins}
 
     def __getitem__(self, name: str) -> Any:
@@ -48,9 +45,8 @@ class CheckpointMapping(Mapping[str, Any]):
         ]:
             binding = self._state.bindings[required_name]
             try:
-                self._check_variable(binding, required_name)
-                with bind_inputs(self._inputs):
-                    self._load_group(binding)
+                self._prepare_variable(binding, required_name)
+                self._load_group(binding)
             except SerializationError as error:
                 user = "" if required_name == name else f", which {name!r} uses,"
                 raise SerializationError(
@@ -59,24 +55,37 @@ class CheckpointMapping(Mapping[str, Any]):
                 ) from error
         return self._namespace[name]
 
-    def _check_variable(self, binding: Binding, name: str) -> None:
-        """Raise SerializationError unless the saved content of `name` is its value at the checkpoint."""
-        variable, origin = binding.group.variables[name], binding.origin
+    def _prepare_variable(self, binding: Binding, name: str) -> None:
+        """Load the objects of libraries that `name` holds and that later cells changed."""
+        variable = binding.group.variables[name]
         if variable.error:
             raise SerializationError(f"it was not saved: {variable.error}")
-        saved_settings = origin.state.settings | origin.record.settings
-        for module_name in filter(None, map(_get_holding_module, variable.global_names)):
-            setting = get_state_setting(get_library(get_package(module_name)))
-            if saved_settings.get(setting) != self._state.settings.get(setting):
-                raise SerializationError(
-                    f"it holds an object of {module_name}, which a later cell may have changed"
-                )
+        for key in filter(get_holding_module, variable.global_names):
+            if key not in self._library_objects and (group := self._find_later_copy(key, binding.origin)):
+                self._library_objects |= self._decode_group(group)
+
+    def _find_later_copy(self, key: str, holder: Origin) -> Group | None:
+        """Return the last copy of the library's object `key` that a cell after `holder` saved, if any."""
+        setting = get_holder_setting(key)
+        for origin in (self._state.list_origins_since(holder.state) or [])[:-1]:
+            if setting in origin.record.settings:
+                group = origin.record.library_objects.get(setting, {key: Group({})}).get(key)
+                if group and not group.content:
+                    raise SerializationError(
+                        f"it holds an object of {get_holding_module(key)}, "
+                        f"which cell {origin.index} may have changed"
+                    )
+                if group:
+                    return group
+        return None
+
+    def _decode_group(self, group: Group) -> dict[str, Any]:
+        with bind_inputs(self._inputs), use_value(copy_selector, self._library_objects.get):
+            return deserialize_group(group, self._store.get([group.content])[0], self._namespace)
 
     def _load_group(self, binding: Binding) -> None:
         if binding not in self._loaded_bindings and binding.group.content:
-            values = deserialize_group(
-                binding.group, self._store.get([binding.group.content])[0], self._namespace
-            )
+            values = self._decode_group(binding.group)
             members = {name: values[name] for name in self._state.list_members(binding) if name in values}
             self._namespace |= install_external_values(members)
             self._loaded_bindings.add(binding)

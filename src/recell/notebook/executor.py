@@ -81,6 +81,7 @@ class Executor:
         self._engine = engine
         self._session = session = engine.session
         self._shell = shell
+        self._running_tasks: list[TaskLog] = []
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
         self.runtime = Runtime(
@@ -114,6 +115,8 @@ class Executor:
         with contextlib.ExitStack() as scopes:
             scopes.callback(execution.stop_observing)
             tasks = scopes.enter_context(self._session.record_tasks())
+            self._running_tasks.append(tasks)
+            scopes.callback(self._running_tasks.remove, tasks)
             scopes.enter_context(self._tracer.observe(view))
             imports = EarlyImports(self.runtime, self._engine.state, later_sources)
             scopes.enter_context(use_idle_work(imports.import_in_cell))
@@ -322,7 +325,8 @@ class Executor:
         self.runtime.adopt_values(step.origin, step.state, values)
 
     def _isolate_files(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
-        return isolate_files(self._engine, self._tracer, origin)
+        has_tasks = any(tasks.batches for tasks in self._running_tasks)
+        return isolate_files(self._engine, self._tracer, self.runtime.background_work, has_tasks, origin)
 
 
 def _identify_changes_by_inputs(capture: CellCapture) -> None:

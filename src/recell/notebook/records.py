@@ -151,14 +151,17 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     with them. If the cell also mutated or replaced what it read, `earlier_groups` has those groups as it
     found them, each with its members; their content is not retained. `cached_arrays` has the caches that the
     cell left filled, each with the digest of its data (see lazy_arrays.py). `temporary_directories` are the
-    paths of the TemporaryDirectory objects that it created.
+    paths of the TemporaryDirectory objects that it created, and `temporary_names` all names that `tempfile`
+    drew for it, by the calling module.
 
     `library_changes` has the settings of the libraries that the cell may have changed, each with the digest
     of the change if one was seen (see replay/lineage.py). `callback_names` are the `global_names` of what it
     handed to libraries. A cell `is_setup` if any code may see its changes, so that it is replayed before any
     later cell executes. `used_libraries` are those outside the core whose code it ran. `has_result` says that
     it displayed a value. `logged_texts` has what it logged to each file that an earlier cell opened.
-    If it has a value without content, a replay must reproduce `text_digest`.
+    If it has a value without content, a replay must reproduce `text_digest`. `library_objects` has, by
+    the setting of a library and then by holder key, all objects of that library that the cell changed. A
+    group has no content if its object was not saved (see libraries/held_objects.py).
     """
 
     code: Digest
@@ -186,6 +189,9 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     has_result: bool = False
     has_unseeded_draws: bool = False
     is_random_fit: bool = False  # See replay/lineage.py.
+    is_replayed_early: bool = False  # See `Replayer._replay_earlier_users`.
+    temporary_names: dict[str, list[str]] = {}
+    library_objects: dict[str, dict[str, Group]] = {}
 
     def encode(self) -> Payload:
         return encode_record(self, [self.outputs, *(group.content for group in self.groups)])

@@ -39,6 +39,7 @@ from recell.notebook.replay.isolation import execute_in_isolation
 from recell.notebook.replay.lineage import get_use_setting
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.replay.stopwatch import preparation_time
+from recell.notebook.replay.temporary_names import install_name_hooks
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.variables.access_tracker import AccessTracker
@@ -91,7 +92,7 @@ class Runtime:
     ) -> None:
         self.shell = shell
         self.process_settings = process_settings
-        self._store = store
+        self.store = store
         self.imports = DeferredImports()
         self.variables = self.create_variables()
         self.replayer = Replayer(self.variables, functools.partial(execute_in_isolation, self, isolate_files))
@@ -115,6 +116,7 @@ class Runtime:
         self._exit_handler_names: set[str] = set()
         set_variable_resolver(self._resolve_variable)
         register_directory_reducer()
+        install_name_hooks()
         self._install_hooks()
 
     def synchronize_process(self, state: State) -> None:
@@ -176,7 +178,7 @@ class Runtime:
 
     def create_variables(self) -> LiveVariables:
         shell = self.shell
-        return LiveVariables(shell.namespace, shell.user_ns_hidden, self._store, self.imports, self)
+        return LiveVariables(shell.namespace, shell.user_ns_hidden, self.store, self.imports, self)
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:

@@ -70,8 +70,8 @@ def _resolve_link(link: IndexLink, origin: Origin) -> IndexToken:
 class State:
     """Immutable. `settings` has the process settings that differ from their defaults.
 
-    `library_origins` are the cells that imported or may have changed a library. `imports` and
-    `callback_names` are those of all records. `cached_arrays` has, for each filled array cache,
+    `library_origins` are the cells that imported or may have changed a library, or that are replayed early.
+    `imports` and `callback_names` are those of all records. `cached_arrays` has, for each filled array cache,
     the cell that filled it and the digest of its data.
     """
 
@@ -96,11 +96,12 @@ class State:
         cached_arrays = {
             _resolve_link(link, origin): (origin, digest) for link, digest in record.cached_arrays
         }
+        is_library_origin = record.imports or record.library_changes or record.is_replayed_early
         return State(
             bindings,
             settings,
             self.imports + tuple(record.imports),
-            self.library_origins + ((origin,) if record.imports or record.library_changes else ()),
+            self.library_origins + ((origin,) if is_library_origin else ()),
             self.callback_names.union(record.callback_names),
             self.cell_count + 1,
             origin,

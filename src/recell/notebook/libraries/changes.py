@@ -40,6 +40,7 @@ class LibraryChanges:
         self._objects, self._namespace = objects, namespace
         self._epoch = os.urandom(8)
         self._initial_items: dict[Node, Items] = {}
+        self._patched_nodes: list[Node] = []
 
     def commit_changes(self, packages: Iterable[str] | None = None) -> None:
         changes = self._objects.watch.find_changes(packages)
@@ -56,6 +57,7 @@ class LibraryChanges:
             self.imports.append(Import(module_name))
             identity = repr((module_name, get_environment([module_name]))).encode()
         self.add_patch((change.node.package for change in changes), identity)
+        self._patched_nodes += [change.node for change in changes]
         self._objects.commit_changes(changes, IMPORT_EPOCH)
 
     def add_patch(self, packages: Iterable[str], *identity: bytes) -> None:
@@ -69,6 +71,10 @@ class LibraryChanges:
     def list_packages(self) -> set[str]:
         """Return the packages with a committed change so far."""
         return {node.package for node in self._initial_items}
+
+    def list_changed_nodes(self) -> list[Node]:
+        """Return the objects that existed before the cell, and that it or its imports changed."""
+        return [*self._initial_items, *self._patched_nodes]
 
     def hash_changes(self, module_patches: dict[str, dict[str, object]]) -> dict[str, bytes]:
         """Return the digest of the net change to each library, and of the patches to local modules."""

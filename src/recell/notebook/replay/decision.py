@@ -10,7 +10,13 @@ from collections.abc import Collection, Container, Iterable, Mapping, Set
 from typing import NamedTuple
 
 from recell.notebook.records import CellRecord, Group, ReadKind, Variable
-from recell.notebook.replay.lineage import get_setting_library, get_use_setting, has_content, is_state_setting
+from recell.notebook.replay.lineage import (
+    UNKNOWN_CHANGE,
+    get_setting_library,
+    get_use_setting,
+    has_content,
+    is_state_setting,
+)
 from recell.notebook.state import Binding, Origin, State
 
 # A library setting, and the value that it had after a cell of its lineage.
@@ -33,27 +39,43 @@ def plan_replay(
     bindings: Iterable[Binding] = (),
     settings: Iterable[str] = (),
     origins: Iterable[Origin] = (),
+    can_restart: bool = True,
 ) -> list[Origin]:
     """Return, in order, the cells to replay so that code can use `bindings` and libraries in `state`.
 
     `settings` name the lineages of those libraries (see lineage.py).
-    The result includes `origins`, and whatever each of its cells needs in turn.
+    The result includes `origins`, and whatever each of its cells needs in turn. A process that
+    `can_restart` gets back to an earlier state of a library in that way, which a kernel cannot.
     """
     plan = _collect_lineages([*origins, *_list_requirements(state, progress, bindings, settings)], progress)
-    # A change to a library cannot be undone. An earlier cell that used the library, and whose objects may be
-    # needed later, is therefore replayed first if that is cheap.
-    last_changes = {
-        setting: origin.position
-        for origin in _sort_origins(plan)
-        for setting in filter(is_state_setting, origin.record.library_changes)
-    }
-    for origin in _list_requirements(state, progress, state.bindings.values() if last_changes else (), ()):
-        settings = origin.record.list_reads(ReadKind.SETTING)
-        if origin not in plan and any(last_changes.get(name, 0) > origin.position for name in settings):
-            lineage = _collect_lineages([origin], progress)
-            if all(item.record.is_cheap for item in lineage - plan):
-                plan |= lineage
+    # A change to a library cannot be undone. An earlier cell that depends on the library, and whose objects
+    # may be needed later, is therefore replayed first if that is cheap, or if there is no second chance.
+    if any(any(map(is_state_setting, origin.record.library_changes)) for origin in plan):
+        for origin in reversed(list_pending_origins(state, progress)):
+            later_origins = [item for item in plan if item.position > origin.position]
+            settings = set(filter(is_state_setting, origin.record.list_reads(ReadKind.SETTING)))
+            if origin not in plan and any(
+                settings & item.record.library_changes.keys() for item in later_origins
+            ):
+                lineage = _collect_lineages([origin], progress)
+                if all(item.record.is_cheap for item in lineage - plan) or (
+                    not can_restart and find_changed_libraries(origin, later_origins)
+                ):
+                    plan |= lineage
     return _sort_origins(plan)
+
+
+def list_pending_origins(state: State, progress: Progress) -> list[Origin]:
+    """Return, in order, the cells to replay if every variable of `state` were needed."""
+    origins = _list_requirements(state, progress, state.bindings.values(), ())
+    return _sort_origins(_collect_lineages(list(origins), progress))
+
+
+def find_changed_libraries(origin: Origin, later_origins: Iterable[Origin]) -> list[str]:
+    """Return the libraries outside the core that `origin` used, and `later_origins` were seen to change."""
+    changes = (change for item in later_origins for change in item.record.library_changes.items())
+    libraries = {get_setting_library(setting) for setting, digest in changes if digest != UNKNOWN_CHANGE}
+    return sorted(libraries.intersection(origin.record.used_libraries))
 
 
 def list_versions(record: CellRecord) -> set[LibraryVersion]:

@@ -3,21 +3,26 @@
 The files that a restored cell wrote are already in place, and later cells may have replaced them. A replay
 therefore writes to the tracer's staging area, which is then discarded. Nothing can show it an earlier version
 of an input, so it is refused if one has changed.
+
+A replay may start in the middle of another cell, whose observation is paused meanwhile. Staging applies to
+the whole process, so it is refused while a thread or program is busy whose writes would be discarded too.
 """
 
 import contextlib
+import os
 from collections.abc import Iterator
 
 from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
+from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
+from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.state import Origin
 from recell.tracing.locations.paths import format_subject, is_covered
 from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
 from recell.tracing.scope import resume_tracing, suspend_tracing
-from recell.tracing.scope import state as tracing_state
 from recell.tracing.tracer import Tracer
 from recell.tracing.view import capture_view
 
@@ -25,8 +30,13 @@ _FILE_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LIST
 
 
 @contextlib.contextmanager
-def isolate_files(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[None]:
-    """Run the cell `origin` and its tasks so that they change no file. Raises ReplayError if they would."""
+def isolate_files(
+    engine: Engine, tracer: Tracer, background_work: BackgroundWork, has_submitted_tasks: bool, origin: Origin
+) -> Iterator[None]:
+    """Run the cell `origin` and its tasks so that they change no file. Raises ReplayError if they would.
+
+    `has_submitted_tasks` describes the cell that the replay interrupts, if any.
+    """
     step, *later_steps = engine.steps[origin.position :]
     if engine.completed_work.has_updated_files(origin.index):
         raise ReplayError("it updates a file in place", [origin])
@@ -50,12 +60,24 @@ def isolate_files(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[No
             is_covered(path, later_paths) for path in written_paths
         ):
             raise ReplayError("a later cell may have changed the files that its tasks wrote", [origin])
-    can_stage = tracing_state.view is None and not tracer.fallback_reason
-    if written_paths and not can_stage:
+    can_stage = tracer.transport is not None
+    needs_staging = written_paths or origin.record.temporary_directories
+    if needs_staging and not can_stage:
         raise ReplayError("the files that it writes cannot be kept private", [origin])
-    needs_staging = can_stage and (written_paths or origin.record.volatile_reasons)
-    with _stage_writes(engine, tracer) if needs_staging else suspend_tracing():
-        with engine.session.record_tasks() as tasks, mute_log_files():
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mute_log_files())
+        stack.enter_context(suspend_tracing())
+        if can_stage and (needs_staging or origin.record.volatile_reasons):
+            tracer, work = stack.enter_context(tracer.pause_observation())
+            writers = [job.description for job in background_work.list_jobs() if job.is_busy()]
+            if writers := writers + [f"the program {name}" for name in work.running_programs]:
+                raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
+            if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
+                raise ReplayError(
+                    "the running cell may have changed the files that its tasks wrote", [origin]
+                )
+            stack.enter_context(_stage_writes(engine, tracer, origin))
+        with engine.session.record_tasks() as tasks:
             yield
         tasks.wait()
         engine.session.print_task_output()
@@ -64,12 +86,23 @@ def isolate_files(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[No
 
 
 @contextlib.contextmanager
-def _stage_writes(engine: Engine, tracer: Tracer) -> Iterator[None]:
+def _stage_writes(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[None]:
     try:
         with tracer.observe(capture_view(engine.session.directory), stage_writes=True), resume_tracing():
             yield
     finally:
         discard_staged(tracer.log)
+    # The saved execution found its own temporary directories empty.
+    directories = set(origin.record.temporary_directories)
+    for item in tracer.log.inputs if tracer.log and directories else ():
+        if is_covered(item.subject, directories) and _has_found_entry(item, directories):
+            raise ReplayError(f"a later cell has written to {item.subject}", [origin])
+
+
+def _has_found_entry(item: Observation, directories: set[str]) -> bool:
+    if item.subject in directories:
+        return item.kind is ObservationKind.LISTING and bool(os.listdir(item.subject))
+    return os.path.lexists(item.subject)
 
 
 def _list_written_paths(engine: Engine, step: Step) -> set[str]:

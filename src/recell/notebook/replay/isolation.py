@@ -5,20 +5,26 @@ returns and its changes to libraries.
 """
 
 import contextlib
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from typing import Protocol
 
-from recell.formats.errors import ClusterError, ContentMissingError
+from msgspec.structs import replace
+
+from recell.formats.content import ContentStore
+from recell.formats.errors import ClusterError, ContentMissingError, SerializationError
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.module_state import ModuleState
 from recell.notebook.libraries.tracker import LibraryTracker
 from recell.notebook.outputs import hash_printed_text
-from recell.notebook.records import ReadKind, get_owner_module
+from recell.notebook.records import Group, ReadKind, get_owner_module
+from recell.notebook.replay.decision import has_same_values
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.replay.replayer import ReplayOutcome
+from recell.notebook.replay.temporary_names import repeat_drawn_names
 from recell.notebook.state import Origin
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.external_variables import (
@@ -27,15 +33,18 @@ from recell.notebook.variables.external_variables import (
     get_open_figures,
     hide_figures,
 )
+from recell.notebook.variables.group_values import deserialize_group, serialize_group
 from recell.notebook.variables.live_classes import preserve_classes
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
-from recell.notebook.variables.value_description import describe_values
+from recell.notebook.variables.value_description import describe_values, hash_live_values
+from recell.tracing.scope import suspend_tracing
 
 
 class Process(Protocol):
     """The parts of the Runtime that a replay uses."""
 
     shell: TrackedShell
+    store: ContentStore
     variables: LiveVariables
     modules: ModuleState
     libraries: LibraryTracker
@@ -74,6 +83,7 @@ def execute_in_isolation(
             with (
                 shell.mute_outputs() as recorder,
                 shell.use_listener(AccessTracker(variables)),
+                repeat_drawn_names(record),
                 _convert_failure(origin),
             ):
                 outcome.result = shell.evaluate_source(origin.source)
@@ -97,7 +107,33 @@ def execute_in_isolation(
             variables.classes.distinguish_classes(outcome.values, origin.state)
             descriptions = describe_values(outcome.values, shell.namespace.globals)
             outcome.variables = {name: item.variable for name, item in descriptions.items()}
+            for group in record.groups:
+                if not has_same_values([group], outcome.variables):
+                    with contextlib.suppress(KeyError, SerializationError), suspend_tracing():
+                        _compare_copies(process, group, outcome)
     return outcome
+
+
+def _compare_copies(process: Process, group: Group, outcome: ReplayOutcome) -> None:
+    """Note in `outcome` if its values equal the stored members of `group`, despite their digests.
+
+    An object and its loaded copy can have different encodings, and either execution may have started from
+    loaded inputs. So loaded copies of both are compared.
+    """
+    namespace, names = process.shell.namespace.globals, group.list_stored_names()
+    if not (names and group.content):
+        return
+    saved = deserialize_group(group, process.store.get([group.content])[0], namespace)
+    serialized = serialize_group([outcome.values[name] for name in names], namespace)
+    frames = list(map(bytearray, serialized.payload.frames))
+    copies = deserialize_group(replace(group, sidecar=serialized.sidecar), frames, namespace)
+    if hash_live_values(saved, namespace) == hash_live_values(copies, namespace):
+        outcome.variables |= {name: group.variables[name] for name in names}
+    elif "dask" in sys.modules and not group.has_errors():
+        from recell.client.dask.structure import hash_structure
+
+        if hash_structure(saved, namespace) == hash_structure(copies, namespace):
+            outcome.renamed_names.update(names)
 
 
 @contextlib.contextmanager

@@ -13,31 +13,44 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
 
 from recell.formats.class_keys import get_class_name
+from recell.formats.module_names import get_package
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.records import CellRecord, Variable
+from recell.notebook.records import CellRecord, Group, Variable
 from recell.notebook.replay.decision import (
     LibraryVersion,
     Progress,
+    find_changed_libraries,
     find_foreign_libraries,
     find_missed_origins,
     has_same_library_changes,
     has_same_values,
+    list_pending_origins,
     list_versions,
     plan_replay,
 )
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
-from recell.notebook.replay.lineage import UNHASHED_CHANGE, get_setting_library, is_state_setting
+from recell.notebook.replay.lineage import (
+    UNHASHED_CHANGE,
+    get_setting_library,
+    get_use_setting,
+    is_state_setting,
+)
 from recell.notebook.report import format_duration
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
+from recell.notebook.variables.value_description import search_references
 
 
 @dataclass
 class ReplayOutcome:
-    """The `values` that a replay left, their descriptions in `variables`, and its displayed `result`."""
+    """The `values` that a replay left, their descriptions in `variables`, and its displayed `result`.
+
+    `renamed_names` are the variables that differ from the saved ones only in the keys of their Dask graphs.
+    """
 
     values: dict[str, Any] = field(default_factory=dict)
     variables: dict[str, Variable] = field(default_factory=dict)
+    renamed_names: set[str] = field(default_factory=set)
     library_changes: dict[str, bytes] = field(default_factory=dict)
     text_digest: bytes = b""
     result: Any = None
@@ -63,7 +76,8 @@ class Replayer:
     """There is one per process, whose present variables are `variables`.
 
     `failure` keeps the last ReplayError, which the running cell may have caught. An `is_interactive` kernel
-    cannot start again in a new process, so it also replays cells after their libraries have moved on.
+    cannot start again in a new process, so it also replays a cell after others may have changed its
+    libraries, unless they were seen to change one outside the core that it used.
     """
 
     def __init__(self, variables: LiveVariables, execute_cell: IsolatedExecution) -> None:
@@ -73,6 +87,8 @@ class Replayer:
         self.on_notice: Callable[[str], None] = lambda text: None
         self._variables, self._execute_cell = variables, execute_cell
         self._versions: set[LibraryVersion] = set()
+        # The records with `is_replayed_early` whose cells have run in this process, or failed to, by id.
+        self._attempted_records: dict[int, CellRecord] = {}
         # Objects that are not in the namespace: those that replays made, and the inputs of pending replays.
         self._spare_values: GroupValues = {}
 
@@ -87,8 +103,9 @@ class Replayer:
 
         `take_values` then has the objects of each of `bindings` that is unsaved or was made by `origins`.
         """
-        bindings, origins = list(bindings), list(origins)
-        plan = plan_replay(state, self._get_progress(), bindings, settings, origins)
+        bindings, settings, origins = list(bindings), set(settings), list(origins)
+        self._replay_earlier_users(state, settings)
+        plan = plan_replay(state, self._get_progress(), bindings, settings, origins, not self.is_interactive)
         required = {item for item in bindings if state.is_unsaved(item) or item.origin in origins}
         required.update(item for cell in plan for item in cell.list_inputs() if cell.state.is_unsaved(item))
         result = None
@@ -98,6 +115,12 @@ class Replayer:
         return result
 
     def replay_setup(self, origin: Origin) -> None:
+        """Replay what has to precede the repeated imports of `origin`, and `origin` if it `needs_setup`."""
+        patched_settings = filter(
+            is_state_setting, origin.record.settings.keys() - origin.record.library_changes.keys()
+        )
+        if libraries := set(map(get_setting_library, patched_settings)):
+            self.replay_cells(origin.state, settings=map(get_use_setting, libraries))
         if self.needs_setup(origin):
             self.replay_cells(origin.state, origins=[origin])
 
@@ -115,7 +138,9 @@ class Replayer:
 
     def has_pending_changes(self, state: State) -> bool:
         """Return whether a cell of `state` may have changed a library, and has not run in this process."""
-        return not all(map(Progress((), self._versions).has_library_changes, reversed(state.library_origins)))
+        return bool(self._list_early_origins(state)) or not all(
+            map(Progress((), self._versions).has_library_changes, reversed(state.library_origins))
+        )
 
     def has_foreign_changes(self, state: State) -> bool:
         """Return whether a cell outside `state` may have changed a library of this process."""
@@ -152,7 +177,7 @@ class Replayer:
             self.failure = self.failure or ReplayError(
                 f"a discarded cell may have changed {join_phrases(libraries)}"
             )
-        self._versions |= list_versions(record)
+        self._add_attempt(record)
 
     def substitute_execution(self, record: CellRecord, saved: CellRecord) -> None:
         """Count the library changes of `record`, which executed here, as those of the equivalent `saved`."""
@@ -163,6 +188,37 @@ class Replayer:
         groups = self._variables.get_groups()
         return Progress(self._spare_values | groups if self._spare_values else groups, self._versions)
 
+    def _add_attempt(self, record: CellRecord) -> None:
+        self._versions |= list_versions(record)
+        if record.is_replayed_early:
+            self._attempted_records[id(record)] = record
+
+    def _list_early_origins(self, state: State) -> list[Origin]:
+        origins = state.library_origins if self.is_interactive else ()
+        return [
+            item
+            for item in origins
+            if item.record.is_replayed_early and id(item.record) not in self._attempted_records
+        ]
+
+    def _replay_earlier_users(self, state: State, settings: set[str]) -> None:
+        """Rebuild the objects that brief users of the libraries of `settings` left, before those change.
+
+        A cheap cell is in the lineage of its libraries anyway. A long one is not worth a needless replay.
+        """
+        libraries = set(map(get_setting_library, settings))
+        for origin in self._list_early_origins(state) if libraries else ():
+            if (
+                libraries.isdisjoint(origin.record.used_libraries)
+                or id(origin.record) in self._attempted_records
+            ):
+                continue
+            self._attempted_records[id(origin.record)], failure = origin.record, self.failure
+            if origin in list_pending_origins(state, self._get_progress()):
+                with contextlib.suppress(ReplayError):  # It matters only if the objects are needed.
+                    self.replay_cells(state, origins=[origin])
+                self.failure = failure
+
     def _replay_cell(self, origin: Origin, required: list[Binding]) -> Any:
         record, start_time = origin.record, time.monotonic()
         if required and record.has_unverifiable_values():
@@ -172,6 +228,11 @@ class Replayer:
             )
         if not self.is_interactive:
             self._check_process(origin, required)
+        elif required and (libraries := self._find_changed_libraries(origin)):
+            raise ReplayError(
+                f"a later cell has changed {join_phrases(libraries)}, which only a kernel restart undoes",
+                [origin],
+            )
         available = self._spare_values | self._variables.get_groups()
         inputs = {
             item: available[item]
@@ -187,7 +248,7 @@ class Replayer:
         # A change without content can be verified only through the other results of its cell.
         needs_equal_values = record.is_cheap and UNHASHED_CHANGE in record.library_changes.values()
         is_compared = bool(kept) or needs_equal_values
-        self._versions |= list_versions(record)
+        self._add_attempt(record)
         try:
             outcome = self._execute_cell(origin, inputs, describes_values=is_compared)
         except UnavailableInputError as error:
@@ -199,12 +260,13 @@ class Replayer:
             raise ReplayError("it changes a library differently each time", [origin])
         if (
             is_compared
-            and has_same_values(record.groups, outcome.variables)
+            and _reproduces_values(outcome, record)
             and record.text_digest in (b"", outcome.text_digest)
             and not record.has_unverifiable_values()
         ):
             for binding in kept:
-                self._spare_values[binding] = {name: outcome.values[name] for name in binding.group.variables}
+                if outcome.renamed_names.isdisjoint(names := binding.group.variables):
+                    self._spare_values[binding] = {name: outcome.values[name] for name in names}
         elif required:
             raise ReplayError(
                 f"it gives other values each time, and {_describe_objects(required)} cannot be loaded",
@@ -214,6 +276,11 @@ class Replayer:
             raise ReplayError("it gives other values each time, and changes a library", [origin])
         self.on_replay(Replay(origin.index, _explain_replay(record, required), time.monotonic() - start_time))
         return outcome.result
+
+    def _find_changed_libraries(self, origin: Origin) -> list[str]:
+        """Return the libraries that `origin` used, and that later cells have changed in this process."""
+        origins = (item for item in self._variables.state.library_origins if item.position > origin.position)
+        return find_changed_libraries(origin, filter(self._get_progress().has_library_changes, origins))
 
     def _check_process(self, origin: Origin, required: list[Binding]) -> None:
         """Raise ReplayError if this process has irreversibly left the state in which `origin` ran."""
@@ -234,6 +301,16 @@ class Replayer:
         except ReplayError as error:
             self.failure = ReplayError(error.reason, list(dict.fromkeys(error.origins + remaining_origins)))
             raise self.failure from error.__cause__
+
+
+def _reproduces_values(outcome: ReplayOutcome, record: CellRecord) -> bool:
+    """A graph with other keys is dropped for the saved one, so no object that is kept may hold a graph."""
+    groups = [group for group in record.groups if outcome.renamed_names.isdisjoint(group.variables)]
+    if not has_same_values(groups, outcome.variables):
+        return False
+    names = (name for group in filter(Group.has_errors, groups) for name in group.variables)
+    objects = search_references([outcome.values[name] for name in names])[0] if outcome.renamed_names else {}
+    return not any(get_package(type(item).__module__) == "dask" for item in objects.values())
 
 
 def _has_identity(binding: Binding) -> bool:

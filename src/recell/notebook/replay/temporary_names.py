@@ -1,0 +1,91 @@
+"""Gives a replay the names that `tempfile` gave to the saved execution of its cell.
+
+After `with TemporaryDirectory() as scratch`, the variable `scratch` holds a random name, and so may any
+object that the cell made. Ignoring that difference would mix two executions. So the names are recorded, and
+the replay draws the same ones. `tempfile` creates its files exclusively, and draws again if a name is taken.
+"""
+
+import contextlib
+import os
+import sys
+import tempfile
+from collections.abc import Iterator
+from typing import Any
+
+from recell.formats.module_names import get_package
+from recell.libraries.packages import ENGINE_PACKAGES
+from recell.notebook.records import CellRecord
+from recell.tracing.hooks.patching import Function, wrap_permanently
+from recell.tracing.scope import is_recording
+
+MAX_NAME_COUNT = 1024
+
+_FORWARDING_MODULES = ("tempfile", __name__, wrap_permanently.__module__)
+
+# Names are kept by the module that asked for them, because a library may ask only on its first use.
+_drawn_names: dict[str, list[str]] = {}
+# The unused names and the `temporary_directories` of each replay in progress, the innermost last.
+_replays: list[tuple[dict[str, list[str]], list[str]]] = []
+
+
+def install_name_hooks() -> None:
+    wrap_permanently("tempfile", "_RandomNameSequence.__next__", _draw_name)
+    wrap_permanently("tempfile", "mkdtemp", _create_directory)
+    wrap_permanently("tempfile", "TemporaryDirectory.__init__", _initialize_directory)
+
+
+def take_drawn_names() -> dict[str, list[str]]:
+    """Return the `temporary_names` of the cell that has just executed."""
+    return {module_name: _drawn_names.pop(module_name) for module_name in sorted(_drawn_names)}
+
+
+@contextlib.contextmanager
+def repeat_drawn_names(record: CellRecord) -> Iterator[None]:
+    names = {module_name: list(items) for module_name, items in record.temporary_names.items()}
+    _replays.append((names, record.temporary_directories))
+    try:
+        yield
+    finally:
+        _replays.pop()
+
+
+def _draw_name(original: Function, sequence: object) -> str:
+    if names := _get_unused_names():
+        return names.pop(0)
+    name: str = original(sequence)
+    if not _replays and is_recording() and (module_name := _find_calling_module()):
+        names = _drawn_names.setdefault(module_name, [])
+        if len(names) < MAX_NAME_COUNT:
+            names.append(name)
+    return name
+
+
+def _create_directory(original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+    """Restoring the cell has already created the directories that it kept. See temporary_directories.py."""
+    if names := _get_unused_names():
+        for path in _replays[-1][1]:
+            if names[0] in os.path.basename(path) and os.path.isdir(path):
+                del names[0]
+                return path
+    return original(*arguments, **keywords)
+
+
+def _initialize_directory(
+    original: Function, directory: tempfile.TemporaryDirectory[str], /, *arguments: Any, **keywords: Any
+) -> None:
+    original(directory, *arguments, **keywords)
+    if _replays and directory.name in _replays[-1][1]:  # Dropping the replay's objects must not remove it.
+        vars(directory)["_finalizer"].detach()
+
+
+def _get_unused_names() -> list[str]:
+    return _replays[-1][0].get(_find_calling_module(), []) if _replays else []
+
+
+def _find_calling_module() -> str:
+    """Return the module that called `tempfile`, or "" if it belongs to recell or to the shell."""
+    frame: Any = sys._getframe()
+    while frame.f_back and dict.get(frame.f_globals, "__name__") in _FORWARDING_MODULES:
+        frame = frame.f_back
+    name = str(dict.get(frame.f_globals, "__name__"))
+    return name if name == "__main__" or get_package(name) not in ENGINE_PACKAGES else ""

@@ -16,6 +16,7 @@ from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.internal_writes import InternalWrites
+from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import is_secret
 from recell.notebook.records import CellRecord, Message, Read, get_owner_module
@@ -62,7 +63,7 @@ class CellExecution:
         state.wait_until_saved(predicted_names)
         if runtime.replayer.has_pending_changes(state):
             runtime.replayer.replay_cells(
-                state, settings=runtime.libraries.list_lineages(source.list_imports())
+                state, settings=runtime.libraries.list_lineages(expand_library_imports(source.list_imports()))
             )
         runtime.variables.load_variables(predicted_names | state.list_library_classes())
         runtime.process_settings.take_snapshot()

@@ -1,0 +1,28 @@
+"""What importing a library will import in turn.
+
+A library's body can patch another one that it does not declare as a requirement. The cells that used the
+other one have to be replayed before that.
+"""
+
+import contextlib
+import dis
+import importlib.util
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+from recell.formats.module_names import get_package
+from recell.libraries.packages import is_audited
+from recell.tracing.scope import suspend_tracing
+
+
+def expand_library_imports(module_names: Iterable[str]) -> set[str]:
+    """Return `module_names`, and the loaded packages that the bodies of their unloaded packages import."""
+    names = set(module_names)
+    for package in set(map(get_package, names)) - sys.modules.keys():
+        with suspend_tracing(), contextlib.suppress(Exception):  # The import itself reports any error.
+            spec: Any = None if is_audited(package) else importlib.util.find_spec(package)
+            instructions = dis.get_instructions(spec.loader.get_code(package)) if spec else ()
+            imported = (get_package(item.argval) for item in instructions if item.opname == "IMPORT_NAME")
+            names.update(name for name in imported if name in sys.modules and not is_audited(name))
+    return names

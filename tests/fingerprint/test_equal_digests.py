@@ -8,6 +8,7 @@ import xarray as xr
 from recell.fingerprint import files
 from recell.fingerprint.values import deserialize, serialize
 from recell.formats.errors import SerializationError
+from recell.formats.file_content import hash_file
 from tests.support.sample_values import PRELUDE
 from tests.support.serialization import compute_digest, copy_frames, copy_value, execute_cell
 
@@ -84,7 +85,7 @@ class DirectoryResolver:
         return self.prefix + logical_path
 
     def get_file_states(self, paths):
-        return list(map(files.hash_file, paths))
+        return list(map(hash_file, paths))
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -10,7 +10,6 @@ from typing import Any
 
 import msgspec
 
-import recell.client.session  # noqa: F401 (installs the default process store)
 from recell.client.file_cache import FileCache
 from recell.cluster.process_store import get_process_store
 from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_links
@@ -18,7 +17,8 @@ from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import hash_stream
 from recell.tracing.files.states import get_signature
-from recell.tracing.scope import locate_output, make_absolute, record_read, suspend_tracing
+from recell.tracing.outputs.locations import locate_output
+from recell.tracing.scope import make_absolute, record_read, suspend_tracing
 
 _get_cache = functools.cache(FileCache)
 

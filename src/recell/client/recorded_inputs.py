@@ -16,12 +16,13 @@ from recell.client.file import copy_saved_file
 from recell.cluster.catalog_messages import Run
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.context import get_decoding_context
-from recell.fingerprint.files import get_file_states, hash_file
+from recell.fingerprint.files import get_file_states
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry
 from recell.formats.errors import InputChangedError
+from recell.formats.file_content import hash_file
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View

@@ -15,5 +15,5 @@ def set_process_store_factory(factory: Callable[[], ContentStore], *, is_default
 
 
 def get_process_store() -> ContentStore:
-    assert _factory is not None, "recell.client.session installs the default factory"
+    assert _factory is not None, "Importing recell.client installs the default factory"
     return _factory()

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from recell.fingerprint.conda import CONDA_PREFIX, STANDARD_LIBRARY_PACKAGES, CondaPackages
 from recell.fingerprint.requirements import evaluate_marker, parse_requirements
 from recell.formats.digest import hash_parts
+from recell.formats.file_content import hash_file
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
 
@@ -145,13 +146,6 @@ def hash_module(package: str) -> bytes:
     if not _find_module_entries(package):
         return b""
     return hash_parts(*map(hash_file, [] if get_providers(package) else list_module_files(package)))
-
-
-def hash_file(path: str) -> bytes:
-    from recell.formats.merkle import hash_stream
-
-    with open(path, "rb") as file:
-        return hash_stream(file)
 
 
 def get_installed_versions() -> dict[str, str]:

@@ -8,6 +8,7 @@ from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.input_binding import get_binding
 from recell.fingerprint.registry import Reduction, make_call
 from recell.formats.errors import SerializationError
+from recell.formats.file_content import hash_file
 
 
 class FileResolver(Protocol):
@@ -54,13 +55,6 @@ def set_file_resolver(resolver: FileResolver | None) -> None:
     """Install `resolver` for this process. None selects absolute paths and direct hashing."""
     global _resolver
     _resolver = resolver or _AbsolutePathResolver()
-
-
-def hash_file(path: str) -> bytes:
-    from recell.formats.merkle import hash_stream
-
-    with open(path, "rb") as file:
-        return hash_stream(file)
 
 
 def reduce_path(path: object) -> object:

@@ -9,10 +9,10 @@ from typing import Any
 
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.files import hash_file
 from recell.fingerprint.registry import Reduction, make_call
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
+from recell.formats.file_content import hash_file
 
 
 def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] | None = None) -> Digest:

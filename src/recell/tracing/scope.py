@@ -171,20 +171,6 @@ def ignore_reads() -> Iterator[None]:
         state.sent_notes, state.url_versions = sent_notes, url_versions
 
 
-def locate_output(path: str | os.PathLike[str]) -> str:
-    """Return where an untraced thread finds `path`, which the current or latest task may have staged."""
-    if state.sandbox:
-        from recell.tracing.sandbox.files import locate_file
-
-        return locate_file(os.fspath(path))
-    if not state.staging_directory:
-        return os.fspath(path)
-    with suspend_tracing():
-        from recell.tracing.outputs.staging_area import find_staged_file
-
-        return find_staged_file(state.staging_directory, os.path.realpath(path)) or os.fspath(path)
-
-
 def make_absolute(path: AnyPath) -> str:
     """Join `path` to the working directory without normalizing it or recording an access."""
     path = os.fsdecode(path)

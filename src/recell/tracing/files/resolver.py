@@ -14,7 +14,8 @@ from recell.tracing.files.status import fetch_status
 from recell.tracing.files.timestamps import is_settled
 from recell.tracing.locations.path_origins import LITERAL, find_origin
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, is_covered
-from recell.tracing.scope import locate_output, make_absolute, state, suspend_tracing
+from recell.tracing.outputs.locations import locate_output
+from recell.tracing.scope import make_absolute, state, suspend_tracing
 
 
 class ViewFileResolver:

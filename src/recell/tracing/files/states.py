@@ -41,10 +41,10 @@ def guard_racy_read(path: str, status: os.stat_result) -> bytes:
 def hash_file_content(path: str) -> bytes:
     """Return the digest of `path`, or b"" if it is unreadable."""
     from recell.formats.content import get_digest
-    from recell.formats.merkle import hash_stream
+    from recell.formats.file_content import hash_file
 
-    with contextlib.suppress(OSError), open(path, "rb") as stream:
-        return get_digest(hash_stream(stream))
+    with contextlib.suppress(OSError):
+        return get_digest(hash_file(path))
     return b""
 
 

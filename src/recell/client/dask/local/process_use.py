@@ -19,7 +19,8 @@ from typing import Any, NamedTuple
 from recell.client.dask.local.mutation import MUTATION_REASON, MutationError
 from recell.client.task_records import list_records, write_record
 from recell.tracing.locations.paths import is_covered
-from recell.tracing.scope import is_recording, locate_output, make_absolute, state, suspend_tracing
+from recell.tracing.outputs.locations import locate_output
+from recell.tracing.scope import is_recording, make_absolute, state, suspend_tracing
 
 _KEY_LENGTH = 624
 SEEDED_DRAW_REASON = (

@@ -1,6 +1,7 @@
 """The paths whose state one cell or task has determined, and their final changes."""
 
 import os
+import posix
 import stat
 import time
 from collections.abc import Callable
@@ -47,6 +48,9 @@ class OutputSet:
 
     def resolve_directory(self, path: str) -> str:
         """Return the physical path of the directory `path`."""
+        if not self._physical_directories and _is_physical(path) and path not in self._overlay:
+            # This is the only directory of most tasks, and costs three system calls whatever its depth.
+            self._physical_directories = {item: item for item in (path, *iterate_ancestors(path), "/")}
         if path not in self._physical_directories:
             physical_path = self.resolve_parents(path) if path.strip("/") else path
             if os.path.islink(self._overlay.locate(physical_path)):
@@ -58,8 +62,8 @@ class OutputSet:
 
     def resolve_parents(self, path: str) -> str:
         """Return the physical path of `path`, without following its last component."""
-        directory, name = os.path.split(path)
-        return os.path.join(self.resolve_directory(directory), name)
+        directory, _, name = path.rpartition("/")
+        return f"{self.resolve_directory(directory or '/').rstrip('/')}/{name}"
 
     def locate(self, path: str) -> str:
         """Return the real path that holds the state of `path`."""
@@ -164,3 +168,15 @@ class OutputSet:
         self._outputs.setdefault(physical_path, _Output(path, is_new))
         directory, name = os.path.split(physical_path)
         self._names.setdefault(directory, set()).add(name)
+
+
+def _is_physical(directory: str) -> bool:
+    """Return whether Linux confirms that `directory` exists and has no symbolic link in its path."""
+    try:
+        descriptor = posix.open(directory, os.O_PATH | os.O_DIRECTORY)
+        try:
+            return posix.readlink(f"/proc/self/fd/{descriptor}") == directory
+        finally:
+            os.close(descriptor)
+    except (AttributeError, OSError):
+        return False

@@ -77,9 +77,10 @@ class ResultWriter:
         file_blobs: list[Blob] = []
 
         def resolve_attempts() -> None:
+            mapper = PathMapper(group.view)
             for task_id, details in detailed.items():
                 attempts.append(
-                    self._resolve_attempt(group, task_id, records[task_id], details, offers, files)
+                    self._resolve_attempt(group, task_id, records[task_id], details, offers, files, mapper)
                 )
             # The last small files share the round trip and the fsync of the results.
             file_blobs.extend(encode_blob(node) for tree in files.take_trees() for node in tree.nodes)
@@ -109,12 +110,13 @@ class ResultWriter:
         details: TaskDetails,
         offers: list[_Offer],
         files: BatchedFiles,
+        mapper: PathMapper,
     ) -> Attempt:
         has_modified_in_place = bool(details.log and details.log.modified_in_place)
         if details.missing_digests:
             return MissingInput(task_id, details.missing_digests)
         trace = resolve_trace(
-            None if details.failure else details.log, group.view, self._digests, _get_outputs(record)
+            None if details.failure else details.log, group.view, self._digests, _get_outputs(record), mapper
         )
         reasons = [
             *trace.volatile_reasons,
@@ -151,7 +153,7 @@ class ResultWriter:
         )
         if written and not is_foreign(group.view.account) and not group.view.sandbox:
             offers += [
-                _Offer(task_id, write.source, PathMapper(group.view).require_path(write.path), effect.content)
+                _Offer(task_id, write.source, mapper.require_path(write.path), effect.content)
                 for write, effect in zip(trace.writes, written, strict=True)
                 if write.kind is EffectKind.WRITE
             ]

@@ -56,18 +56,22 @@ class Trace(msgspec.Struct):
 
 
 def resolve_trace(
-    log: AccessLog | None, view: View, digests: FileDigests, outputs: Sequence[Buffer] | None = None
+    log: AccessLog | None,
+    view: View,
+    digests: FileDigests,
+    outputs: Sequence[Buffer] | None = None,
+    mapper: PathMapper | None = None,
 ) -> Trace:
     """Return the trace of `log`, which was recorded under `view` on this machine.
 
     An input that changed after the work opened it makes the work volatile. Work that made a path
     absolute depends on the notebook's location, unless its serialized `outputs` are given and do
-    not contain that location.
+    not contain that location. The tasks of one lease may share a `mapper` of `view`.
     """
     if log is None:
         return Trace()
     with suspend_tracing():
-        return _Resolver(log, view, digests).resolve_log(outputs)
+        return _Resolver(log, view, digests, mapper or PathMapper(view)).resolve_log(outputs)
 
 
 def is_written(texts: Iterable[str], writes: Iterable[Write]) -> bool:
@@ -103,11 +107,11 @@ def _is_version_read(item: Observation, version: FileVersion) -> bool:
 
 
 class _Resolver:
-    def __init__(self, log: AccessLog, view: View, digests: FileDigests) -> None:
+    def __init__(self, log: AccessLog, view: View, digests: FileDigests, mapper: PathMapper) -> None:
         self._log = log
         self._view = view
         self._digests = digests
-        self._mapper = PathMapper(view)
+        self._mapper = mapper
         self._reasons = list(log.volatile_reasons)
 
     def resolve_log(self, outputs: Sequence[Buffer] | None) -> Trace:
@@ -228,6 +232,8 @@ class _Resolver:
 
     def _resolve_libraries(self, observations: list[Observation]) -> list[Observation]:
         """Observe what the work searched the installation for, and the inputs of its binaries."""
+        if not observations and not self._log.notes:
+            return []
         notes = (note for note in self._log.notes if note.kind == NoteKind.LIBRARY_INPUT)
         subjects = {(ObservationKind[note.detail], note.subject) for note in notes}
         for note in self._log.notes:

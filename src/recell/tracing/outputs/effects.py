@@ -36,7 +36,7 @@ class BatchedFiles:
         self._lock = threading.RLock()
 
     def put_file(self, path: str) -> Content:
-        with open(path, "rb") as file:
+        with open(path, "rb", buffering=0) as file:
             if os.fstat(file.fileno()).st_size > MAX_BATCHED_FILE_SIZE:
                 return self._store.put_file(path)
             tree = build_tree(Payload([file.read()]))

@@ -36,9 +36,15 @@ def read_permissions(path: str) -> Permissions:
     return Permissions(os.lstat(path), _read_attributes(path))
 
 
-def apply_permissions(permissions: Permissions, destination: str) -> None:
-    """Set the owner and group as far as this process may, then the ACL, other attributes and the mode."""
-    (status, attributes), (present, present_attributes) = permissions, read_permissions(destination)
+def apply_permissions(
+    permissions: Permissions, destination: str, present: os.stat_result | None = None
+) -> None:
+    """Set the owner and group as far as this process may, then the ACL, other attributes and the mode.
+
+    `present` is the status of `destination`, if the caller has it.
+    """
+    status, attributes = permissions
+    present, present_attributes = present or os.lstat(destination), _read_attributes(destination)
     if (status.st_uid, status.st_gid) != (present.st_uid, present.st_gid):
         with contextlib.suppress(PermissionError):
             os.chown(destination, -1, status.st_gid)

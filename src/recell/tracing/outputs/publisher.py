@@ -208,7 +208,7 @@ class Publisher:
             key = (path.rpartition("/")[0], effect.mode)
             if key not in self._default_permissions:
                 self._default_permissions[key] = _probe_permissions(path, effect.mode)
-            apply_permissions(self._default_permissions[key], offer)
+            apply_permissions(self._default_permissions[key], offer, status)
         self._move_into_place(offer, path, effect, replaced)
 
     def _download_file(

@@ -11,7 +11,7 @@ from recell.tracing.seccomp.transport import Notification
 _IOCTL_RECEIVE, _IOCTL_SEND, _IOCTL_ADDFD, _IOCTL_SET_FLAGS = 0xC0502100, 0xC0182101, 0x40182103, 0x40082104
 _SYNC_WAKE_UP = 1
 _CONTINUE = 1
-_ADDFD_SETFD = 1
+_ADDFD_SETFD, _ADDFD_SEND = 1, 2
 
 _NOTIFICATION = struct.Struct("<QI4xiI8x6q")  # id, thread id, number, architecture, arguments
 _RESPONSE = struct.Struct("<QqiI")  # id, value, negative errno, flags
@@ -23,6 +23,7 @@ class Listener:
 
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
+        self._answered_id: int | None = None
         # Linux 6.6 and later switch directly between the two processes, on one core.
         with contextlib.suppress(OSError):
             fcntl.ioctl(descriptor, _IOCTL_SET_FLAGS, _SYNC_WAKE_UP)
@@ -33,6 +34,8 @@ class Listener:
         return _NOTIFICATION.unpack(buffer)
 
     def send_response(self, notification_id: int, result: int | None) -> None:
+        if notification_id == self._answered_id:
+            return
         if result is None:
             response = _RESPONSE.pack(notification_id, 0, 0, _CONTINUE)
         else:
@@ -40,7 +43,10 @@ class Listener:
         fcntl.ioctl(self.descriptor, _IOCTL_SEND, response)
 
     def transfer_descriptor(self, notification_id: int, descriptor: int, flags: int) -> int:
-        return self._add_descriptor(notification_id, descriptor, flags, None)
+        """This also completes the call, which saves an exchange."""
+        number = self._add_descriptor(notification_id, descriptor, flags, None)
+        self._answered_id = notification_id
+        return number
 
     def seek_directory(self, notification_id: int, thread_id: int, descriptor: int, offset: int) -> None:
         """Replace `descriptor` by one at `offset`. Docker denies the pidfd_getfd that would share it."""
@@ -56,7 +62,7 @@ class Listener:
         self._add_descriptor(notification_id, replacement, int(fields["flags"], 8), descriptor)
 
     def _add_descriptor(self, notification_id: int, descriptor: int, flags: int, target: int | None) -> int:
-        options = 0 if target is None else _ADDFD_SETFD
+        options = _ADDFD_SEND if target is None else _ADDFD_SETFD
         request = _ADDFD.pack(notification_id, options, descriptor, target or 0, flags & os.O_CLOEXEC)
         try:
             return int(fcntl.ioctl(self.descriptor, _IOCTL_ADDFD, bytearray(request)))

@@ -33,13 +33,15 @@ def main() -> None:
     parser.add_argument("--size", type=int, default=10_000)
     parser.add_argument("--slots", type=int, default=6)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--no-reruns", action="store_true", help="time only first runs")
     options = parser.parse_args()
-    samples: dict[str, list[float]] = {"first_run": [], "unchanged": [], "deleted": [], "joblib": []}
+    reruns = () if options.no_reruns else ("unchanged", "deleted")
+    samples: dict[str, list[float]] = {name: [] for name in ("first_run", *reruns, "joblib")}
     with start_cluster(3, options.slots) as scratch_directory:
         environment = {"RECELL_CLUSTER": scratch_directory / "cluster/cluster.toml", "SLOTS": options.slots}
         for repetition in range(options.repeats):
-            output_directory = scratch_directory / f"out-{repetition}"
             for name, times in samples.items():
+                output_directory = scratch_directory / f"out-{repetition}-{name == 'joblib':d}"
                 command = [
                     sys.executable,
                     "-c",
@@ -56,7 +58,7 @@ def main() -> None:
                     for path in output_directory.iterdir()
                 )
                 check_equal(f"correct files after {name}", correct_count, options.files)
-                if name != "first_run":
+                if name == "unchanged":
                     shutil.rmtree(output_directory)
     print_record("written_files", **{name: summarize_samples(times) for name, times in samples.items()})
 

@@ -1,7 +1,9 @@
 """The recell kernel, driven over the Jupyter protocol."""
 
+import contextlib
 import importlib.metadata
 import json
+import sqlite3
 
 import pytest
 
@@ -70,6 +72,26 @@ def test_kernel_and_command_line_share_results(project):
             "executed",
         ]
     assert "x" in json.loads(project.run_command("show", project.name, "--json").stdout)["variables"]
+    project.check(cells, executed=[])
+
+
+def test_error_of_a_locked_history_database_is_no_output_of_the_cell(project, tmp_path):
+    project.environment["IPYTHONDIR"] = str(tmp_path / "ipython")
+    gate = project.log_directory / "gate"
+    cells = ["import os, time", f"while not os.path.exists('{gate}'):\n    time.sleep(0.01)\nprint(1)"]
+    log_path = project.log_directory / "kernel.log"
+    with (
+        log_path.open("w") as log,
+        start_kernel(project.directory, project.environment, stderr=log) as kernel,
+    ):
+        run_cells(kernel, project, cells[:1])
+        path = tmp_path / "ipython/profile_default/history.sqlite"
+        with contextlib.closing(sqlite3.connect(path, timeout=TIMEOUT)) as database:
+            database.execute("BEGIN EXCLUSIVE")
+            request_id = kernel.send_cell(project.instrument_cell(cells[1]))
+            wait_until(lambda: "database is locked" in log_path.read_text())
+        gate.touch()
+        assert kernel.collect_execution(request_id).text == "1\n"
     project.check(cells, executed=[])
 
 

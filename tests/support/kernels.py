@@ -6,6 +6,7 @@ import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 from jupyter_client.kernelspec import KernelSpecManager
 from jupyter_client.manager import KernelManager
@@ -83,7 +84,11 @@ class Kernel:
 
 @contextlib.contextmanager
 def start_kernel(
-    directory: Path, environment: dict[str, str], kernel_name: str = "recell", launcher: Path | None = None
+    directory: Path,
+    environment: dict[str, str],
+    kernel_name: str = "recell",
+    launcher: Path | None = None,
+    stderr: IO | None = None,
 ) -> Iterator[Kernel]:
     """Yield a ready kernel. The script `launcher`, if given, runs the kernel's module."""
     specifications = KernelSpecManager(kernel_dirs=[str(JUPYTER_DATA_DIRECTORY / "kernels")])
@@ -97,7 +102,9 @@ def start_kernel(
         if launcher:
             command = manager.kernel_spec.argv
             command[1 : command.index("-m") + 1] = ["-P", str(launcher)]
-        manager.start_kernel(cwd=str(directory), env={**os.environ, **environment})
+        # Kernels that share IPython's history database can time out on its lock.
+        environment = {**os.environ, "IPYTHONDIR": f"{socket_directory}/ipython", **environment}
+        manager.start_kernel(cwd=str(directory), env=environment, stderr=stderr)
         kernel = Kernel(manager)
         try:
             kernel.client.start_channels()

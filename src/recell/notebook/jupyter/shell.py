@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+import IPython.core.history
 from ipykernel.zmqshell import ZMQInteractiveShell
 
 from recell.notebook.ipython.tracked_shell import TrackedShell
@@ -22,6 +23,8 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
         self._hides_outputs = False
         self._send_message = self.kernel.session.send
         self.kernel.session.send = self._intercept_message
+        # The history's thread prints errors, such as a locked database, which the running cell would save.
+        vars(IPython.core.history)["print"] = self._log_history_error
 
     @contextlib.contextmanager
     def hide_outputs(self, source: str) -> Iterator[None]:
@@ -53,6 +56,9 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
                 if self.history_manager and "text/plain" in content["data"]:
                     self.history_manager.output_hist_reprs[execution_count] = content["data"]["text/plain"]
             self.publish_message(Message(message.type, content), self.parent_header)
+
+    def _log_history_error(self, *parts: object) -> None:
+        self.kernel.log.warning(" ".join(map(str, parts)))
 
     def _intercept_message(
         self,

@@ -39,6 +39,15 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, recell_home: Path) -> Iter
         shared_cluster.destroy()
 
 
+@pytest.fixture(autouse=True)
+def hide_unrequested_cluster(request: pytest.FixtureRequest) -> Iterator[None]:
+    """Without this, whether a test reaches the shared cluster would depend on the tests before it."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        if "cluster" not in request.fixturenames:
+            monkeypatch.delenv("RECELL_CLUSTER", raising=False)
+        yield
+
+
 @pytest.fixture
 def create_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., LocalCluster]]:
     """A factory of private clusters, taking options of `cluster up`. It does not set `RECELL_CLUSTER`."""

@@ -10,6 +10,7 @@ from recell.execution.protocol import (
     LEASE_DURATION,
     MAX_LEASE_DURATION,
     MAX_LEASE_INPUT_SIZE,
+    MIN_CACHED_SIZE,
     Attempt,
     Lease,
     MissingInput,
@@ -67,6 +68,7 @@ class LeaseRun:
         self._process: TaskProcess | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
+        self._has_large_download = False
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
@@ -81,6 +83,9 @@ class LeaseRun:
             contents = {content: describe_input(item) for content, item in inputs.items()}
             resources.shared_inputs = [inputs[content] for content in self._list_shared_contents()]
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
+            if expected_duration is None and self._has_large_download:
+                # This allows a prefetch. Idle workers have taken their share during the download.
+                expected_duration = 0.0
             self._expected_duration = min(expected_duration or 0.0, MAX_LEASE_DURATION)
             input_size = sum(map(get_size, contents.keys() - self._list_shared_contents()))
             fetch_duration = self._loop.time() - start_time if input_size else 0.0
@@ -140,8 +145,11 @@ class LeaseRun:
         while True:
             calls = self._lease.calls
             contents = set(list_stored_contents([argument for call in calls for argument in call.arguments]))
-            absent = itertools.filterfalse(inputs.is_cached, contents)
-            if len(calls) <= 1 or sum(map(get_size, absent)) <= MAX_LEASE_DOWNLOAD_SIZE:
+            absent_sizes = list(map(get_size, itertools.filterfalse(inputs.is_cached, contents)))
+            if len(calls) <= 1 or sum(absent_sizes) <= MAX_LEASE_DOWNLOAD_SIZE:
+                self._has_large_download = max(absent_sizes, default=0) >= MIN_CACHED_SIZE
+                if self._has_large_download:
+                    self._resources.processes.preload_group(self._group.id, self._group.definition)
                 return await inputs.get_contents([*self._list_shared_contents(), *contents])
             self._release_last(len(calls) // 2)
 

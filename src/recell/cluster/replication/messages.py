@@ -9,6 +9,7 @@ from recell.cluster.replication.records import Record
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Key
+from recell.formats.pack import SealedBlob
 from recell.rpc.method import Method
 
 PEER_ROLES = ("store",)
@@ -32,7 +33,7 @@ class WriteBatch(msgspec.Struct, array_like=True):
     sequence: int
     version: int
     records: dict[Key, Record | None] = {}
-    blobs: dict[Digest, Blob | None] = {}
+    blobs: dict[Digest, SealedBlob | None] = {}
     missed_keys: list[Key] = []
     """Keys that the primary is about to report as absent."""
 

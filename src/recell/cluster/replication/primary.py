@@ -162,8 +162,7 @@ class Primary:
         return list(map(children.get, digests))
 
     async def put_blobs(self, blobs: Sequence[Blob], gc_epoch: int) -> None:
-        await verify_blobs(self._storage, blobs)
-        blobs_by_digest = {blob.digest: blob for blob in blobs}
+        blobs_by_digest = {blob.digest: blob for blob in await verify_blobs(self._storage, blobs)}
         operation = await self._prepare_operation(
             StreamKind.BLOBS, list(blobs_by_digest), gc_epoch, is_blind=True
         )

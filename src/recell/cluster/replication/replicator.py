@@ -3,7 +3,7 @@
 import collections
 import functools
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from recell.cluster.placement import NodeId, ObjectName
 from recell.cluster.replication.messages import WRITE, StreamKind, WriteBatch, WriteReceipt
@@ -17,6 +17,7 @@ from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import KEY_SIZE, Key
 from recell.formats.errors import StorageFullError
+from recell.formats.pack import SealedBlob
 from recell.storage.node_storage import AsyncStorage
 
 T = TypeVar("T")
@@ -60,7 +61,7 @@ class Replicator:
             byte_count = DIGEST_SIZE * len(changes) + sum(map(measure_blob, filter(None, changes.values())))
             for node_id in backups:
                 pending = self._open_batch(node_id, StreamKind.BLOBS)
-                pending.batch.blobs.update(changes)
+                pending.batch.blobs.update(cast("Mapping[Digest, SealedBlob | None]", changes))
                 pending.byte_count += byte_count
 
     def delete_source_blobs(self, digests: Sequence[Digest]) -> None:

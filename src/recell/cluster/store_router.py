@@ -16,7 +16,7 @@ from recell.cluster.placement import ObjectName, RoutingTable, get_partition_ind
 from recell.cluster.store_messages import WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 from recell.rpc.connection import DEFAULT_TIMEOUT
-from recell.rpc.errors import ConnectionLostError
+from recell.rpc.errors import ConnectionLostError, raise_if_all_foreign
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
 
@@ -99,6 +99,7 @@ class StoreRouter:
                 for failure in [task.exception() for task in tasks if task.done()]:
                     if failure is not None:
                         raise failure
+                raise_if_all_foreign([errors.get(seed) for seed in seeds])
                 is_refused = all(isinstance(errors.get(seed), ConnectionLostError) for seed in seeds)
                 limit = min(timeout, REFUSAL_TIMEOUT) if is_refused else timeout
                 if not self.routes.version and loop.time() - start_time >= limit:

@@ -16,7 +16,7 @@ from typing import Any
 from recell.formats.digest import Buffer
 from recell.formats.errors import AuthenticationError, FormatVersionError
 from recell.rpc.credential import Credential, Identity, create_tls_context, parse_identity
-from recell.rpc.errors import ConnectionLostError, ProtocolError
+from recell.rpc.errors import ConnectionLostError, ForeignPeerError, ProtocolError
 
 PROTOCOL_VERSIONS = (2, 2)
 """The oldest and newest protocol versions that this release speaks. Two peers' ranges must overlap."""
@@ -103,7 +103,7 @@ class SecureChannel:
                 self._accept_hello(self._tls.read(_HELLO.size))
                 return
         except ssl.SSLError as error:
-            raise AuthenticationError(_describe_tls_failure(error)) from None
+            raise _translate_tls_error(error) from None
         self._handshake_bytes += received_bytes
         if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
             raise ProtocolError(f"handshake exceeds {MAX_HANDSHAKE_BYTES} bytes")
@@ -122,11 +122,17 @@ class SecureChannel:
         self.is_encrypted = binding != self._binding
 
 
-def _describe_tls_failure(error: ssl.SSLError) -> str:
+def _translate_tls_error(error: ssl.SSLError) -> AuthenticationError:
     if isinstance(error, ssl.SSLCertVerificationError):
         if "expired" in error.verify_message:
-            return "the peer's certificate has expired; an administrator must run `recell credential renew`"
-        return f"the peer and this credential belong to different clusters ({error.verify_message})"
+            return AuthenticationError(
+                "the peer's certificate has expired; an administrator must run `recell credential renew`"
+            )
+        return ForeignPeerError(
+            f"the peer and this credential belong to different clusters ({error.verify_message})"
+        )
     if "CERTIFICATE_EXPIRED" in str(error.reason):
-        return "this credential has expired; ask an administrator to run `recell credential issue`"
-    return f"TLS handshake failed ({error.reason})"
+        return AuthenticationError(
+            "this credential has expired; ask an administrator to run `recell credential issue`"
+        )
+    return AuthenticationError(f"TLS handshake failed ({error.reason})")

@@ -11,6 +11,8 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from recell.client.current_session import current
+from recell.client.current_session import find_session as find_session
 from recell.client.failures import describe_unread_failures
 from recell.client.lost_results import SupersededResults
 from recell.client.registration import Registration
@@ -21,7 +23,6 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
 from recell.cluster.imports import load_import_details
-from recell.cluster.process_store import set_process_store_factory
 from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
@@ -259,46 +260,39 @@ class Session:
         return log.written_files.describe_cell_conflicts(start_tracer().log, observations, view)
 
 
-_session: Session | None = None
 _session_lock = threading.RLock()
-
-
-def find_session() -> Session | None:
-    return _session
 
 
 def get_session() -> Session:
     """Return this process's session, connecting to the default cluster on first use."""
     with _session_lock:
-        return _session or start_session()
+        return current.session or start_session()
 
 
 def start_session(directory: str | None = None, config: ClusterConfig | None = None) -> Session:
     """Replace this process's session. `directory` defaults to the working directory."""
-    global _session
     with _session_lock, suspend_tracing():
         close_session()
-        _session = Session(config or resolve_cluster(), directory or os.getcwd())
-        return _session
+        current.session = Session(config or resolve_cluster(), directory or os.getcwd())
+        return current.session
 
 
 def close_session() -> None:
     """Wait for unfinished tasks, unless an exception is ending the program, and disconnect."""
-    global _session
-    if _session:
+    if current.session:
         try:
-            _session.close(should_wait=not hasattr(sys, "last_value"))
+            current.session.close(should_wait=not hasattr(sys, "last_value"))
         finally:
-            _session = None
+            current.session = None
 
 
 def connect(cluster_file: str | os.PathLike[str]) -> None:
     """Run this process's tasks on the cluster that `cluster_file` describes."""
     with suspend_tracing():
         config = resolve_cluster(cluster_file)
-    if _session and _session.config == config:
+    if current.session and current.session.config == config:
         return
-    if _session and _session._log:
+    if current.session and current.session._log:
         raise InvalidInputError(
             f"A notebook cannot switch to the cluster in {cluster_file}; use --cluster or RECELL_CLUSTER"
         )
@@ -306,11 +300,10 @@ def connect(cluster_file: str | os.PathLike[str]) -> None:
 
 
 def _forget_session() -> None:
-    global _session, _session_lock
-    _session, _session_lock = None, threading.RLock()
+    global _session_lock
+    current.session, _session_lock = None, threading.RLock()
 
 
-set_process_store_factory(lambda: get_session().store, is_default=True)
 os.register_at_fork(after_in_child=_forget_session)
 # `atexit` handlers run after thread pools have shut down, and unfinished tasks need those.
 threading._register_atexit(close_session)  # type: ignore[attr-defined]

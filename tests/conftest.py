@@ -5,6 +5,7 @@ import signal
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 from tests.support.cluster import LocalCluster
@@ -13,6 +14,11 @@ from tests.support.cluster import LocalCluster
 os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
 # A shell starts a background job with SIGINT ignored, which the tested processes would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+# Property tests use the same examples in every run, and do not fail on a loaded machine.
+hypothesis.settings.register_profile(
+    "deterministic", deadline=None, derandomize=True, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("deterministic")
 
 
 @pytest.fixture(scope="session", autouse=True)

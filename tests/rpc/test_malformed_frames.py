@@ -45,7 +45,6 @@ async def send_stream(address, data):
         return frames.FrameParser().parse_frames(channel.decrypt_data(await reader.read()))
 
 
-@settings(deadline=None, derandomize=True)
 @given(st.lists(frame_fields), st.lists(st.integers(0, 2000)))
 def test_frames_survive_any_segmentation(expected, boundaries):
     stream = b"".join(encode_frame(*fields) for fields in expected)
@@ -54,7 +53,7 @@ def test_frames_survive_any_segmentation(expected, boundaries):
     assert [frame for segment in segments for frame in parser.parse_frames(segment)] == expected
 
 
-@settings(deadline=None, derandomize=True, max_examples=500)
+@settings(max_examples=500)
 @given(st.lists(st.binary()))
 def test_arbitrary_bytes_raise_only_protocol_errors(segments):
     parser = frames.FrameParser()

@@ -5,6 +5,7 @@ import re
 import sys
 from typing import Any
 
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.patching import patch_function
 
@@ -21,6 +22,7 @@ def install() -> None:
     call_after_import("dask_jobqueue", _hook_jobqueue)
     call_after_import("xarray.backends.writers", _guard_zarr_writes)
     call_after_import("xarray.backends.api", _guard_zarr_writes)  # Older releases define `to_zarr` here.
+    patch_function("xarray.backends.api", "open_mfdataset", _open_datasets)
 
 
 def _get_version(dask: Any) -> tuple[int, ...]:
@@ -35,6 +37,7 @@ def _configure_dask(dask: Any) -> None:
     # Defaults survive `dask.config.refresh()`. The other shuffle methods need one disk or Dask's own workers.
     dask.config.update_defaults({"scheduler": dask_get, "dataframe": {"shuffle": {"method": "tasks"}}})
     patch_function("dask._task_spec", "GraphNode._verify_values", _verify_values, is_optional=True)
+    patch_function("dask.base", "simple_get", _repack_results, is_optional=True)
     if _get_version(dask) < (2027, 1):
         dask.persist = dask.base.persist = _delegate_persist(dask.base, dask_get)
 
@@ -43,6 +46,29 @@ def _verify_values(original: Any, node: Any, values: Any) -> None:
     """Dask copies the keys of all results for each node, so unpacking many results takes quadratic time."""
     if not all(key in values for key in node.dependencies):
         original(node, values)
+
+
+def _repack_results(original: Any, graph: dict[Any, Any], key: Any) -> Any:
+    """Evaluate the graph that nests the results of `compute`, without Dask's slow search for an order.
+
+    Each of its nodes follows its dependencies, except that the node with the results is last.
+    """
+    values: dict[Any, Any] = {}
+    for name, node in sorted(graph.items(), key=lambda item: bool(item[1].dependencies)):
+        if not node.dependencies <= values.keys():
+            return original(graph, key)
+        values[name] = node(values)
+    return values[key]
+
+
+def _open_datasets(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    if not kwargs.get("parallel"):
+        return original(*args, **kwargs)
+    from recell.client.dask.hooks.nested_datasets import open_path_grid
+
+    with pause_cyclic_gc():
+        dataset = open_path_grid(original, *args, **kwargs)
+        return original(*args, **kwargs) if dataset is None else dataset
 
 
 def _delegate_persist(base: Any, delegate: Any) -> Any:

@@ -29,7 +29,8 @@ def load_finished_results(graph: Graph, results: dict[Node, Ref]) -> dict[Node, 
     """Load the outputs among `results` while later tasks still run, until one fails."""
     outputs = [node for node in dict.fromkeys(graph.outputs) if node in results]
     values: dict[Node, Any] = {}
-    for nodes in split_by_length(outputs, EARLY_FETCH_LENGTH)[:-1]:
+    # Loading the first result usually imports libraries.
+    for nodes in [outputs[:1], *split_by_length(outputs[1:], EARLY_FETCH_LENGTH)][:-1]:
         refs = RefList(map(results.__getitem__, nodes))
         if wait_for_failure(refs):
             break

@@ -195,6 +195,19 @@ class CreateResultFile(_Message):
     size: int
 
 
+class CreateBlockFile(_Message):
+    """Answered with the path at which to leave a block for a later task, or with ""."""
+
+    digest: Digest
+    size: int
+
+
+class TakeBlockFile(_Message):
+    """Answered with the path of that file, which is not verified, or with ""."""
+
+    digest: Digest
+
+
 class UploadResultFile(_Message):
     """Answered with whether the worker has started to upload that file and the other `blobs` of `content`."""
 
@@ -240,6 +253,8 @@ StoreRequest: TypeAlias = (
     | GetInMemory
     | CreateResultFile
     | UploadResultFile
+    | CreateBlockFile
+    | TakeBlockFile
     | PutFile
     | GetFile
     | FindMissing

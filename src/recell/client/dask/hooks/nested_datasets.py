@@ -37,6 +37,7 @@ def open_path_grid(open_mfdataset: Function, /, *args: Any, **kwargs: Any) -> An
         return None
     first_dimension, *other_dimensions = arguments["concat_dim"]
     combine_options = {name: arguments[name] for name in _COMBINE_PARAMETERS if name in arguments}
+    combine_options.setdefault("combine_attrs", "override")  # `combine_nested` has another default.
     open_options = {"engine": arguments.get("engine"), "chunks": arguments.get("chunks") or {}}
     open_options |= arguments.get("kwargs", {})
     graph: dict[Any, Any] = {}
@@ -52,7 +53,9 @@ def open_path_grid(open_mfdataset: Function, /, *args: Any, **kwargs: Any) -> An
         datasets = [add_task(arguments["preprocess"], dataset) for dataset in datasets]
     column_count = paths[0].size
     columns = [
-        add_task(xarray.combine_nested, List(*datasets[index::column_count]), [first_dimension], **combine_options)
+        add_task(
+            xarray.combine_nested, List(*datasets[index::column_count]), [first_dimension], **combine_options
+        )
         for index in range(column_count)
     ]
     nested = list(dask_get(graph, [column.key for column in columns]))
@@ -72,11 +75,13 @@ def _find_path_grid(arguments: dict[str, Any]) -> Any:
         and isinstance(paths, list)
         and isinstance(dimensions, list | tuple)
         and len(dimensions) > 1
-        and not any(map(dask.is_dask_collection, [arguments.get("preprocess"), *dimensions]))
+        and not any(map(dask.base.is_dask_collection, [arguments.get("preprocess"), *dimensions]))
         and is_core("xarray")
         and dask.base.get_scheduler() is dask_get
     ):
         return None
-    grid = np.array(vars(api)["_find_absolute_paths"](paths), dtype=object)
+    paths = vars(api)["_find_absolute_paths"](paths)
+    grid = np.array(paths, dtype=object)
     is_regular = grid.ndim == len(dimensions) and all(isinstance(path, str) for path in grid.flat)
+    is_regular = is_regular and grid.tolist() == paths  # Only lists nest in xarray.
     return grid if is_regular and 1 < len(grid) < grid.size else None

@@ -1,0 +1,89 @@
+"""A grid of files whose columns are combined in tasks gives the dataset that xarray gives."""
+
+import dataclasses
+
+import dask
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+from recell.client.dask.hooks.nested_datasets import open_path_grid
+from recell.client.dask.integration import _repack_results
+
+pytestmark = [pytest.mark.usefixtures("session"), pytest.mark.filterwarnings("ignore::FutureWarning")]
+
+DIMENSIONS = ["member", "time"]
+OPTIONS = {
+    "defaults": {},
+    "all": {"data_vars": "all", "coords": "all", "chunks": {"x": 1}},
+    "minimal": {"data_vars": ["tas"], "coords": "minimal", "compat": "override", "join": "override"},
+    "different": {"data_vars": "different", "compat": "equals", "combine_attrs": "drop_conflicts"},
+    "preprocess": {"preprocess": lambda dataset: dataset.isel(x=[1]) * 2, "drop_variables": ["height"]},
+    "index": {"concat_dim": [pd.Index(["a", "b"], name="member"), "time"], "engine": "netcdf4"},
+}
+
+
+def write_grid(directory, shape):
+    paths = np.empty(shape, object)
+    for number, index in enumerate(np.ndindex(shape)):
+        variables = {"tas": (("time", "x"), [[number, 0.5]]), "area": ("x", [1.0, 2.0])}
+        coordinates = {"time": [index[-1]], "x": [0, 1], "height": float(number == 1)}
+        paths[index] = directory / f"{number}.nc"
+        xr.Dataset(variables, coordinates, {"number": number, "model": "m"}).to_netcdf(paths[index])
+    return paths.tolist()
+
+
+def assert_equals_xarray(paths, **options):
+    options = {"combine": "nested", "concat_dim": DIMENSIONS} | options
+    actual = open_path_grid(xr.open_mfdataset, paths, parallel=True, **options)
+    with dask.config.set(scheduler="sync"):
+        expected = xr.open_mfdataset(paths, **options)
+    assert actual.encoding == expected.encoding
+    np.testing.assert_equal(
+        *(
+            [(name, item.chunks, item.encoding) for name, item in dataset.variables.items()]
+            for dataset in (actual, expected)
+        )
+    )
+    xr.testing.assert_identical(actual.compute(), expected.compute(scheduler="sync"))
+    actual.close()
+
+
+@pytest.mark.parametrize("name", OPTIONS)
+def test_options(tmp_path, name):
+    assert_equals_xarray(write_grid(tmp_path, (2, 3)), **OPTIONS[name])
+
+
+def test_three_dimensions(tmp_path):
+    assert_equals_xarray(write_grid(tmp_path, (2, 2, 3)), concat_dim=["model", *DIMENSIONS])
+
+
+def test_conflict_raises_the_error_of_xarray(tmp_path):
+    with pytest.raises(xr.MergeError, match="combine_attrs='identical'"):
+        assert_equals_xarray(write_grid(tmp_path, (2, 2)), combine_attrs="identical")
+
+
+@pytest.mark.parametrize(
+    ("paths", "options"),
+    [
+        ([["a", "b"], ["c"]], {}),
+        ([["a", "b"], "c"], {}),
+        ([[], []], {}),
+        ([("a", "b"), ("c", "d")], {}),
+        ([["a", "b"], ["c", "d"]], {"attrs_file": "b"}),
+    ],
+)
+def test_other_calls_are_left_to_xarray(paths, options):
+    assert (
+        open_path_grid(xr.open_mfdataset, paths, combine="nested", concat_dim=DIMENSIONS, **options) is None
+    )
+
+
+def test_results_are_repacked_without_ordering(monkeypatch):
+    pair_class = dataclasses.make_dataclass("Pair", ["first", "second"])
+    first, second = dask.delayed(1), dask.delayed(2)
+    _, repack = dask.base.unpack_collections([first, {"a": (second, [])}], pair_class(first, 3), {second})
+    expected = repack([1, 2])
+    monkeypatch.setattr(dask.base, "simple_get", lambda graph, key: _repack_results(None, graph, key))
+    assert repack([1, 2]) == expected

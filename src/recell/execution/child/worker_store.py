@@ -88,6 +88,12 @@ class WorkerStore:
     def get_file(self, content: Content, path: str) -> None:
         self._send_request(channel.GetFile(content, make_absolute(path)), NoneType)
 
+    def create_block_file(self, digest: bytes, size: int) -> str:
+        return self._send_request(channel.CreateBlockFile(digest, size), str)
+
+    def take_block_file(self, digest: bytes) -> str:
+        return self._send_request(channel.TakeBlockFile(digest), str)
+
     def find_missing(self, contents: Sequence[Content]) -> list[Content]:
         return self._send_request(channel.FindMissing(list(contents)), list[Content])
 

@@ -99,7 +99,7 @@ class DiskCache:
     def __init__(self, directory: str, capacity: int) -> None:
         self.size = 0
         self._directory = directory
-        self._capacity = capacity
+        self.capacity = capacity
         self._files: OrderedDict[Content, CacheFile] = OrderedDict()
         self._referenced: weakref.WeakValueDictionary[Content, CacheFile] = weakref.WeakValueDictionary()
         self._unwritten_sizes: dict[str, int] = {}
@@ -151,7 +151,7 @@ class DiskCache:
             unwritten_size = sum(list(self._unwritten_sizes.values()))
             free_size = self._measure_free_size() - unwritten_size
             self._reserved_size = max(self._reserved_size, (free_size + self.size) // 2)
-            room = min(free_size - self._reserved_size, self._capacity - self.size - unwritten_size)
+            room = min(free_size - self._reserved_size, self.capacity - self.size - unwritten_size)
             target_size = max(self.size + room - required_size, 0)
             if self.size <= target_size:
                 return free_size

@@ -12,6 +12,7 @@ from recell.cluster.store_client import StoreClient
 from recell.execution.child import channel
 from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.protocol import MIN_CACHED_SIZE
+from recell.execution.worker.block_files import BlockFiles
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
 from recell.execution.worker.input_cache import Input, InputCache, describe_input
 from recell.execution.worker.peer_blobs import PeerBlobs
@@ -35,6 +36,7 @@ class LeaseFiles(msgspec.Struct):
     requested: dict[Content, Input] = {}
     in_memory: deque[CacheFile] = msgspec.field(default_factory=lambda: deque(maxlen=MAX_MEMORY_FILE_COUNT))
     result: CacheFile | None = None
+    block: CacheFile | None = None
 
 
 class StoreAccess(EventLoopStore):
@@ -56,6 +58,7 @@ class StoreAccess(EventLoopStore):
         self.digests = FileDigests(self, ClusterFileWorkers(self, node_id))
         self.uploader = Uploader(client)
         self._disk = disk
+        self._blocks = BlockFiles(disk)
         self._on_cached_result = on_cached_result
         self._background = BackgroundTasks()
 
@@ -108,6 +111,12 @@ class StoreAccess(EventLoopStore):
                 return files.result.path if files.result else ""
             case channel.UploadResultFile():
                 return await self._upload_result(request, files)
+            case channel.CreateBlockFile(digest, size):
+                files.block = await self._blocks.create_file(digest, size)
+                return files.block.path if files.block else ""
+            case channel.TakeBlockFile(digest):
+                files.block = self._blocks.take_file(digest)
+                return files.block.path if files.block else ""
             case channel.GetContents(contents):
                 files.requested = await self.inputs.get_contents(contents)
                 return [describe_input(files.requested[content]) for content in contents]

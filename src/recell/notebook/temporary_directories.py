@@ -1,6 +1,8 @@
 """Keeping the path of a `TemporaryDirectory` across runs, so that the cells that use it can be restored.
 
 A run that restores the creating cell takes the directory for itself, empty, and removes it at exit.
+A run holds a lock on its directories, so one that a killed run left can be taken over. That is safe only on a
+local disk: NFS keeps the lock of a directory on the client, and Lustre may have no locks at all.
 Saved values name `restore_directory` by its module, so this file cannot move.
 """
 
@@ -15,6 +17,7 @@ import weakref
 from typing import Any
 
 from recell.notebook.state import State
+from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.scope import suspend_tracing
 
 # A record may name any path. The sticky bit, useless on a private directory, marks those that may be emptied.
@@ -31,9 +34,11 @@ def claim_directory(path: str) -> bool:
     """Make `path` an empty directory of this process. Return False if another process or user has it."""
     if os.path.dirname(os.path.normpath(path)) != tempfile.gettempdir():
         return False
+    is_new = False
     with contextlib.suppress(OSError):
-        os.mkdir(path, _MARKED_MODE)
-    if not _lock_directory(path, is_new=False):
+        os.mkdir(path, 0o700)
+        is_new = True
+    if not _lock_directory(path, is_new):
         return False
     _claimed_paths.add(path)
     atexit.register(shutil.rmtree, path, ignore_errors=True)
@@ -84,18 +89,20 @@ def restore_directory(path: str, ignores_cleanup_errors: bool) -> object:
 
 
 def _lock_directory(path: str, is_new: bool) -> bool:
-    """Lock `path` until this process exits, if it is a directory of this user that `is_new` or marked."""
+    """Lock `path` until this process exits, if it is a directory of this user that `is_new` or abandoned."""
     try:
         with suspend_tracing():
             descriptor = os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW)
     except OSError:
         return False
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError), suspend_tracing():
         status = os.fstat(descriptor)
-        if status.st_uid == os.geteuid() and (is_new or status.st_mode & _MODE_MASK == _MARKED_MODE):
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            with suspend_tracing():
-                os.fchmod(descriptor, status.st_mode | stat.S_ISVTX)
+        is_local = find_device_mount(status.st_dev).is_local
+        is_marked = status.st_mode & _MODE_MASK == _MARKED_MODE
+        if status.st_uid == os.geteuid() and (is_new or (is_marked and is_local)):
+            if is_local:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            os.fchmod(descriptor, status.st_mode | stat.S_ISVTX)
             _locked_paths.add(path)
             return True
     os.close(descriptor)

@@ -1,5 +1,6 @@
 """The table of methods that one side of a connection serves."""
 
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from typing import TYPE_CHECKING, Any
 
@@ -15,6 +16,8 @@ class HandlerTable:
     """Base of `Server` and `ConnectionPool`: both sides of a connection can serve methods."""
 
     def __init__(self) -> None:
+        self.request_counts: Counter[str] = Counter()
+        """The calls and notifications received, by method name."""
         self._handlers: dict[bytes, tuple[Method[Any, Any], Callable[..., Any], Collection[str] | None]] = {}
 
     def register(
@@ -36,6 +39,7 @@ class HandlerTable:
         if method_name not in self._handlers:
             raise ProtocolError(f"unknown method {method_name.decode(errors='replace')!r}")
         method, handler, roles = self._handlers[method_name]
+        self.request_counts[method.name] += 1
         if roles is not None and peer.identity.role not in roles:
             raise PermissionDeniedError(
                 f"{method.name} requires the role {' or '.join(roles)}; "

@@ -21,7 +21,8 @@ class ProcessMetrics:
         self._start_time = time.monotonic()
 
     def get_metrics(self) -> dict[str, float]:
-        return {
+        request_counts = self._server.request_counts.items()
+        return {f"rpc_{name.replace('.', '_')}_total": count for name, count in request_counts} | {
             "uptime_seconds": time.monotonic() - self._start_time,
             "cpu_seconds_total": time.process_time(),
             "resident_memory_bytes": self._process.memory_info().rss,

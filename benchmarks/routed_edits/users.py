@@ -1,0 +1,34 @@
+"""What the users' processes do."""
+
+import random
+import time
+
+from benchmarks.harness import check_equal
+from benchmarks.routed_edits import tasks
+
+
+def load_seasons(member_count: int) -> None:
+    global seasons
+    seasons = tasks.create_season.map(range(member_count * tasks.YEAR_COUNT))
+    seasons.get_contents()
+
+
+def run_edit(members: range) -> float:
+    """Return the wait in seconds."""
+    threshold, start_time, size = random.SystemRandom().random(), time.time(), tasks.YEAR_COUNT
+    counts = tasks.count_hot_days.map(
+        seasons[members.start * size : members.stop * size], threshold=threshold
+    )
+    totals = tasks.sum_counts.map([counts[index : index + size] for index in range(0, len(counts), size)])
+    actual, wait = totals.result(), time.time() - start_time
+    expected = [
+        tasks.combine_counts([tasks.compute_count(member * size + year, threshold) for year in range(size)])
+        for member in members
+    ]
+    check_equal(f"the totals of {members} are right", actual == expected, True)
+    return wait
+
+
+def occupy_slots(slot_count: int) -> None:
+    while slot_count:
+        tasks.occupy_slot.map(range(slot_count), salt=random.random(), duration=1.0).result()

@@ -1,0 +1,111 @@
+"""Hosts many workers in one process, so that one machine can run a thousand.
+
+Everything that talks to the store nodes is real, and so are the disk caches. Only the task processes are
+replaced: tasks run on the event loop, and their slot then stays occupied for a simulated duration.
+"""
+
+import asyncio
+import sys
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import uvloop
+
+from recell.cluster.config import ClusterConfig, load_config
+from recell.cluster.store_client import StoreClient
+from recell.execution.child.batch_inputs import BatchInputs
+from recell.execution.child.channel import TaskRecord
+from recell.execution.child.content_files import read_frames
+from recell.execution.worker import service
+from recell.fingerprint.snapshot import load_function
+from recell.fingerprint.values import serialize
+from recell.formats.blob import encode_blob
+from recell.formats.merkle import build_tree
+from recell.server.process_resources import raise_descriptor_limit
+
+# Seconds, as measured on a real worker.
+SETUP_DURATION = 0.004
+TASK_DURATION = 0.0003
+
+_FILE_READER = SimpleNamespace(
+    load_frames=lambda _, local: (
+        read_frames(local.path, local.signature, local.chunked_frame_count) if local.path else local.frames
+    )
+)
+
+
+class InlineProcess:
+    """Replaces a TaskProcess. A task with the keyword argument `duration` occupies it for that long."""
+
+    has_died, spool_offset, setup_duration = False, 0, 0.0
+
+    def __init__(self):
+        self.fork_client = SimpleNamespace(use_count=0)
+        self.group = self._function = self._group_id = None
+        self.idle = asyncio.ensure_future(asyncio.sleep(0))
+        self._records = []
+
+    def start_batch(self, group_id, batch, listener):
+        self.setup_duration = 0.0
+        if group_id != self._group_id:
+            self._group_id, self._function, self.setup_duration = group_id, None, SETUP_DURATION
+        self._unstarted = list(batch.argument_lists)
+        self.idle = asyncio.create_task(self._run_tasks(BatchInputs(self.group, batch, _FILE_READER)))
+
+    def revoke_unstarted(self):
+        unstarted, self._unstarted = self._unstarted, []
+        return len(unstarted)
+
+    def read_records(self):
+        records, self._records = self._records, []
+        return records
+
+    def kill(self):
+        self.idle.cancel()
+
+    async def _run_tasks(self, inputs):
+        self._function = self._function or load_function(inputs.get_frames(self.group.function))
+        delay = self.setup_duration
+        while self._unstarted:
+            values, keywords = inputs.load_arguments(self._unstarted.pop(0))
+            tree = build_tree(serialize(self._function.prepare_call()(*values, **keywords)))
+            if "duration" in keywords:
+                await asyncio.sleep(keywords["duration"])
+            delay += TASK_DURATION
+            self._records.append(TaskRecord(tree.content, list(map(encode_blob, tree.nodes)), 0.0, 0, None))
+        await asyncio.sleep(delay)
+
+
+class InlinePool:
+    """Replaces the ProcessPool of a worker with one slot."""
+
+    def __init__(self, *_):
+        self._process = InlineProcess()
+        self.preload_modules = self.remove_replaced_servers = self.replace_fork_servers = lambda *_: None
+        self.release_process, self.list_preferred_groups = lambda _: None, list
+
+    def acquire_process(self, group_id, group):
+        if self._process.idle.cancelled():
+            self._process = InlineProcess()
+        self._process.group = group
+        return self._process
+
+
+async def run_worker(config: ClusterConfig, node_id: str) -> None:
+    client = StoreClient(config)
+    client.start_watching()
+    await service.Worker(client, service.WorkerOptions(node_id, "", cache_size=2**32)).run()
+
+
+async def run_workers(config: ClusterConfig, node_ids: list[str]) -> None:
+    await asyncio.gather(*(run_worker(config, node_id) for node_id in node_ids))
+
+
+if __name__ == "__main__":
+    raise_descriptor_limit()
+    # Without a binding, connections are encrypted as they are between machines.
+    with (
+        patch.object(service, "ProcessPool", InlinePool),
+        patch("recell.rpc.connection.compute_binding", lambda *_: None),
+    ):
+        uvloop.run(run_workers(load_config(sys.argv[1]), sys.argv[2:]))

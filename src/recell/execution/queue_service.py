@@ -20,6 +20,8 @@ from recell.rpc.errors import ProtocolError, encode_error
 from recell.rpc.handlers import HandlerTable
 
 TICK_INTERVAL = 0.1
+# A client receives the outcomes of an unfinished batch at most once in this many seconds.
+UPDATE_INTERVAL = 0.02
 _TICKS_PER_BLOCKAGE_REPORT = 10
 
 
@@ -41,7 +43,7 @@ class QueueService:
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._tracker = BlobTracker()
         self._background = BackgroundTasks()
-        self._is_flush_scheduled = False
+        self._is_flush_scheduled = self._defers_updates = False
 
     def register(self, server: HandlerTable) -> None:
         FileRequestRouter(self._queue.workers, self._queue.counters).register(server)
@@ -166,9 +168,16 @@ class QueueService:
             asyncio.get_running_loop().call_soon(self._flush_outbox)
         return self._queue
 
+    def _resume_updates(self) -> None:
+        self._defers_updates = False
+        self._edit_queue()
+
     def _flush_outbox(self) -> None:
         self._is_flush_scheduled = False
-        outbox = self._queue.take_outbox()
+        outbox = self._queue.take_outbox(defers_updates=self._defers_updates)
+        if outbox.updates and not self._defers_updates:
+            self._defers_updates = True
+            asyncio.get_running_loop().call_later(UPDATE_INTERVAL, self._resume_updates)
         if outbox.lookup.task_ids:
             self._background.start_task(self._look_up_tasks(outbox.lookup))
         for worker in outbox.wakes:

@@ -4,7 +4,8 @@ A task is reserved for the worker that caches its inputs, until waiting for that
 transfer (delay scheduling). The transfer is not that of one task. If idle workers may take one holder's
 tasks they may take everyone's, and the store nodes become the limit. Each store node has one queue and serves
 an equal share of the bytes, so the wait is compared with the time in which one store node would send all that
-is still reserved in the lane. A small map thus waits for no busy worker, and a large one only until its tail.
+is still reserved in the lane. A small map thus waits briefly for a busy worker, and a large one only
+until its tail.
 """
 
 import math
@@ -39,6 +40,9 @@ ISOLATION_LOST_WORKER_COUNT = 2
 # Bytes per second at which a store node sends inputs, and at which a worker verifies cached ones.
 TRANSFER_RATE = 200e6
 CACHE_READ_RATE = 2e9
+# A holder gets this many seconds to answer. With less, a loaded store node takes its own delay for the
+# holder's, and adds transfers to its load.
+MIN_RESERVATION_DURATION = 0.15
 
 
 class Dispatcher:
@@ -78,13 +82,13 @@ class Dispatcher:
     def decline_wake(self, peer: Hashable) -> None:
         """Wake two workers instead of the busy `peer`, so that the search for an idle one widens."""
         if worker := self._workers.get(peer):
-            self._workers.pending_wakes.discard(worker)
+            self._workers.record_answer(worker)
             if (lane := self._lanes.find_lane(worker)) and lane.open_count:
                 self._wake_workers(lane, 2)
 
     def announce_tasks(self, lane: Lane, task_count: int) -> None:
         """Wake workers for `task_count` newly queued tasks of `lane`."""
-        self._outbox.wakes += self._workers.wake_holders(lane)
+        self._workers.schedule_holder_wakes(lane)
         self._update_reservations(lane)
         lease_count = self._count_leases(lane, min(task_count, lane.open_count))
         self._wake_workers(lane, lease_count, prefers_home=self._is_probing(lane))
@@ -95,14 +99,15 @@ class Dispatcher:
 
     def advance_time(self, elapsed: float) -> None:
         """End the reservations that have lasted too long, and replace unanswered wake-ups."""
-        self._workers.pending_wakes.clear()
+        self._workers.expire_wakes()
         for lane in self._lanes:
             self._update_reservations(lane, elapsed)
             self._wake_workers(lane, self._count_leases(lane, lane.open_count))
 
     def _update_reservations(self, lane: Lane, elapsed: float = 0.0) -> None:
         for backlog in lane.backlogs.values():
-            backlog.wait_time += elapsed
+            if backlog.holder not in self._workers.unwoken_holders:
+                backlog.wait_time += elapsed
             self._update_reservation(lane, backlog)
 
     def _update_reservation(self, lane: Lane, backlog: Backlog) -> None:
@@ -111,7 +116,8 @@ class Dispatcher:
         task_cost = self.costs.get_cost(lane.group.id, may_estimate=True) or backlog.wait_time
         # The holder has about as many calls in each of the other queues.
         remaining_time = (backlog.count - 1) * self._queue_count * task_cost / holder.info.slot_count
-        is_late = backlog.wait_time + remaining_time > lane.held_size / TRANSFER_RATE
+        max_wait = max(lane.held_size / TRANSFER_RATE, MIN_RESERVATION_DURATION)
+        is_late = backlog.wait_time + remaining_time > max_wait
         lane.set_open(backlog, is_late or holder.is_lost or not holder.accepts_lane(lane))
 
     def _get_slot_share(self) -> float:

@@ -9,7 +9,7 @@ that has lost a content reads it from the store (journal/worker-caches.md).
 import itertools
 import random
 from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import msgspec
 
@@ -73,7 +73,8 @@ class CacheDirectory:
         routes: dict[WorkerRecord | None, Route] = {}
         for task_id, contents in inputs.items():
             sizes = {content: get_size(content) // use_counts[content] for content in contents}
-            holder, held_size = self._choose_holder(sizes)
+            is_shared = any(use_counts[content] > 1 for content in contents)
+            holder, held_size = self._choose_holder(sizes, workers, () if is_shared else routes)
             route = routes.setdefault(holder, Route())
             route.held_size += held_size
             route.task_ids.append(task_id)
@@ -90,16 +91,22 @@ class CacheDirectory:
                 route.held_size += call.affinity[1]
         return routes
 
-    def _choose_holder(self, sizes: dict[Content, int]) -> tuple[WorkerRecord | None, int]:
-        held_sizes: dict[WorkerRecord, float] = {}
+    def _choose_holder(
+        self, sizes: dict[Content, int], workers: WorkerRegistry, chosen: Container[WorkerRecord | None]
+    ) -> tuple[WorkerRecord | None, int]:
+        """Among equal holders, prefer an idle one, and then one of `chosen`, which needs no further lease."""
+        held_sizes: dict[WorkerRecord, int] = {}
         for content, size in sizes.items():
-            for holder in self._list_other_holders(content, None):
-                # The random fraction breaks ties.
-                held_sizes[holder] = (held_sizes.get(holder) or self._generator.random()) + size
-        if not held_sizes:
-            return None, 0
-        holder = max(held_sizes, key=held_sizes.__getitem__)
-        return holder, int(held_sizes[holder])
+            for holder in self._holders.get(content, ()):
+                if not holder.is_lost:
+                    held_sizes[holder] = held_sizes.get(holder, 0) + size
+        if len(held_sizes) <= 1:
+            return held_sizes.popitem() if held_sizes else (None, 0)
+        draw = self._generator.random
+        return max(
+            held_sizes.items(),
+            key=lambda item: (item[1], workers.may_be_idle(item[0]), item[0] in chosen, draw()),
+        )
 
     def _list_other_holders(self, content: Content, worker: WorkerRecord | None) -> list[WorkerRecord]:
         return [item for item in self._holders.get(content, ()) if item is not worker and not item.is_lost]

@@ -21,13 +21,15 @@ class TaskState(enum.Enum):
 class Backlog(msgspec.Struct, eq=False):
     """The `count` QUEUED calls of a lane whose inputs `holder` caches, oldest first.
 
-    `wait_time` is the time since the holder last took any of them.
+    `wait_time` is the time since the holder last took any of them. `is_rerouted` means that other
+    holders have been considered for them.
     """
 
     holder: "WorkerRecord | None"
     waiters: "OrderedDict[Waiter, None]" = msgspec.field(default_factory=OrderedDict)
     count: int = 0
     wait_time: float = 0.0
+    is_rerouted: bool = False
 
 
 class Lane(msgspec.Struct, eq=False):

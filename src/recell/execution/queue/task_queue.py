@@ -20,10 +20,10 @@ from recell.execution.protocol import (
     get_unique_task_id,
 )
 from recell.execution.queue.delivery import Delivery
-from recell.execution.queue.dispatcher import Dispatcher
-from recell.execution.queue.locality import CacheDirectory
+from recell.execution.queue.dispatcher import MIN_RESERVATION_DURATION, Dispatcher
+from recell.execution.queue.locality import CacheDirectory, Route
 from recell.execution.queue.outbox import Outbox
-from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState
+from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, WorkerRecord
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 from recell.formats.entry import DIGEST_ONLY, Entry
@@ -55,8 +55,13 @@ class TaskQueue:
         self._caches = CacheDirectory(generator)
         self._max_call_count = max_call_count
 
-    def take_outbox(self) -> Outbox:
+    def take_outbox(self, *, defers_updates: bool = False) -> Outbox:
+        """With `defers_updates`, the updates of unfinished batches stay, and accumulate further outcomes."""
+        self._outbox.wakes += self.workers.take_holder_wakes()
         outbox = self._outbox.take_instructions()
+        if defers_updates:
+            for batch in [batch for batch in outbox.updates if batch.waiters]:
+                self._outbox.updates[batch] = outbox.updates.pop(batch)
         self.counters["wakes_total"] += len(outbox.wakes)
         for batch, update in outbox.updates.items():
             if batch.running_count:
@@ -243,6 +248,8 @@ class TaskQueue:
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
                 self._outbox.expired_workers.append(worker.peer)
+        for lane in self.lanes:
+            self._reroute_tasks(lane, elapsed)
         self.dispatcher.advance_time(elapsed)
 
     def report_blockages(self) -> None:
@@ -268,13 +275,32 @@ class TaskQueue:
     def _enqueue_tasks(self, tasks: TaskSet) -> None:
         tasks.holder, tasks.input_size, tasks.held_size = None, 0, 0
         for holder, route in self._caches.route_calls(next(iter(tasks.waiters)).calls, self.workers).items():
-            [part] = self.table.select_tasks(route.task_ids)
-            part.holder = holder
-            part.input_size = route.input_size // len(part.ids)
-            part.held_size = route.held_size // len(part.ids)
-            self.table.set_state(part, _QUEUED)
+            self._assign_route(holder, route)
         if tasks.state is _CHECKING:
             self.table.set_state(tasks, _QUEUED)
+
+    def _assign_route(self, holder: WorkerRecord | None, route: Route) -> None:
+        for tasks in self.table.select_tasks(route.task_ids):
+            if tasks.state is _QUEUED:
+                self.table.set_state(tasks, _CHECKING)
+            tasks.holder = holder
+            tasks.input_size = route.input_size // len(route.task_ids)
+            tasks.held_size = route.held_size // len(route.task_ids)
+            self.table.set_state(tasks, _QUEUED)
+
+    def _reroute_tasks(self, lane: Lane, elapsed: float) -> None:
+        """Move the tasks of holders that have just become overdue to other holders that are idle."""
+        calls: dict[TaskId, Call] = {}
+        for holder, backlog in lane.backlogs.items():
+            if holder and not backlog.is_rerouted and backlog.wait_time + elapsed > MIN_RESERVATION_DURATION:
+                backlog.is_rerouted = True
+                for waiter in backlog.waiters:
+                    calls |= waiter.calls
+        for holder, route in self._caches.route_calls(calls, self.workers).items():
+            if holder and self.workers.may_be_idle(holder):
+                self._assign_route(holder, route)
+        if calls:
+            self.workers.schedule_holder_wakes(lane)
 
     def _revoke_claims(self, tasks: TaskSet) -> None:
         if tasks.claimant is not None:

@@ -2,6 +2,7 @@
 
 import functools
 import random
+from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 
 from msgspec.structs import replace
@@ -11,6 +12,8 @@ from recell.execution.queue.records import Lane, WorkerRecord
 
 # A queue wakes workers of other homes only while it has fewer unanswered wake-ups than this.
 MAX_PENDING_WAKE_COUNT = 8
+# The limit for holders of inputs. Hundreds of simultaneous pulls would delay the node's other requests.
+MAX_PENDING_HOLDER_COUNT = 16
 
 
 class WorkerRegistry:
@@ -23,6 +26,8 @@ class WorkerRegistry:
     def __init__(self, generator: random.Random, is_home: Callable[[str], bool]) -> None:
         self.slot_count = 0
         self.pending_wakes: set[WorkerRecord] = set()
+        self.unwoken_holders: OrderedDict[WorkerRecord, None] = OrderedDict()
+        self._pending_holders: set[WorkerRecord] = set()
         self._generator = generator
         self._is_home = is_home
         self._workers: dict[Hashable, WorkerRecord] = {}
@@ -70,7 +75,23 @@ class WorkerRegistry:
         """Record that `worker` is neither parked nor expected to answer a wake-up."""
         self._parked_home.pop(worker, None)
         self._parked_others.pop(worker, None)
+        self.unwoken_holders.pop(worker, None)
+        self.record_answer(worker)
+
+    def is_parked(self, worker: WorkerRecord) -> bool:
+        return worker in self._parked_others or worker in self._parked_home
+
+    def may_be_idle(self, worker: WorkerRecord) -> bool:
+        """Return whether `worker` is parked, or has had no time to answer its wake-up as a holder."""
+        return self.is_parked(worker) or worker in self.unwoken_holders or worker in self._pending_holders
+
+    def record_answer(self, worker: WorkerRecord) -> None:
         self.pending_wakes.discard(worker)
+        self._pending_holders.discard(worker)
+
+    def expire_wakes(self) -> None:
+        self.pending_wakes.clear()
+        self._pending_holders.clear()
 
     def wake_workers(self, lane: Lane, count: int, prefers_home: bool) -> list[Hashable]:
         """Unpark up to `count` workers that can run `lane`, and return the peers to send WAKE to.
@@ -82,12 +103,21 @@ class WorkerRegistry:
         other_count = min(count - len(peers), pending_limit - len(self.pending_wakes))
         return peers + self._wake_random_workers(self._parked_others, lane, other_count)
 
-    def wake_holders(self, lane: Lane) -> list[Hashable]:
-        """Unpark the workers that cache the inputs of calls in `lane`, and return their peers."""
-        holders = [item for item in lane.backlogs if item in self._parked_home or item in self._parked_others]
-        for holder in holders:
-            self.unpark_worker(holder)
-        return [holder.peer for holder in holders]
+    def schedule_holder_wakes(self, lane: Lane) -> None:
+        """Unpark the workers that cache the inputs of calls in `lane`, for `take_holder_wakes`."""
+        for holder in lane.backlogs:
+            if holder and self.is_parked(holder):
+                self.unpark_worker(holder)
+                self.unwoken_holders[holder] = None
+
+    def take_holder_wakes(self) -> list[Hashable]:
+        """Return the peers of as many `unwoken_holders` as MAX_PENDING_HOLDER_COUNT allows."""
+        peers = []
+        while self.unwoken_holders and len(self._pending_holders) < MAX_PENDING_HOLDER_COUNT:
+            holder, _ = self.unwoken_holders.popitem(last=False)
+            self._pending_holders.add(holder)
+            peers.append(holder.peer)
+        return peers
 
     def choose_peers(self, lane: Lane, count: int) -> list[Hashable]:
         """Return the peers of up to `count` random workers that can run `lane`."""

@@ -13,6 +13,7 @@ from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.files.server import register_file_server
 from recell.execution.protocol import Lease, TaskId
+from recell.execution.worker.announcements import CacheAnnouncer
 from recell.execution.worker.claims import Claims
 from recell.formats.content import Content
 from recell.formats.errors import ClusterUnavailableError, RecellError
@@ -24,7 +25,6 @@ from recell.rpc.pool import ConnectionPool
 PULL_TIMEOUT = 0.25
 # The connections of a starting worker are spread over this many seconds per queue.
 CONNECT_JITTER = 0.02
-CONTENTS_PER_MESSAGE = 4096
 
 _logger = logging.getLogger(__name__)
 
@@ -66,6 +66,7 @@ class QueueLinks:
         self._with_work: dict[Connection, protocol.Grant | None] = {}
         self._min_depth = 0
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
+        self.announcer = CacheAnnouncer()
         self.claims = Claims(store, self._connections, listener.on_revocation)
         pool.list_relays = store.list_relays
         # A busy worker waits for no wake-up, and probing two connections per store node would slow its tasks.
@@ -125,10 +126,6 @@ class QueueLinks:
         self._info = replace(self._info, environment=environment)
         for connection in self._connections.values():
             connection.notify(protocol.REGISTER_WORKER, self._info)
-
-    def announce_cache(self, update: protocol.CacheUpdate) -> None:
-        for connection in self._connections.values():
-            _send_cache_update(connection, update)
 
     def _choose_queue(self) -> Connection:
         """Skip a queue that offers other workers' tasks of a group of which this one still has its own."""
@@ -204,7 +201,7 @@ class QueueLinks:
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
         connection.notify(protocol.REGISTER_WORKER, self._info)
-        _send_cache_update(connection, protocol.CacheUpdate(self._listener.list_cached_contents(), []))
+        self.announcer.add_queue(connection, self._listener.list_cached_contents())
         self._connections[address] = connection
         try:
             self.claims.move_claims()
@@ -214,12 +211,5 @@ class QueueLinks:
         finally:
             del self._connections[address]
             self._with_work.pop(connection, None)
+            self.announcer.remove_queue(connection)
             connection.close()
-
-
-def _send_cache_update(connection: Connection, update: protocol.CacheUpdate) -> None:
-    for start in range(0, max(len(update.added), len(update.removed)), CONTENTS_PER_MESSAGE):
-        part = slice(start, start + CONTENTS_PER_MESSAGE)
-        connection.notify(
-            protocol.UPDATE_CACHE, protocol.CacheUpdate(update.added[part], update.removed[part])
-        )

@@ -31,6 +31,7 @@ from recell.rpc.pool import ConnectionPool
 MAX_PENDING_REPORTS = 16
 ENVIRONMENT_CHECK_INTERVAL = 1.0
 CACHE_CHECK_INTERVAL = 1.0
+QUEUES_PER_CACHE_CHECK = 3
 
 
 class WorkerOptions(msgspec.Struct, frozen=True):
@@ -115,7 +116,7 @@ class Worker:
     async def drain(self) -> None:
         """Accept no more tasks, and return when the running ones are saved."""
         self._is_draining = True
-        self._links.announce_cache(CacheUpdate([], self._disk.list_contents()))
+        self._links.announcer.announce_changes(CacheUpdate([], self._disk.list_contents()))
         self._preempt_leases()
         while self._runs or self._resources.reporter.pending_count:
             await self._changed.wait()
@@ -147,10 +148,10 @@ class Worker:
             if not self._runs:
                 self._resources.shared_inputs = []
             await self._disk.evict_files()
-            self._announce_cache()
+            self._announce_cache(QUEUES_PER_CACHE_CHECK)
 
-    def _announce_cache(self) -> None:
-        self._links.announce_cache(self._disk.take_update())
+    def _announce_cache(self, max_queue_count: int | None = None) -> None:
+        self._links.announcer.announce_changes(self._disk.take_update(), max_queue_count)
 
     def _check_environment(self) -> None:
         if self._environment.detect_change():

@@ -44,6 +44,15 @@ class Workload:
         client.retry_timeout = float("inf")
         return client
 
+    def create_call(self, index):
+        return Call(make_key(EntryKind.TASK, hash_parts(b"%d" % index)), ())
+
+    def list_cached_contents(self, worker_name):
+        return []
+
+    async def report_attempts(self, lease, attempts, links):
+        await links.claims.complete_attempts(lease.group_id, 0, attempts)
+
     async def run_task(self, task_id, links):
         self.execution_counts[task_id] += 1
         await asyncio.sleep(TASK_DURATION)
@@ -61,7 +70,7 @@ class Workload:
             attempts = [await self.run_task(task_id, links) for task_id in lease.task_ids]
             running.remove(lease)
             request_leases()
-            await links.claims.complete_attempts(lease.group_id, 0, list(filter(None, attempts)))
+            await self.report_attempts(lease, list(filter(None, attempts)), links)
 
         def start_lease(lease, queue):
             running.append(lease)
@@ -77,6 +86,7 @@ class Workload:
             lambda: None,
             request_leases,
             lambda: True,
+            lambda: self.list_cached_contents(name),
         )
         links = QueueLinks(client, pool, WorkerInfo(name, 1, {}), listener, self.cluster.random)
         process.spawn(links.run())
@@ -84,7 +94,7 @@ class Workload:
 
     async def submit_tasks(self, user, task_count):
         client = await self.connect_client(user)
-        calls = [Call(make_key(EntryKind.TASK, hash_parts(b"%d" % index)), ()) for index in range(task_count)]
+        calls = list(map(self.create_call, range(task_count)))
         answered = set()
 
         def receive_outcomes(outcomes):
@@ -106,11 +116,11 @@ class Workload:
         await wait_until(lambda: not any(item.pending_count for item in self.submissions), timeout=600)
         assert not self.errors
 
-    async def run_under_random_faults(self, users):
+    async def run_under_random_faults(self, users, worker_count=6, task_count=100):
         async with self.cluster as cluster:
-            workers = [await self.start_worker(f"worker-{index}") for index in range(6)]
+            workers = [await self.start_worker(f"worker-{index}") for index in range(worker_count)]
             for user in users:
-                await self.submit_tasks(user, 100)
+                await self.submit_tasks(user, task_count)
             faults = asyncio.create_task(FaultInjector(cluster).run(30))
             while not faults.done():
                 await asyncio.sleep(cluster.random.random() * 5)
@@ -126,8 +136,8 @@ class Workload:
 class AppendingWorkload(Workload):
     """`execution_counts` counts appends, and `successful_keys` are those of the calls that did not fail."""
 
-    def __init__(self, seed):
-        super().__init__(seed)
+    def __init__(self, seed, store_count=3):
+        super().__init__(seed, store_count)
         self.successful_keys = []
 
     async def run_task(self, task_id, links):

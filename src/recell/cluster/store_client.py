@@ -105,13 +105,19 @@ class StoreClient(StoreRouter):
         """Confirm each blob like `confirm_blobs`. Return its packed children, or None if it is missing."""
         return await self._call_primaries(messages.GET_CHILDREN, messages.NamesRequest, digests, digests)
 
-    async def put_blobs(self, blobs: Sequence[Blob]) -> None:
-        """Return when every replica has verified and fsynced `blobs`. May raise StorageFullError."""
+    async def put_blobs(self, blobs: Sequence[Blob], gc_epoch: int | None = None) -> None:
+        """Return when every replica has verified and fsynced `blobs`. May raise StorageFullError.
+
+        `gc_epoch` replaces this client's own, for blobs that it stores on behalf of another.
+        """
         digests = [blob.digest for blob in blobs]
+
+        def create_request(own_epoch: int, batch: list[Blob]) -> messages.PutBlobsRequest:
+            return messages.PutBlobsRequest(own_epoch if gc_epoch is None else gc_epoch, batch)
 
         async def send_batch(address: str, batch: list[Blob]) -> list[None]:
             parts = list(split_by_size(batch, messages.measure_blob, messages.BLOB_BATCH_BYTES))
-            await self._call_pipelined(address, messages.PUT_BLOBS, messages.PutBlobsRequest, parts)
+            await self._call_pipelined(address, messages.PUT_BLOBS, create_request, parts)
             return [None] * len(batch)
 
         await self.route_items(digests, blobs, send_batch)

@@ -62,12 +62,16 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
 
 
 class CallBatch(msgspec.Struct, array_like=True):
-    """Calls for one queue. `id` is unique on its connection. A call's index is its id - `first_call_id`."""
+    """Calls for one queue. `id` is unique on its connection. A call's index is its id - `first_call_id`.
+
+    If `is_proxied`, the queue schedules them although other nodes are the primaries of their keys.
+    """
 
     id: int
     group_id: GroupId
     first_call_id: int
     calls: list[Call]
+    is_proxied: bool = False
 
 
 class SubmitRequest(msgspec.Struct, array_like=True):
@@ -92,6 +96,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     `blocked_reason` says why no connected worker can run the batch, and `has_environment_mismatch` that
     package versions are the cause. `error` is an encoded RecellError: the queue has dropped the batch.
     `running_count` calls are claimed. If there are any, `slot_count` is the number of all workers' slots.
+    A proxy has dropped the calls at `redirected_indexes`, and the client submits them to their primaries.
     """
 
     batch_id: int
@@ -101,6 +106,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     has_environment_mismatch: bool = False
     error: bytes = b""
     slot_count: int = 0
+    redirected_indexes: list[int] = []
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
@@ -137,7 +143,10 @@ class PullRequest(msgspec.Struct, array_like=True):
 
 
 class Lease(msgspec.Struct, array_like=True):
-    """Claimed tasks of one group. `group_data` is empty if it is large: GET_GROUP returns it."""
+    """Claimed tasks of one group. `group_data` is empty if it is large: GET_GROUP returns it.
+
+    If `is_proxied`, they are reported to the sender instead of the primaries of their keys.
+    """
 
     group_id: GroupId
     group_name: str
@@ -146,6 +155,7 @@ class Lease(msgspec.Struct, array_like=True):
     task_ids: list[TaskId]
     calls: list[Call]
     depth: int = 0
+    is_proxied: bool = False
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -204,6 +214,7 @@ class Completion(msgspec.Struct, omit_defaults=True):
     """Finished attempts of one group. Their contents were stored or confirmed at `gc_epoch`.
 
     `task_cost` is the mean number of seconds for which each occupied a slot, or 0 if that is unknown.
+    If `is_proxied`, the receiver stores `blobs`, which complete those contents, and forwards the results.
     """
 
     group_id: GroupId
@@ -213,6 +224,8 @@ class Completion(msgspec.Struct, omit_defaults=True):
     volatile: list[VolatileResult] = []
     failures: list[TaskFailure] = []
     missing_inputs: list[MissingInput] = []
+    is_proxied: bool = False
+    blobs: Sequence[Blob] = ()
 
 
 Attempt: TypeAlias = TaskResult | VolatileResult | TaskFailure | MissingInput
@@ -253,11 +266,34 @@ RECLAIM = Method("queue.reclaim", dict[TaskId, int], None)
 SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
-WAKE = Method("worker.wake", None, None)
+WAKE = Method("worker.wake", bool, None)
+"""True asks the worker to pull from the sender next, because no other queue has tasks of that map."""
 PREEMPT = Method("worker.preempt", None, None)
 """Asks a busy worker to release the unstarted tasks of its long leases, and to pull from the sender next."""
 GRANT = Method("worker.grant", Grant, None)
 REVOKE = Method("worker.revoke", list[TaskId], None)
+
+
+# Proxies
+
+
+class ReserveRequest(msgspec.Struct, array_like=True):
+    """Claims for the sender those of `task_ids` that nobody else schedules, and then looks all of them up."""
+
+    gc_epoch: int
+    task_ids: list[TaskId]
+
+
+class ReserveResponse(msgspec.Struct, array_like=True):
+    entry_lists: list[list[Entry]]
+    conflicting_ids: list[TaskId]
+
+
+RESERVE = Method("queue.reserve", ReserveRequest, ReserveResponse)
+FORWARD_COMPLETION = Method("queue.forward_completion", Completion, list[list[Entry]])
+"""As COMPLETE, for results of any groups. Returns their committed entries."""
+END_RESERVATIONS = Method("queue.end_reservations", list[TaskId], None)
+"""Also renews the sender's other reservations."""
 
 
 # Monitoring

@@ -8,9 +8,17 @@ from collections.abc import Callable, Iterable, Sequence
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.messages import Call, Outcomes, TaskGroup
-from recell.execution.submission import CALLS_PER_MESSAGE, RoutedBatch, Submission, Window, encode_group
+from recell.execution.submission import (
+    CALLS_PER_MESSAGE,
+    CALLS_PER_PROXY,
+    RoutedBatch,
+    Submission,
+    Window,
+    encode_group,
+    needs_proxy,
+)
 from recell.execution.task_context import get_call_depth
-from recell.formats.batches import split_by_size
+from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.errors import (
     ClusterError,
     ClusterUnavailableError,
@@ -92,9 +100,29 @@ class QueueClient:
         if (window := self._windows.get(group_id)) is None:
             return
         for submission, indexes in window.admit_calls():
-            self._route_calls(submission, indexes)
+            if self._should_use_proxy(window, submission, indexes):
+                self._route_to_proxies(window, submission, indexes)
+            else:
+                self._route_calls(submission, indexes)
         if not window.call_count:
             del self._windows[group_id]
+
+    def _should_use_proxy(self, window: Window, submission: Submission, indexes: range) -> bool:
+        node_count = len(self._store.routes.addresses)
+        if not (window.may_use_proxy and submission.group.cache and node_count) or get_call_depth():
+            return False
+        return window.proxied_count > 0 or needs_proxy(
+            submission.calls[indexes.start : indexes.stop], node_count
+        )
+
+    def _route_to_proxies(self, window: Window, submission: Submission, indexes: range) -> None:
+        addresses = list(self._store.routes.addresses.values())
+        if not window.proxied_count:
+            window.first_proxy_index = self._generator.randrange(len(addresses))
+        for part in split_by_length(indexes, CALLS_PER_MESSAGE):
+            address_index = window.first_proxy_index + window.proxied_count // CALLS_PER_PROXY
+            self._add_batch(submission, addresses[address_index % len(addresses)], set(part), is_proxied=True)
+            window.proxied_count += len(part)
 
     def _route_calls(self, submission: Submission, indexes: Sequence[int]) -> None:
         addresses = self._store.get_primaries([submission.calls[index].key for index in indexes])
@@ -105,13 +133,18 @@ class QueueClient:
             if address is None:
                 error = ClusterUnavailableError("too few store nodes are up")
                 self._background.start_task(self._resubmit_calls(submission, routed_indexes, error))
-                continue
-            batch = RoutedBatch(next(self._batch_ids), submission, address, routed_indexes)
-            self._batches[batch.id] = submission.batches[batch.id] = batch
-            if address not in self._unsent:
-                self._unsent[address] = []
-                self._background.start_task(self._send_unsent(address))
-            self._unsent[address].append(batch)
+            else:
+                self._add_batch(submission, address, routed_indexes, is_proxied=False)
+
+    def _add_batch(
+        self, submission: Submission, address: str, indexes: set[int], *, is_proxied: bool
+    ) -> None:
+        batch = RoutedBatch(next(self._batch_ids), submission, address, indexes, is_proxied)
+        self._batches[batch.id] = submission.batches[batch.id] = batch
+        if address not in self._unsent:
+            self._unsent[address] = []
+            self._background.start_task(self._send_unsent(address))
+        self._unsent[address].append(batch)
 
     async def _send_unsent(self, address: str) -> None:
         while unsent := self._unsent[address]:
@@ -132,7 +165,9 @@ class QueueClient:
                 group, calls, indexes = batch.submission.group, batch.submission.calls, sorted(batch.indexes)
                 batch.connection, groups[group.id] = connection, group
                 selected = [calls[index] for index in indexes]
-                request.batches.append(protocol.CallBatch(batch.id, group.id, calls[0].id, selected))
+                request.batches.append(
+                    protocol.CallBatch(batch.id, group.id, calls[0].id, selected, batch.is_proxied)
+                )
             request.groups = list(groups.values())
             await connection.call(protocol.SUBMIT, request)
         except LimitExceededError as error:
@@ -145,7 +180,11 @@ class QueueClient:
         if len(batches) == 1 and len(batches[0].indexes) > 1:
             first = batches[0]
             second = RoutedBatch(
-                next(self._batch_ids), first.submission, address, set(sorted(first.indexes)[1::2])
+                next(self._batch_ids),
+                first.submission,
+                address,
+                set(sorted(first.indexes)[1::2]),
+                first.is_proxied,
             )
             first.indexes -= second.indexes
             self._batches[second.id] = first.submission.batches[second.id] = second
@@ -162,6 +201,10 @@ class QueueClient:
         for update in updates:
             if (batch := self._batches.get(update.batch_id)) is None:
                 continue
+            if update.redirected_indexes:
+                self._windows[batch.submission.group.id].may_use_proxy = False
+                batch.indexes.difference_update(update.redirected_indexes)
+                self._route_calls(batch.submission, sorted(update.redirected_indexes))
             self._deliver_outcomes(batch, update)
             if update.error:
                 self._retry_batches([batch], decode_error(update.error))
@@ -179,11 +222,11 @@ class QueueClient:
         self.slot_count = update.slot_count or self.slot_count
         self._windows[submission.group.id].record_progress(started_count, len(indexes))
         self._fill_window(submission.group.id)
+        batch.indexes.difference_update(indexes)
+        submission.pending_count -= len(indexes)
+        if not batch.indexes:
+            del self._batches[batch.id], submission.batches[batch.id]
         if indexes:
-            batch.indexes.difference_update(indexes)
-            submission.pending_count -= len(indexes)
-            if not batch.indexes:
-                del self._batches[batch.id], submission.batches[batch.id]
             submission.on_outcomes(outcomes)
 
     def _record_blockage(self, submission: Submission, update: protocol.BatchUpdate) -> None:
@@ -210,7 +253,7 @@ class QueueClient:
         if self._primaries == self._store.routes.primaries:
             return
         self._primaries = self._store.routes.primaries
-        for batch in list(self._batches.values()):
+        for batch in [batch for batch in self._batches.values() if not batch.is_proxied]:
             keys = [batch.submission.calls[index].key for index in batch.indexes]
             if set(self._store.get_primaries(keys)) != {batch.address}:
                 self._retry_batches([batch], ClusterUnavailableError(f"{batch.address} is no longer primary"))

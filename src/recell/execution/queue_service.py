@@ -3,16 +3,18 @@
 import asyncio
 import itertools
 import random
-from collections.abc import Sequence
-from typing import Protocol, cast
+from collections.abc import Awaitable
+from typing import cast
 
+from recell.cluster.replication.messages import PEER_ROLES
 from recell.execution import protocol
 from recell.execution.blob_tracker import BlobTracker
 from recell.execution.files.router import FileRequestRouter
+from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
 from recell.formats.digest import hash_parts
-from recell.formats.entry import KEY_SIZE, Entry, Key
+from recell.formats.entry import KEY_SIZE, Entry
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
@@ -23,14 +25,7 @@ TICK_INTERVAL = 0.1
 # A client receives the outcomes of an unfinished batch at most once in this many seconds.
 UPDATE_INTERVAL = 0.02
 _TICKS_PER_BLOCKAGE_REPORT = 10
-
-
-class LocalIndex(Protocol):
-    def is_primary(self, name: bytes) -> bool: ...
-
-    async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> list[list[Entry]]: ...
-
-    async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]: ...
+_TICKS_PER_RENEWAL = 4
 
 
 class QueueService:
@@ -41,6 +36,7 @@ class QueueService:
     ) -> None:
         self._index = index
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
+        self._proxy = Proxy(index)
         self._tracker = BlobTracker()
         self._background = BackgroundTasks()
         self._is_flush_scheduled = self._defers_updates = False
@@ -58,6 +54,11 @@ class QueueService:
         server.register(protocol.RELEASE, lambda ids, peer: self._edit_queue().release_claims(peer, ids))
         server.register(protocol.RECLAIM, lambda ids, peer: self._edit_queue().reclaim_tasks(peer, ids))
         server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
+        server.register(protocol.RESERVE, self._reserve_tasks, PEER_ROLES)
+        server.register(protocol.FORWARD_COMPLETION, self._commit_completion, PEER_ROLES)
+        server.register(
+            protocol.END_RESERVATIONS, lambda ids, peer: self._edit_queue().end_reservations(peer, ids)
+        )
         server.register(protocol.FIND_SOURCES, self._find_sources)
         server.register(protocol.GET_QUEUE_STATUS, lambda *_: self.get_status())
 
@@ -67,6 +68,8 @@ class QueueService:
                 await asyncio.sleep(TICK_INTERVAL)
                 # Counting ticks instead of reading the clock keeps a pause of this node from expiring claims.
                 self._edit_queue().advance_time(TICK_INTERVAL)
+                if tick % _TICKS_PER_RENEWAL == 0:
+                    self._proxy.renew_reservations(self._queue.is_scheduling)
                 if tick % _TICKS_PER_BLOCKAGE_REPORT == 0:
                     self._edit_queue().report_blockages()
         finally:
@@ -138,28 +141,56 @@ class QueueService:
             request.digests, request.address, asyncio.get_running_loop().time()
         )
 
+    def _reserve_tasks(
+        self, request: protocol.ReserveRequest, peer: Connection
+    ) -> Awaitable[protocol.ReserveResponse]:
+        """Reserve as the request arrives, so that the message that ends a reservation cannot overtake it."""
+        conflicting_ids = self._queue.reserve_tasks(peer, request.task_ids)
+
+        async def look_up_entries() -> protocol.ReserveResponse:
+            keys = [task_id[:KEY_SIZE] for task_id in request.task_ids]
+            return protocol.ReserveResponse(await self._index.lookup(keys, request.gc_epoch), conflicting_ids)
+
+        return look_up_entries()
+
     async def _complete_tasks(self, completion: protocol.Completion, peer: Connection) -> None:
         # The cost sizes the leases that are granted during the commit.
         task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
         self._queue.dispatcher.costs.record_cost(completion.group_id, completion.task_cost, task_count)
-        task_ids = [result.task_id for result in completion.results]
-        items = [(result.task_id[:KEY_SIZE], result.entry) for result in completion.results]
-        gc_epoch = completion.gc_epoch
-        entry_lists = await self._index.publish(items, gc_epoch) if items else []
+        saved_count = len(await self._commit_completion(completion, peer))
+        self._queue.counters["saved_tasks_total"] += saved_count
+
+    async def _commit_completion(
+        self, completion: protocol.Completion, peer: Connection
+    ) -> list[list[Entry]]:
+        task_ids, gc_epoch = [result.task_id for result in completion.results], completion.gc_epoch
+        if completion.is_proxied:
+            entry_lists = await self._proxy.commit_completion(completion)
+        else:
+            entry_lists = await publish_results(self._index, completion.results, gc_epoch)
         # An entry must be stamped with the epoch of every session that receives it.
         while (waiter_epoch := self._queue.get_gc_epoch(task_ids)) > gc_epoch:
             gc_epoch = waiter_epoch
-            entry_lists = await self._index.lookup([key for key, _ in items], gc_epoch)
+            entry_lists = (await self._fetch_entries(task_ids, gc_epoch, completion.is_proxied)).entry_lists
         self._edit_queue().complete_tasks(peer, completion, entry_lists)
+        return entry_lists
 
-    async def _look_up_tasks(self, lookup: Lookup) -> None:
-        keys = [task_id[:KEY_SIZE] for task_id in lookup.task_ids]
+    async def _fetch_entries(
+        self, task_ids: list[protocol.TaskId], gc_epoch: int, is_proxied: bool
+    ) -> protocol.ReserveResponse:
+        if is_proxied:
+            return await self._proxy.reserve_tasks(task_ids, gc_epoch)
+        keys = [task_id[:KEY_SIZE] for task_id in task_ids]
+        return protocol.ReserveResponse(await self._index.lookup(keys, gc_epoch), [])
+
+    async def _look_up_tasks(self, lookup: Lookup, is_proxied: bool) -> None:
         try:
-            entry_lists = await self._index.lookup(keys, lookup.gc_epoch)
+            response = await self._fetch_entries(lookup.task_ids, lookup.gc_epoch, is_proxied)
         except RecellError as error:
             self._edit_queue().fail_lookup(lookup, encode_error(error))
         else:
-            self._edit_queue().finish_lookup(lookup, entry_lists)
+            self._edit_queue().redirect_conflicts(lookup, response.conflicting_ids)
+            self._edit_queue().finish_lookup(lookup, response.entry_lists)
 
     def _edit_queue(self) -> TaskQueue:
         """Return the queue, and carry out the instructions of the coming change in the next loop step."""
@@ -179,9 +210,14 @@ class QueueService:
             self._defers_updates = True
             asyncio.get_running_loop().call_later(UPDATE_INTERVAL, self._resume_updates)
         if outbox.lookup.task_ids:
-            self._background.start_task(self._look_up_tasks(outbox.lookup))
+            self._background.start_task(self._look_up_tasks(outbox.lookup, is_proxied=False))
+        if outbox.proxied_lookup.task_ids and self._queue.table.find_sets(outbox.proxied_lookup.task_ids):
+            self._background.start_task(self._look_up_tasks(outbox.proxied_lookup, is_proxied=True))
+        if any(update.redirected_indexes for update in outbox.updates.values()):
+            self._proxy.renew_reservations(self._queue.is_scheduling)
+        is_urgent = bool(outbox.wakes) and any(lane.is_proxied for lane in self._queue.lanes)
         for worker in outbox.wakes:
-            cast(Connection, worker).notify(protocol.WAKE, None)
+            cast(Connection, worker).notify(protocol.WAKE, is_urgent)
         for worker in outbox.preemptions:
             cast(Connection, worker).notify(protocol.PREEMPT, None)
         updates: dict[Connection, list[protocol.BatchUpdate]] = {}

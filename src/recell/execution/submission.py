@@ -6,7 +6,9 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 
 from recell.execution.messages import Call, Outcomes, TaskGroup
-from recell.execution.protocol import FUNCTION_ID_SIZE, EncodedGroup
+from recell.execution.protocol import FUNCTION_ID_SIZE, MAX_LEASE_INPUT_SIZE, MIN_CACHED_SIZE, EncodedGroup
+from recell.formats.arguments import list_stored_contents
+from recell.formats.content import get_size
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
@@ -18,11 +20,32 @@ MIN_ROUND_SIZE = 4096
 MAX_ROUND_SIZE = 32_768
 WINDOW_GROWTH = 8
 MAX_WINDOW_SIZE = 28_672
+MIN_PROXIED_NODE_COUNT = 4
+# Fewer calls per store node finish sooner at their primaries, which grant leases in parallel.
+MIN_PROXIED_CALLS_PER_NODE = 64
+CALLS_PER_PROXY = 8192
+# With larger inputs, even a proxy's leases would hold few tasks.
+MAX_PROXIED_INPUT_SIZE = MAX_LEASE_INPUT_SIZE // 8
+_SAMPLE_COUNT = 8
 
 
 def compute_round_size(node_count: int) -> int:
     """Return how many calls a client looks up, or submits, in one message to each store node."""
     return min(max(MIN_ROUND_SIZE, node_count * CALLS_PER_MESSAGE), MAX_ROUND_SIZE)
+
+
+def needs_proxy(calls: Sequence[Call], node_count: int) -> bool:
+    """Return whether a sample of `calls` shows that the queues would divide them among many holders."""
+    if node_count < MIN_PROXIED_NODE_COUNT or len(calls) < node_count * MIN_PROXIED_CALLS_PER_NODE:
+        return False
+    input_sets = set()
+    for call in calls[:: -(-len(calls) // _SAMPLE_COUNT)]:
+        contents = [
+            item for item in list_stored_contents(call.arguments) if get_size(item) >= MIN_CACHED_SIZE
+        ]
+        if not call.affinity and 0 < sum(map(get_size, contents)) <= MAX_PROXIED_INPUT_SIZE:
+            input_sets.add(frozenset(contents))
+    return len(input_sets) >= _SAMPLE_COUNT // 2
 
 
 class RoutedBatch(msgspec.Struct, eq=False):
@@ -32,6 +55,7 @@ class RoutedBatch(msgspec.Struct, eq=False):
     submission: "Submission"
     address: str
     indexes: set[int]
+    is_proxied: bool = False
     connection: Connection | None = None
     running_count: int = 0
 
@@ -75,9 +99,12 @@ class Window:
     """Limits how many of one group's calls the queues hold, which is `call_count`. One refill may exceed it.
 
     It grows by WINDOW_GROWTH per started call, so calls that would wait for minutes stay in the client.
+    `proxied_count` calls went to proxies, starting with the store node at `first_proxy_index`.
     """
 
     def __init__(self, node_count: int) -> None:
+        self.may_use_proxy = True
+        self.proxied_count = self.first_proxy_index = 0
         self.backlog: deque[Submission] = deque()
         self.call_count = 0
         self._refill_size = compute_round_size(node_count)

@@ -92,7 +92,7 @@ class Dispatcher:
         self._update_reservations(lane)
         lease_count = self._count_leases(lane, min(task_count, lane.open_count))
         self._wake_workers(lane, lease_count, prefers_home=self._is_probing(lane))
-        if lane.queued_count <= task_count and self._is_behind_long_leases(lane):
+        if not lane.is_proxied and lane.queued_count <= task_count and self._is_behind_long_leases(lane):
             # The two lanes may take turns, so each lease needs two pulls.
             self._outbox.preemptions += self._workers.choose_peers(lane, 2 * lease_count)
             self._outbox.preemptions += [holder.peer for holder in lane.backlogs if holder]
@@ -113,15 +113,19 @@ class Dispatcher:
     def _update_reservation(self, lane: Lane, backlog: Backlog) -> None:
         if (holder := backlog.holder) is None or not backlog.count:
             return
-        task_cost = self.costs.get_cost(lane.group.id, may_estimate=True) or backlog.wait_time
-        # The holder has about as many calls in each of the other queues.
-        remaining_time = (backlog.count - 1) * self._queue_count * task_cost / holder.info.slot_count
+        task_cost = self.costs.get_cost(lane.group.id, may_estimate=True)
+        task_cost = task_cost or max(backlog.wait_time - MIN_RESERVATION_DURATION, 0.0)
+        # The holder has about as many calls in each of the lane's other queues.
+        remaining_time = (backlog.count - 1) * self._count_queues(lane) * task_cost / holder.info.slot_count
         max_wait = max(lane.held_size / TRANSFER_RATE, MIN_RESERVATION_DURATION)
         is_late = backlog.wait_time + remaining_time > max_wait
         lane.set_open(backlog, is_late or holder.is_lost or not holder.accepts_lane(lane))
 
-    def _get_slot_share(self) -> float:
-        return max(self._workers.slot_count, 1) / self._queue_count
+    def _count_queues(self, lane: Lane) -> int:
+        return 1 if lane.is_proxied else self._queue_count
+
+    def _get_slot_share(self, lane: Lane) -> float:
+        return max(self._workers.slot_count, 1) / self._count_queues(lane)
 
     def _is_probing(self, lane: Lane) -> bool:
         """Return whether `lane` is part of a large map of unknown cost.
@@ -131,17 +135,18 @@ class Dispatcher:
         return self._is_large(lane) and self._get_cost(lane) is None
 
     def _is_large(self, lane: Lane) -> bool:
-        return lane.queued_count > PROBING_BACKLOG * self._get_slot_share()
+        return lane.queued_count > PROBING_BACKLOG * self._get_slot_share(lane)
 
     def _get_cost(self, lane: Lane) -> float | None:
         """A small map is never leased on an estimate: if that is too low, one worker gets all of it."""
-        return self.costs.get_cost(lane.group.id, may_estimate=self._is_large(lane))
+        return self.costs.get_cost(lane.group.id, may_estimate=lane.is_proxied or self._is_large(lane))
 
     def _is_behind_long_leases(self, lane: Lane) -> bool:
         """Return whether one long backlog had this queue, and so probably all queues, until `lane` came."""
-        backlog_count, slot_count = self._table.queued_count - lane.queued_count, self._get_slot_share()
+        backlog_count, slot_count = self._table.queued_count - lane.queued_count, self._get_slot_share(lane)
         return backlog_count > LONG_LEASE_COUNT * slot_count and any(
-            other is not lane and backlog_count - other.queued_count < slot_count for other in self._lanes
+            other is not lane and not other.is_proxied and backlog_count - other.queued_count < slot_count
+            for other in self._lanes
         )
 
     def _get_lease_size(
@@ -152,10 +157,10 @@ class Dispatcher:
         tasks = next(iter(backlog.waiters)).tasks
         task_cost += tasks.input_size / CACHE_READ_RATE
         task_cost += (tasks.input_size - is_local * tasks.held_size) / TRANSFER_RATE
-        slot_count = self._get_slot_share()
+        slot_count = self._get_slot_share(lane)
         share_count = lane.queued_count / slot_count
         if is_local and backlog.holder:  # Its slots are not shared with the other backlogs.
-            share_count = backlog.count * self._queue_count / backlog.holder.info.slot_count
+            share_count = backlog.count * self._count_queues(lane) / backlog.holder.info.slot_count
         share_duration = math.ceil(share_count) * task_cost
         duration = min(max(share_duration, MIN_LEASE_DURATION), LEASE_DURATION)
         if self._table.queued_count - lane.queued_count < slot_count:
@@ -182,7 +187,7 @@ class Dispatcher:
         is_local = backlog.holder is worker
         size = self._get_lease_size(lane, backlog, is_local, max_duration)
         inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
-        lease = Lease(group.id, group.name, inline_data, 0, [], [], lane.depth)
+        lease = Lease(group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied)
         while backlog.waiters and len(lease.calls) < size:
             waiter = next(iter(backlog.waiters))
             if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:

@@ -9,7 +9,7 @@ from recell.execution.queue.records import Lane, WorkerRecord
 
 class _UserShare:
     def __init__(self) -> None:
-        self.lanes: OrderedDict[tuple[GroupId, int], Lane] = OrderedDict()
+        self.lanes: OrderedDict[tuple[GroupId, int, bool], Lane] = OrderedDict()
         self.lease_count = 0.0
 
 
@@ -33,11 +33,11 @@ class FairShare:
     def __iter__(self) -> Iterator[Lane]:
         return (lane for share in self._shares.values() for lane in share.lanes.values())
 
-    def open_lane(self, user: str, group: EncodedGroup, depth: int) -> Lane:
-        """Return the lane of `user`, `group` and `depth`, creating it if necessary."""
-        lanes, key = self._shares.setdefault(user, _UserShare()).lanes, (group.id, depth)
+    def open_lane(self, user: str, group: EncodedGroup, depth: int, is_proxied: bool) -> Lane:
+        """Return the lane with these attributes, creating it if necessary."""
+        lanes, key = self._shares.setdefault(user, _UserShare()).lanes, (group.id, depth, is_proxied)
         if key not in lanes:
-            lanes[key] = Lane(user, group, depth)
+            lanes[key] = Lane(user, group, depth, is_proxied)
             lanes.move_to_end(key, last=False)
         if depth:
             self._nested_lanes[lanes[key]] = None
@@ -45,7 +45,7 @@ class FairShare:
 
     def close_lane(self, lane: Lane) -> None:
         self._nested_lanes.pop(lane, None)
-        del self._shares[lane.user].lanes[lane.group.id, lane.depth]
+        del self._shares[lane.user].lanes[lane.group.id, lane.depth, lane.is_proxied]
 
     def find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
         """Return the lane from which `worker` should receive its next lease."""
@@ -71,7 +71,7 @@ class FairShare:
     def record_lease(self, lane: Lane) -> None:
         share = self._shares[lane.user]
         share.lease_count += 1
-        share.lanes.move_to_end((lane.group.id, lane.depth))
+        share.lanes.move_to_end((lane.group.id, lane.depth, lane.is_proxied))
 
     def advance_time(self, elapsed: float) -> None:
         for user, share in list(self._shares.items()):

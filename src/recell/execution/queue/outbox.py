@@ -11,9 +11,10 @@ from recell.execution.queue.records import Batch, Lookup
 
 
 class Outbox(msgspec.Struct):
-    """`lookup` is answered with `TaskQueue.finish_lookup` or `TaskQueue.fail_lookup`."""
+    """Each lookup is answered with `TaskQueue.finish_lookup` or `TaskQueue.fail_lookup`."""
 
     lookup: Lookup = msgspec.field(default_factory=Lookup)
+    proxied_lookup: Lookup = msgspec.field(default_factory=Lookup)
     updates: dict[Batch, BatchUpdate] = {}
     wakes: list[Hashable] = []
     preemptions: list[Hashable] = []

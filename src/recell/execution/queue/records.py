@@ -29,6 +29,7 @@ class Backlog(msgspec.Struct, eq=False):
     waiters: "OrderedDict[Waiter, None]" = msgspec.field(default_factory=OrderedDict)
     count: int = 0
     wait_time: float = 0.0
+    is_announced: bool = False
     is_rerouted: bool = False
 
 
@@ -37,18 +38,20 @@ class Lane(msgspec.Struct, eq=False):
 
     `backlogs` has the latter by holder, and the holders cache `held_size` bytes of their inputs. Any worker
     may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
+    Every queue has a similar share of the group's calls, unless the lane `is_proxied`.
     """
 
     user: str
     group: EncodedGroup
     depth: int = 0
+    is_proxied: bool = False
     backlogs: "dict[WorkerRecord | None, Backlog]" = {}
     open_backlogs: OrderedDict[Backlog, None] = msgspec.field(default_factory=OrderedDict)
     queued_count: int = 0
     open_count: int = 0
     held_size: int = 0
     submitted_count: int = 0
-    batches: "set[Batch]" = set()
+    batches: "dict[Batch, None]" = {}
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
 
     def find_backlog(self, worker: "WorkerRecord") -> Backlog | None:
@@ -91,7 +94,7 @@ class Lane(msgspec.Struct, eq=False):
 
 
 class Batch(msgspec.Struct, eq=False):
-    """The unanswered calls of one CallBatch."""
+    """The unanswered calls of one CallBatch, which arrived `age` seconds ago if it is proxied."""
 
     client: Hashable
     id: int
@@ -100,6 +103,7 @@ class Batch(msgspec.Struct, eq=False):
     first_call_id: int
     waiters: "dict[Waiter, None]" = {}
     running_count: int = 0
+    age: float = 0.0
 
 
 class Waiter(msgspec.Struct, eq=False):
@@ -155,7 +159,7 @@ class TaskSet(msgspec.Struct, eq=False):
 
 
 class WorkerRecord(msgspec.Struct, eq=False):
-    """A registered worker. `silent_time` is the time since its last message, while it has claims.
+    """A worker or a proxy. `silent_time` is the time since its last message, while it has claims.
 
     `min_depth` is that of its last pull.
     """

@@ -23,7 +23,7 @@ from recell.execution.queue.delivery import Delivery
 from recell.execution.queue.dispatcher import MIN_RESERVATION_DURATION, Dispatcher
 from recell.execution.queue.locality import CacheDirectory, Route
 from recell.execution.queue.outbox import Outbox
-from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, WorkerRecord
+from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, Waiter, WorkerRecord
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 from recell.formats.entry import DIGEST_ONLY, Entry
@@ -31,6 +31,11 @@ from recell.formats.entry import DIGEST_ONLY, Entry
 MAX_CALL_COUNT = 500_000
 MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
+# With fewer workers, the primaries' leases are long enough, and a proxy redirects all calls.
+MIN_PROXIED_WORKER_COUNT = 16
+# Calls that a proxy still queues after this many seconds wait for slots, which all queues share more fairly.
+MAX_PROXIED_WAIT = 3.0
+RESERVATION_TIMEOUT = 2.0
 
 _CHECKING, _QUEUED, _CLAIMED, _FINISHED = TaskState
 
@@ -53,6 +58,7 @@ class TaskQueue:
         self.dispatcher = Dispatcher(self.table, self.workers, self._outbox, self.counters)
         self._delivery = Delivery(self.table, self._outbox)
         self._caches = CacheDirectory(generator)
+        self._proxies: dict[Hashable, WorkerRecord] = {}
         self._max_call_count = max_call_count
 
     def take_outbox(self, *, defers_updates: bool = False) -> Outbox:
@@ -90,9 +96,8 @@ class TaskQueue:
         if not request.calls or request.id in self.table.batches[client]:
             return
         self._check_capacity(user)
-        batch = Batch(
-            client, request.id, self.lanes.open_lane(user, group, depth), gc_epoch, request.first_call_id
-        )
+        lane = self.lanes.open_lane(user, group, depth, request.is_proxied)
+        batch = Batch(client, request.id, lane, gc_epoch, request.first_call_id)
         self.table.add_batch(batch)
         batch.lane.submitted_count += len(request.calls)
         self.counters["calls_total"] += len(request.calls)
@@ -102,17 +107,15 @@ class TaskQueue:
                 if calls[duplicate.key] is not duplicate:
                     self._add_calls(batch, {duplicate.key: duplicate})
         self._add_calls(batch, calls)
+        if lane.is_proxied and len(self.workers) < MIN_PROXIED_WORKER_COUNT:
+            self._redirect_calls(list(batch.waiters))
 
     def cancel_batches(self, client: Hashable, batch_ids: Iterable[int], *, interrupt: bool) -> None:
         """Withdraw calls. A claimed task that loses its last waiter is revoked only if `interrupt`."""
         for batch_id in batch_ids:
             batch = self.table.batches.get(client, {}).get(batch_id)
             for waiter in list(batch.waiters) if batch else ():
-                tasks = waiter.tasks
-                self.table.remove_waiter(waiter)
-                if not tasks.waiters and (interrupt or tasks.state is not _CLAIMED):
-                    self._revoke_claims(tasks)
-                    self.table.set_state(tasks, _FINISHED)
+                self._withdraw_calls(waiter, interrupt=interrupt)
 
     def remove_client(self, client: Hashable) -> None:
         """Handle a disconnect. The client's running tasks finish, and the next run reuses them."""
@@ -148,6 +151,38 @@ class TaskQueue:
     def get_gc_epoch(self, task_ids: Iterable[TaskId]) -> int:
         """Return the highest GC epoch among the calls that wait for `task_ids`."""
         return max((tasks.get_gc_epoch() for tasks in self.table.find_sets(task_ids)), default=0)
+
+    # Proxies
+
+    def reserve_tasks(self, peer: Hashable, task_ids: list[TaskId]) -> list[TaskId]:
+        """Claim the new ones of `task_ids` for the proxy `peer`. Return those that it does not claim."""
+        proxy = self._proxies.setdefault(peer, WorkerRecord(peer, WorkerInfo("", 0, {}), frozenset()))
+        proxy.silent_time = 0.0
+        sets = self.table.sets
+        conflicting_ids = [
+            item for item in filter(sets.__contains__, task_ids) if sets[item].claimant is not proxy
+        ]
+        if (created := self.table.create_tasks(task_ids)).ids:
+            self.table.set_state(created, _CLAIMED, proxy)
+        return conflicting_ids
+
+    def end_reservations(self, peer: Hashable, task_ids: Iterable[TaskId]) -> None:
+        if proxy := self._proxies.get(peer):
+            proxy.silent_time = 0.0
+            for tasks in self.table.select_tasks(task_ids):
+                if tasks.claimant is proxy:
+                    self._restart_tasks(tasks)
+
+    def is_scheduling(self, task_id: TaskId) -> bool:
+        """Return whether the task is unfinished, and not left to a proxy."""
+        tasks = self.table.sets.get(task_id)
+        return tasks is not None and (tasks.claimant is None or self._is_running(tasks))
+
+    def redirect_conflicts(self, lookup: Lookup, task_ids: Iterable[TaskId]) -> None:
+        """Send the calls of tasks that `lookup` could not reserve to their primaries, where they merge."""
+        for tasks in self.table.select_tasks(task_ids):
+            if tasks.lookup is lookup:
+                self._redirect_calls(list(tasks.waiters))
 
     # Workers
 
@@ -196,7 +231,7 @@ class TaskQueue:
         if worker := self.workers.get(peer):
             self.table.create_tasks(call_ids)
             for tasks in self.table.select_tasks(call_ids):
-                if tasks.state is not _CLAIMED:
+                if not self._is_running(tasks):
                     self.table.set_state(tasks, _CLAIMED, worker)
                     tasks.owner_call_ids = call_ids
                     tasks.restore_owner()
@@ -215,7 +250,6 @@ class TaskQueue:
         A committed entry counts whoever computed it. Any other outcome counts only from the claimant.
         """
         worker = self.workers.get(peer)
-        self.counters["saved_tasks_total"] += len(entry_lists)
         entries_by_id = dict(zip([result.task_id for result in completion.results], entry_lists, strict=True))
         if not all(entry_lists):  # An entry was discarded after its commit.
             self.release_claims(peer, [task_id for task_id, entries in entries_by_id.items() if not entries])
@@ -248,6 +282,7 @@ class TaskQueue:
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
                 self._outbox.expired_workers.append(worker.peer)
+        self._expire_proxied_tasks(elapsed)
         for lane in self.lanes:
             self._reroute_tasks(lane, elapsed)
         self.dispatcher.advance_time(elapsed)
@@ -302,14 +337,42 @@ class TaskQueue:
         if calls:
             self.workers.schedule_holder_wakes(lane)
 
+    def _expire_proxied_tasks(self, elapsed: float) -> None:
+        for proxy in list(self._proxies.values()):
+            proxy.silent_time += elapsed
+            if proxy.silent_time > RESERVATION_TIMEOUT:
+                del self._proxies[proxy.peer]
+                for tasks in list(proxy.claims):
+                    self._restart_tasks(tasks)
+        for batch in [batch for lane in self.lanes if lane.is_proxied for batch in lane.batches]:
+            batch.age += elapsed
+            if batch.age > MAX_PROXIED_WAIT:
+                self._redirect_calls([waiter for waiter in batch.waiters if waiter.tasks.state is _QUEUED])
+
+    def _redirect_calls(self, waiters: list[Waiter]) -> None:
+        for waiter in waiters:
+            self.counters["redirected_calls_total"] += len(waiter.calls)
+            self._outbox.get_update(waiter.batch).redirected_indexes += map(waiter.get_index, waiter.calls)
+            self._withdraw_calls(waiter, interrupt=False)
+
+    def _withdraw_calls(self, waiter: Waiter, *, interrupt: bool) -> None:
+        self.table.remove_waiter(waiter)
+        if not (tasks := waiter.tasks).waiters and (interrupt or tasks.state is not _CLAIMED):
+            self._revoke_claims(tasks)
+            self.table.set_state(tasks, _FINISHED)
+
+    def _is_running(self, tasks: TaskSet) -> bool:
+        return tasks.claimant is not None and tasks.claimant.peer not in self._proxies
+
     def _revoke_claims(self, tasks: TaskSet) -> None:
-        if tasks.claimant is not None:
+        if tasks.claimant and self._is_running(tasks):
             self._outbox.revocations.setdefault(tasks.claimant.peer, []).extend(tasks.ids)
 
     def _restart_tasks(self, tasks: TaskSet) -> None:
         self.table.set_state(tasks, _CHECKING if tasks.waiters else _FINISHED)
         if tasks.waiters:
-            tasks.lookup = lookup = self._outbox.lookup
+            is_proxied = any(waiter.batch.lane.is_proxied for waiter in tasks.waiters)
+            tasks.lookup = lookup = self._outbox.proxied_lookup if is_proxied else self._outbox.lookup
             lookup.task_ids += tasks.ids
             lookup.gc_epoch = max(lookup.gc_epoch, tasks.get_gc_epoch())
 

@@ -25,7 +25,7 @@ class TaskTable:
 
     def add_batch(self, batch: Batch) -> None:
         """It stays until its last waiter is removed."""
-        batch.lane.batches.add(batch)
+        batch.lane.batches[batch] = None
         self.batches[batch.client][batch.id] = batch
 
     def create_tasks(self, task_ids: Iterable[TaskId]) -> TaskSet:
@@ -85,7 +85,7 @@ class TaskTable:
         if not (batch := waiter.batch).waiters:
             del self.batches[batch.client][batch.id]
             self.started_batches.pop(batch, None)
-            batch.lane.batches.remove(batch)
+            del batch.lane.batches[batch]
             if not batch.lane.batches:
                 self.lanes.close_lane(batch.lane)
 

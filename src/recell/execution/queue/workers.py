@@ -26,7 +26,8 @@ class WorkerRegistry:
     def __init__(self, generator: random.Random, is_home: Callable[[str], bool]) -> None:
         self.slot_count = 0
         self.pending_wakes: set[WorkerRecord] = set()
-        self.unwoken_holders: OrderedDict[WorkerRecord, None] = OrderedDict()
+        self.unwoken_holders: OrderedDict[WorkerRecord, bool] = OrderedDict()
+        """Each with whether it was parked."""
         self._pending_holders: set[WorkerRecord] = set()
         self._generator = generator
         self._is_home = is_home
@@ -37,6 +38,9 @@ class WorkerRegistry:
 
     def __iter__(self) -> Iterator[WorkerRecord]:
         return iter(self._workers.values())
+
+    def __len__(self) -> int:
+        return len(self._workers)
 
     @functools.cached_property
     def _slots(self) -> list[WorkerRecord]:
@@ -83,7 +87,7 @@ class WorkerRegistry:
 
     def may_be_idle(self, worker: WorkerRecord) -> bool:
         """Return whether `worker` is parked, or has had no time to answer its wake-up as a holder."""
-        return self.is_parked(worker) or worker in self.unwoken_holders or worker in self._pending_holders
+        return self.is_parked(worker) or self.unwoken_holders.get(worker) or worker in self._pending_holders
 
     def record_answer(self, worker: WorkerRecord) -> None:
         self.pending_wakes.discard(worker)
@@ -105,10 +109,13 @@ class WorkerRegistry:
 
     def schedule_holder_wakes(self, lane: Lane) -> None:
         """Unpark the workers that cache the inputs of calls in `lane`, for `take_holder_wakes`."""
-        for holder in lane.backlogs:
+        for holder, backlog in lane.backlogs.items():
             if holder and self.is_parked(holder):
                 self.unpark_worker(holder)
-                self.unwoken_holders[holder] = None
+                self.unwoken_holders[holder] = True
+            elif holder and lane.is_proxied and not backlog.is_announced:
+                self.unwoken_holders.setdefault(holder, False)
+            backlog.is_announced = True
 
     def take_holder_wakes(self) -> list[Hashable]:
         """Return the peers of as many `unwoken_holders` as MAX_PENDING_HOLDER_COUNT allows."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from recell.execution import protocol
 from recell.execution.messages import Call, Failure
 from recell.execution.protocol import Attempt, GroupId, Lease, TaskId
 from recell.execution.worker.update_markers import UpdateMarker
+from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, StorageFullError
 from recell.rpc.connection import Connection
 
@@ -32,6 +33,7 @@ class _Claim(msgspec.Struct, frozen=True):
     connection: Connection
     group_name: str
     calls: dict[TaskId, Call]
+    is_proxied: bool
     marker: UpdateMarker | None = None
     resubmission_deadline: float = 0.0
 
@@ -56,12 +58,15 @@ class Claims:
         """Claim the tasks of `lease`, and remove from it those that this worker already holds."""
         if held := self._claims.keys() & lease.task_ids:
             self._claims |= {
-                task_id: replace(self._claims[task_id], connection=connection) for task_id in held
+                task_id: replace(self._claims[task_id], connection=connection, is_proxied=lease.is_proxied)
+                for task_id in held
             }
             self._regranted |= held
             lease.remove_tasks(held)
         if calls := dict(zip(lease.task_ids, lease.calls, strict=True)):
-            self._claims.update(dict.fromkeys(calls, _Claim(connection, lease.group_name, calls)))
+            self._claims.update(
+                dict.fromkeys(calls, _Claim(connection, lease.group_name, calls, lease.is_proxied))
+            )
 
     def send_heartbeats(self) -> None:
         for connection in {claim.connection: None for claim in self._claims.values()}:
@@ -78,14 +83,18 @@ class Claims:
             connection.notify(protocol.RELEASE, ids)
 
     def move_claims(self) -> None:
-        """Claim each task at the present primary of its key, unless it is claimed there already."""
+        """Claim each task at the present primary of its key, unless that or a live proxy has the claim."""
         deadline = asyncio.get_running_loop().time() + RESUBMISSION_TIMEOUT
         moves: dict[Connection, dict[TaskId, _Claim]] = {}
         addresses = self._store.get_primaries(list(map(protocol.get_task_key, self._claims)))
         for (task_id, claim), address in zip(self._claims.items(), addresses, strict=True):
+            if claim.is_proxied and not claim.connection.is_closed:
+                continue
             connection = self._connections.get(address)
             if connection is not None and connection is not claim.connection:
-                moved_claim = replace(claim, connection=connection, resubmission_deadline=deadline)
+                moved_claim = replace(
+                    claim, connection=connection, is_proxied=False, resubmission_deadline=deadline
+                )
                 moves.setdefault(connection, {})[task_id] = moved_claim
         for connection, claims in moves.items():
             self.release_claims(claims)
@@ -126,33 +135,67 @@ class Claims:
         return False
 
     async def complete_attempts(
-        self, group_id: GroupId, gc_epoch: int, attempts: list[Attempt], task_cost: float = 0.0
+        self,
+        group_id: GroupId,
+        gc_epoch: int,
+        attempts: list[Attempt],
+        task_cost: float = 0.0,
+        blobs: Sequence[Blob] = (),
     ) -> None:
-        """Report `attempts`, as a Completion, to the present primaries of their keys, which commit them."""
+        """Store `blobs`, and then have the present primaries of their keys commit `attempts`.
 
-        async def send_batch(address: str, batch: list[Attempt]) -> list[None]:
-            if (connection := self._connections.get(address)) is None:
-                raise ClusterUnavailableError(f"{address}: this worker is not registered")
+        The proxy that leased the tasks does both, unless it fails.
+        """
+
+        async def report_batch(connection: Connection, batch: list[Attempt], is_proxied: bool) -> None:
             batch = [
                 attempt if isinstance(attempt, protocol.TaskResult) else await self._prepare_unsaved(attempt)
                 for attempt in batch
             ]
             completion = protocol.create_completion(group_id, gc_epoch, batch, task_cost)
+            if is_proxied:
+                completion.is_proxied, completion.blobs = True, blobs
             await connection.call(protocol.COMPLETE, completion)
-            # Meanwhile a claim may have moved to a new primary, or the queue may have leased an unsaved task
-            # to this worker again, which `add_lease` skipped. Calls would wait behind those claims.
-            renewed_ids = []
-            for attempt in batch:
-                if claim := self._claims.get(attempt.task_id):
-                    if claim.connection is not connection or attempt.task_id in self._regranted:
-                        renewed_ids.append(attempt.task_id)
-                    else:
-                        del self._claims[attempt.task_id]
-            self.release_claims(renewed_ids)
+            self._remove_reported(connection, batch)
+
+        async def send_batch(address: str, batch: list[Attempt]) -> list[None]:
+            if (connection := self._connections.get(address)) is None:
+                raise ClusterUnavailableError(f"{address}: this worker is not registered")
+            await report_batch(connection, batch, is_proxied=False)
             return [None] * len(batch)
 
-        keys = [protocol.get_task_key(attempt.task_id) for attempt in attempts]
-        await self._store.route_items(keys, attempts, send_batch)
+        direct: list[Attempt] = []
+        proxied: dict[Connection, list[Attempt]] = {}
+        for attempt in attempts:
+            claim = self._claims.get(attempt.task_id)
+            (proxied.setdefault(claim.connection, []) if claim and claim.is_proxied else direct).append(
+                attempt
+            )
+        for connection, batch in proxied.items():
+            try:
+                await report_batch(connection, batch, is_proxied=True)
+            except RecellError:
+                direct += batch
+                for task_id in self._claims.keys() & [attempt.task_id for attempt in batch]:
+                    self._claims[task_id] = replace(self._claims[task_id], is_proxied=False)
+                self.move_claims()
+        if direct:
+            if blobs:
+                await self._store.put_blobs(blobs)
+            keys = [protocol.get_task_key(attempt.task_id) for attempt in direct]
+            await self._store.route_items(keys, direct, send_batch)
+
+    def _remove_reported(self, connection: Connection, attempts: list[Attempt]) -> None:
+        # Meanwhile a claim may have moved to a new primary, or the queue may have leased an unsaved task
+        # to this worker again, which `add_lease` skipped. Calls would wait behind those claims.
+        renewed_ids = []
+        for attempt in attempts:
+            if claim := self._claims.get(attempt.task_id):
+                if claim.connection is not connection or attempt.task_id in self._regranted:
+                    renewed_ids.append(attempt.task_id)
+                else:
+                    del self._claims[attempt.task_id]
+        self.release_claims(renewed_ids)
 
     async def _wait_for_call(self, task_id: TaskId) -> bool:
         """Return whether a call waits for `task_id`. If its claim moved, the call gets time to follow."""

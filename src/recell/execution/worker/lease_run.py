@@ -255,6 +255,7 @@ class LeaseRun:
         report = self._report
         if report.records or report.attempts:
             self._report = Report(report.group_id, report.gc_epoch, report.group, report.uploads)
+            report.is_proxied = self._lease.is_proxied
             self._report_tasks.append(self._resources.reporter.start_report(report))
 
     def _release_fork_servers(self) -> None:

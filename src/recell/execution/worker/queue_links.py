@@ -64,6 +64,7 @@ class QueueLinks:
         self._connections: dict[str | None, Connection] = {}
         # In the order of the rotation, each with its last grant unless new work has arrived since.
         self._with_work: dict[Connection, protocol.Grant | None] = {}
+        self._urgent: dict[Connection, None] = {}  # Those of `_with_work` that precede the rotation.
         self._min_depth = 0
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
         self.announcer = CacheAnnouncer()
@@ -108,7 +109,8 @@ class QueueLinks:
                 self._with_work |= dict.fromkeys(self._connections.values())
             self._min_depth = min_depth
         while lease_count > 0 and self._with_work:
-            connection = self._choose_queue()
+            connection = next(iter(self._urgent), None) or self._choose_queue()
+            self._urgent.pop(connection, None)
             count = -(-lease_count // len(self._with_work))
             del self._with_work[connection]
             self._remove_pull(connection)
@@ -136,12 +138,14 @@ class QueueLinks:
             if grant is None or grant.foreign_group not in local_groups
         )
 
-    def _handle_wake(self, request: None, connection: Connection) -> None:
+    def _handle_wake(self, is_urgent: bool, connection: Connection) -> None:
         # Workers receive wake-ups in the same order. If they kept it, all would pull from the same queue at
         # once, and the other queues would wait for a whole rotation.
         connections = list(self._with_work | {connection: None})
         self._generator.shuffle(connections)
         self._with_work = dict.fromkeys(connections)
+        if is_urgent:
+            self._urgent[connection] = None
         self._listener.on_preemption()
         self._listener.on_change()
         if connection in self._with_work:
@@ -211,5 +215,7 @@ class QueueLinks:
         finally:
             del self._connections[address]
             self._with_work.pop(connection, None)
+            self._urgent.pop(connection, None)
             self.announcer.remove_queue(connection)
             connection.close()
+            self.claims.move_claims()

@@ -13,11 +13,15 @@ from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.results import ResultWriter
 from recell.execution.worker.store_access import StoreAccess
+from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError
 from recell.rpc.background import BackgroundTasks
 
 # A waiting lease needs this many loop steps to start. Hashing results earlier would leave its slot idle.
 LEASE_START_STEP_COUNT = 3
+# A report to a proxy carries its blobs if they are at most this large on average, and in all.
+MAX_ATTACHED_BLOB_SIZE = 16 * 1024
+MAX_ATTACHED_SIZE = 2 * 1024 * 1024
 
 _logger = logging.getLogger(__name__)
 
@@ -36,6 +40,7 @@ class Report(msgspec.Struct):
     records: dict[TaskId, TaskRecord] = {}
     attempts: list[Attempt] = []
     task_cost: float = 0.0
+    is_proxied: bool = False
 
 
 def convert_error(task_ids: Iterable[TaskId], error: Exception) -> list[Attempt]:
@@ -59,6 +64,7 @@ class Reporter:
     ) -> None:
         self.pending_count = 0
         self._client = store.client
+        self._uploader = store.uploader
         self._writer = ResultWriter(store, claims, slot_count)
         self._claims = claims
         self._counters = counters
@@ -72,14 +78,25 @@ class Reporter:
 
     async def _send_report(self, report: Report) -> None:
         unreported = {*report.records, *(attempt.task_id for attempt in report.attempts)}
+        attached: list[Blob] = []
+
+        async def save_blobs(blobs: list[Blob]) -> None:
+            size = sum(len(blob.data) for blob in blobs)
+            if report.is_proxied and size <= min(MAX_ATTACHED_SIZE, len(blobs) * MAX_ATTACHED_BLOB_SIZE):
+                attached.extend(blobs)
+            else:
+                await (await self._uploader.start_upload(blobs))
+
         try:
             attempts = report.attempts
             if report.group and report.records:
                 for _ in range(LEASE_START_STEP_COUNT):
                     await asyncio.sleep(0)
                 await asyncio.gather(*report.uploads)
-                attempts += await self._writer.store_results(report.group, report.records)
-            await self._claims.complete_attempts(report.group_id, report.gc_epoch, attempts, report.task_cost)
+                attempts += await self._writer.store_results(report.group, report.records, save_blobs)
+            await self._claims.complete_attempts(
+                report.group_id, report.gc_epoch, attempts, report.task_cost, attached
+            )
             unreported.clear()
         except Exception as error:
             if isinstance(error, SessionExpiredError) and self._client.gc_epoch == report.gc_epoch:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -60,8 +61,13 @@ class ResultWriter:
         # More threads only contend for the GIL, which every file operation releases.
         self._executor = ThreadPoolExecutor(slot_count + 1, "result-writer")
 
-    async def store_results(self, group: TaskGroup, records: dict[TaskId, TaskRecord]) -> list[Attempt]:
-        """Return the attempts to report, once the blobs of `records` and their written files are durable."""
+    async def store_results(
+        self,
+        group: TaskGroup,
+        records: dict[TaskId, TaskRecord],
+        save_blobs: Callable[[list[Blob]], Awaitable[None]],
+    ) -> list[Attempt]:
+        """Return the attempts to report. The blobs that they need are durable, or passed to `save_blobs`."""
         attempts: list[Attempt] = []
         detailed: dict[TaskId, TaskDetails] = {}
         for task_id, record in records.items():
@@ -94,7 +100,7 @@ class ResultWriter:
                     await asyncio.sleep(recheck_time - time.monotonic())
                 await loop.run_in_executor(self._executor, resolve_attempts)
             if blobs := [blob for record in records.values() for blob in record.blobs] + file_blobs:
-                await (await self._store.uploader.start_upload(blobs))
+                await save_blobs(blobs)
             if offers:
                 await loop.run_in_executor(self._executor, self._offer_files, offers)
         finally:

@@ -1,0 +1,112 @@
+"""What a queue does at other store nodes when it schedules tasks whose keys they own.
+
+A map is divided among the queues by fingerprint, and again by the worker that caches each input. With 32
+queues and 1,000 workers that leaves one task per lease, and a dozen messages for a task that computes for
+less time than one message takes. A client therefore sends thousands of such calls to a single queue, their
+proxy. It gives each worker all its tasks in one lease, receives their small results with the report, and
+forwards the reports of many workers together (journal/proxy-queues.md).
+
+The primaries still decide every result. So that equal calls merge too, a proxy reserves each task at its
+primary, where it then counts as claimed. Whatever does not suit a proxy goes to the primaries: a call whose
+task is already there, a call that waits too long, and every call and claim of a proxy that is lost. A lost
+reservation can only cause duplicate work.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, Protocol
+
+from recell.cluster.store_client import StoreClient
+from recell.execution import protocol
+from recell.execution.protocol import Completion, TaskId, TaskResult, get_task_key
+from recell.formats.blob import Blob
+from recell.formats.entry import Entry, Key
+from recell.rpc.connection import Connection
+
+# Reports are forwarded once none has arrived for COMMIT_INTERVAL seconds, or after this many intervals.
+COMMIT_INTERVAL = 0.02
+MAX_COMMIT_INTERVAL_COUNT = 10
+
+
+class LocalIndex(Protocol):
+    """The partitions that this node leads. `client` reaches the others."""
+
+    client: StoreClient
+
+    def is_primary(self, name: bytes) -> bool: ...
+
+    async def lookup(self, keys: Sequence[Key], gc_epoch: int) -> list[list[Entry]]: ...
+
+    async def publish(self, items: Sequence[tuple[Key, Entry]], gc_epoch: int) -> list[list[Entry]]: ...
+
+
+async def publish_results(index: LocalIndex, results: list[TaskResult], gc_epoch: int) -> list[list[Entry]]:
+    items = [(get_task_key(result.task_id), result.entry) for result in results]
+    return await index.publish(items, gc_epoch) if items else []
+
+
+class _Commit(NamedTuple):
+    task: asyncio.Task[list[list[Entry]]]
+    blobs: list[Blob]
+    results: list[TaskResult]
+
+
+class Proxy:
+    def __init__(self, index: LocalIndex) -> None:
+        self._index = index
+        self._client = index.client
+        self._reservations: dict[Connection, list[TaskId]] = {}
+        self._open_commits: dict[int, _Commit] = {}  # By GC epoch.
+
+    async def reserve_tasks(self, task_ids: list[TaskId], gc_epoch: int) -> protocol.ReserveResponse:
+        conflicting_ids: list[TaskId] = []
+
+        async def send_batch(address: str, batch: list[TaskId]) -> list[list[Entry]]:
+            if self._index.is_primary(get_task_key(batch[0])):
+                return await self._index.lookup(list(map(get_task_key, batch)), gc_epoch)
+            connection = await self._client.connections.get_connection(address)
+            self._reservations.setdefault(connection, []).extend(batch)
+            response = await connection.call(protocol.RESERVE, protocol.ReserveRequest(gc_epoch, batch))
+            conflicting_ids.extend(response.conflicting_ids)
+            return response.entry_lists
+
+        entry_lists = await self._client.route_items(list(map(get_task_key, task_ids)), task_ids, send_batch)
+        return protocol.ReserveResponse(entry_lists, conflicting_ids)
+
+    def renew_reservations(self, is_needed: Callable[[TaskId], bool]) -> None:
+        """Keep the reservations for which `is_needed` holds, and end the others."""
+        reservations, self._reservations = self._reservations, {}
+        for connection, task_ids in reservations.items():
+            connection.notify(protocol.END_RESERVATIONS, list(itertools.filterfalse(is_needed, task_ids)))
+            if needed_ids := list(filter(is_needed, task_ids)):
+                self._reservations[connection] = needed_ids
+
+    async def commit_completion(self, completion: Completion) -> list[list[Entry]]:
+        """Store the blobs of `completion`, then publish its results, and return their committed entries."""
+        if (gc_epoch := completion.gc_epoch) not in self._open_commits:
+            self._open_commits[gc_epoch] = _Commit(asyncio.create_task(self._run_commit(gc_epoch)), [], [])
+        commit = self._open_commits[gc_epoch]
+        start = len(commit.results)
+        commit.blobs.extend(completion.blobs)
+        commit.results.extend(completion.results)
+        return (await commit.task)[start : start + len(completion.results)]
+
+    async def _run_commit(self, gc_epoch: int) -> list[list[Entry]]:
+        async def send_batch(address: str, batch: list[TaskResult]) -> list[list[Entry]]:
+            if self._index.is_primary(get_task_key(batch[0].task_id)):
+                return await publish_results(self._index, batch, gc_epoch)
+            completion = Completion(b"", gc_epoch, results=batch)
+            return await self._client.connections.call(address, protocol.FORWARD_COMPLETION, completion)
+
+        _, blobs, results = self._open_commits[gc_epoch]
+        for _ in range(MAX_COMMIT_INTERVAL_COUNT):
+            result_count = len(results)
+            await asyncio.sleep(COMMIT_INTERVAL)
+            if len(results) == result_count:
+                break
+        del self._open_commits[gc_epoch]
+        await self._client.put_blobs(blobs, gc_epoch)
+        return await self._client.route_items(
+            [get_task_key(item.task_id) for item in results], results, send_batch
+        )

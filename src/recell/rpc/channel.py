@@ -113,10 +113,14 @@ class SecureChannel:
             raise ProtocolError("malformed hello")
         oldest, newest, binding = _HELLO.unpack(hello)
         if oldest > PROTOCOL_VERSIONS[1] or newest < PROTOCOL_VERSIONS[0]:
+            remedy = (
+                "upgrade recell on this machine"
+                if oldest > PROTOCOL_VERSIONS[1]
+                else "upgrade recell on the peer, and stop its old processes with `recell cluster down`"
+            )
             raise FormatVersionError(
                 f"the peer speaks protocol versions {oldest} to {newest} and this release speaks "
-                f"{PROTOCOL_VERSIONS[0]} to {PROTOCOL_VERSIONS[1]}; upgrade recell on "
-                + ("this machine" if oldest > PROTOCOL_VERSIONS[1] else "the peer")
+                f"{PROTOCOL_VERSIONS[0]} to {PROTOCOL_VERSIONS[1]}; {remedy}"
             )
         self.identity = parse_identity(self._tls.getpeercert() or {})
         self.is_encrypted = binding != self._binding

@@ -171,6 +171,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     silent_time: float = 0.0
     min_depth: int = 0
     is_lost: bool = False
+    cached_size: int = 0
 
     def count_claims(self) -> int:
         return sum(len(tasks.ids) for tasks in self.claims)

@@ -26,6 +26,7 @@ from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, Waiter, WorkerRecord
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
+from recell.formats.content import get_size
 from recell.formats.entry import DIGEST_ONLY, Entry
 
 MAX_CALL_COUNT = 500_000
@@ -210,6 +211,7 @@ class TaskQueue:
         if worker := self.workers.get(peer):
             self._caches.remove_contents(worker, update.removed)
             self._caches.add_contents(worker, update.added)
+            worker.cached_size += sum(map(get_size, update.added)) - sum(map(get_size, update.removed))
 
     def record_heartbeat(self, peer: Hashable) -> None:
         if worker := self.workers.get(peer):

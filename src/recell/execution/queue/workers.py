@@ -14,6 +14,7 @@ from recell.execution.queue.records import Lane, WorkerRecord
 MAX_PENDING_WAKE_COUNT = 8
 # The limit for holders of inputs. Hundreds of simultaneous pulls would delay the node's other requests.
 MAX_PENDING_HOLDER_COUNT = 16
+_SAMPLE_SIZE = 4
 
 
 class WorkerRegistry:
@@ -158,10 +159,12 @@ class WorkerRegistry:
         return [worker.peer for worker in workers]
 
     def _choose_workers(self, workers: Iterable[WorkerRecord], lane: Lane, count: int) -> list[WorkerRecord]:
+        """Prefer small caches, so that the workers for which routed tasks would wait stay idle."""
         candidates = list(workers) if count > 0 else []
         chosen: list[WorkerRecord] = []
         while candidates and len(chosen) < count:
-            worker = candidates.pop(self._generator.randrange(len(candidates)))
+            indexes = self._generator.choices(range(len(candidates)), k=_SAMPLE_SIZE)
+            worker = candidates.pop(min(indexes, key=lambda index: candidates[index].cached_size))
             if worker.accepts_lane(lane):
                 chosen.append(worker)
         return chosen

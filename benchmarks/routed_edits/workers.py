@@ -81,8 +81,10 @@ class InlinePool:
 
     def __init__(self, *_):
         self._process = InlineProcess()
-        self.preload_modules = self.remove_replaced_servers = self.replace_fork_servers = lambda *_: None
-        self.release_process, self.list_preferred_groups = lambda _: None, list
+
+    def __getattr__(self, name):
+        """Every other method has no effect, and lists nothing."""
+        return lambda *_: []
 
     def acquire_process(self, group_id, group):
         if self._process.idle.cancelled():

@@ -257,6 +257,7 @@ class FindSourcesRequest(msgspec.Struct, array_like=True):
 REGISTER_WORKER = Method("queue.register_worker", WorkerInfo, None)
 HEARTBEAT = Method("queue.heartbeat", None, None)
 UPDATE_CACHE = Method("queue.update_cache", CacheUpdate, None)
+REPORT_MODULES = Method("queue.report_modules", list[str], None)
 PULL = Method("queue.pull", PullRequest, None)
 GET_GROUP = Method("queue.get_group", GroupId, bytes)
 COMPLETE = Method("queue.complete", Completion, None)
@@ -270,6 +271,7 @@ WAKE = Method("worker.wake", bool, None)
 """True asks the worker to pull from the sender next, because no other queue has tasks of that map."""
 PREEMPT = Method("worker.preempt", None, None)
 """Asks a busy worker to release the unstarted tasks of its long leases, and to pull from the sender next."""
+PRELOAD = Method("worker.preload", list[str], None)
 GRANT = Method("worker.grant", Grant, None)
 REVOKE = Method("worker.revoke", list[TaskId], None)
 

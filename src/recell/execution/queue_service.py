@@ -12,6 +12,7 @@ from recell.execution.blob_tracker import BlobTracker
 from recell.execution.files.router import FileRequestRouter
 from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
+from recell.execution.queue.shared_modules import SharedModules
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
 from recell.formats.digest import hash_parts
 from recell.formats.entry import KEY_SIZE, Entry
@@ -24,7 +25,7 @@ from recell.rpc.handlers import HandlerTable
 TICK_INTERVAL = 0.1
 # A client receives the outcomes of an unfinished batch at most once in this many seconds.
 UPDATE_INTERVAL = 0.02
-_TICKS_PER_BLOCKAGE_REPORT = 10
+_TICKS_PER_REPORT = 10
 _TICKS_PER_RENEWAL = 4
 
 
@@ -37,6 +38,7 @@ class QueueService:
         self._index = index
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._proxy = Proxy(index)
+        self._modules = SharedModules(self._queue.workers)
         self._tracker = BlobTracker()
         self._background = BackgroundTasks()
         self._is_flush_scheduled = self._defers_updates = False
@@ -48,6 +50,7 @@ class QueueService:
         server.register(protocol.REGISTER_WORKER, self._register_worker)
         server.register(protocol.HEARTBEAT, lambda _, peer: self._queue.record_heartbeat(peer))
         server.register(protocol.UPDATE_CACHE, lambda update, peer: self._queue.update_cache(peer, update))
+        server.register(protocol.REPORT_MODULES, lambda names, _: self._modules.add_modules(names))
         server.register(protocol.PULL, self._grant_leases)
         server.register(protocol.GET_GROUP, self._get_group)
         server.register(protocol.COMPLETE, self._complete_tasks)
@@ -70,8 +73,10 @@ class QueueService:
                 self._edit_queue().advance_time(TICK_INTERVAL)
                 if tick % _TICKS_PER_RENEWAL == 0:
                     self._proxy.renew_reservations(self._queue.is_scheduling)
-                if tick % _TICKS_PER_BLOCKAGE_REPORT == 0:
+                if tick % _TICKS_PER_REPORT == 0:
                     self._edit_queue().report_blockages()
+                    for worker, names in self._modules.take_unsent_modules().items():
+                        cast(Connection, worker).notify(protocol.PRELOAD, names)
         finally:
             self._background.cancel_tasks()
 

@@ -30,7 +30,7 @@ def serve_batches(
     store = WorkerStore(connection)
     set_process_store_factory(lambda: store)
     runner = TaskRunner(descriptors, supervisor, store)
-    preloaded_module_count = len(sys.modules)
+    module_count = len(sys.modules)
     store.send_message(channel.Started(os.getpid(), loaded_modules))
     while runner.is_reusable:
         batch = _BATCH_DECODER.decode(channel.receive_message(connection))
@@ -48,7 +48,8 @@ def serve_batches(
                 raise CorruptDataError("A file in the worker's cache was modified while the task read it")
             while data:
                 data = data[os.write(descriptors.spool, data) :]
-        new_modules: list[str] = [] if runner.is_reusable else list(sys.modules)[preloaded_module_count:]
+        new_modules = list(sys.modules)[module_count:] if len(sys.modules) > module_count else []
+        module_count = len(sys.modules)
         store.send_message(
             channel.BatchFinished(
                 not runner.is_reusable,

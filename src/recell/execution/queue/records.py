@@ -161,7 +161,7 @@ class TaskSet(msgspec.Struct, eq=False):
 class WorkerRecord(msgspec.Struct, eq=False):
     """A worker or a proxy. `silent_time` is the time since its last message, while it has claims.
 
-    `min_depth` is that of its last pull.
+    `min_depth` is that of its last pull. It needs none of the first `module_count` SharedModules.
     """
 
     peer: Hashable
@@ -172,6 +172,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     min_depth: int = 0
     is_lost: bool = False
     cached_size: int = 0
+    module_count: int = 0
 
     def count_claims(self) -> int:
         return sum(len(tasks.ids) for tasks in self.claims)

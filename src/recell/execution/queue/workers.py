@@ -31,7 +31,7 @@ class WorkerRegistry:
         """Each with whether it was parked."""
         self._pending_holders: set[WorkerRecord] = set()
         self._generator = generator
-        self._is_home = is_home
+        self.is_home = is_home
         self._workers: dict[Hashable, WorkerRecord] = {}
         self._parked_home: dict[WorkerRecord, None] = {}
         self._parked_others: dict[WorkerRecord, None] = {}
@@ -73,7 +73,7 @@ class WorkerRegistry:
         vars(self).pop("_slots", None)
 
     def park_worker(self, worker: WorkerRecord) -> None:
-        parked = self._parked_home if self._is_home(worker.info.node_id) else self._parked_others
+        parked = self._parked_home if self.is_home(worker.info.node_id) else self._parked_others
         parked[worker] = None
 
     def unpark_worker(self, worker: WorkerRecord) -> None:

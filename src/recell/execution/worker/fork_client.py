@@ -30,12 +30,13 @@ class ForkClient:
 
     `modules` are those that processes forked from now on have already imported. `use_count` is positive while
     results of its processes may be unsaved: their staged files disappear with the server.
+    Processes with fewer than `min_module_count` preloaded modules are replaced.
     """
 
     def __init__(self, supervisor_count: int, scratch_directory: str, environ: dict[str, str]) -> None:
         self.modules: set[str] = set()
         self.is_running = True
-        self.use_count = 0
+        self.use_count = self.min_module_count = 0
         self._loop = asyncio.get_running_loop()
         self._process_numbers = itertools.count()
         self._exits: dict[int, asyncio.Future[channel.Exited]] = {}

@@ -13,6 +13,11 @@ from recell.libraries.packages import SELF_CONTAINED_PACKAGES
 _FILE_NAME = "preloaded-modules.txt"
 
 
+def select_self_contained(names: Iterable[str]) -> list[str]:
+    """Return the modules whose import cannot affect a task that does not use them."""
+    return [name for name in names if get_package(name) in SELF_CONTAINED_PACKAGES]
+
+
 def take_modules(data_directory: str) -> list[str]:
     """Return the saved module names and delete them, so that an import that crashes is not repeated."""
     path = Path(data_directory, _FILE_NAME)
@@ -21,7 +26,7 @@ def take_modules(data_directory: str) -> list[str]:
         path.unlink()
     except OSError:
         return []
-    return [name for name in names if get_package(name) in SELF_CONTAINED_PACKAGES]
+    return select_self_contained(names)
 
 
 def save_modules(data_directory: str, names: Iterable[str]) -> None:

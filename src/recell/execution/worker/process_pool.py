@@ -9,6 +9,7 @@ from typing import NamedTuple
 from recell.execution.messages import TaskGroup
 from recell.execution.protocol import GroupId
 from recell.execution.worker.fork_client import ForkClient
+from recell.execution.worker.preload_history import select_self_contained
 from recell.execution.worker.task_process import TaskProcess
 from recell.formats.module_names import get_package
 from recell.libraries.packages import SELF_CONTAINED_PACKAGES
@@ -53,6 +54,8 @@ class ProcessPool:
         self._idle: list[TaskProcess] = []
         self._replaced: list[ForkClient] = []
         self._preference_deadline = 0.0
+        self._shared_modules: set[str] = set()
+        self._new_modules: list[str] = []
         self._add_idle(self._fork_process(self._use_server(_ServerKey())))
 
     @property
@@ -61,6 +64,30 @@ class ProcessPool:
 
     def preload_modules(self, modules: list[str]) -> None:
         self._use_server(_ServerKey()).preload_modules(modules)
+
+    def preload_in_background(self, modules: list[str]) -> None:
+        """Import `modules`, which other workers needed. Existing processes serve until that is finished."""
+
+        def replace_processes() -> None:
+            server.min_module_count = max(server.min_module_count, len(process.preloaded_modules))
+            self._close_idle([idle for idle in self._list_idle(server) if _is_outdated(idle)])
+            self.release_process(process)
+
+        self._shared_modules.update(modules)
+        server = self._use_server(_ServerKey())
+        if self._can_preload and not server.modules.issuperset(modules := select_self_contained(modules)):
+            server.preload_modules(modules)
+            process = self._fork_process(server)
+            process.idle.add_done_callback(lambda _: replace_processes())
+
+    def take_new_modules(self) -> list[str]:
+        """Return the modules that tasks have imported and that the queues do not know yet."""
+        names = select_self_contained(
+            name for name in dict.fromkeys(self._new_modules) if name not in self._shared_modules
+        )
+        self._shared_modules.update(self._new_modules)
+        self._new_modules.clear()
+        return names
 
     def list_preferred_groups(self) -> list[GroupId]:
         """Return the groups that need no new fork server if one was evicted recently, and otherwise none."""
@@ -82,6 +109,7 @@ class ProcessPool:
     def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
         """Return a process that has imported the modules of `group`. It may still be starting."""
         server = self.preload_group(group_id, group)
+        self._new_modules += group.preload_modules
         required = server.modules.intersection(group.preload_modules)
         for process in sorted(self._list_idle(server), key=lambda idle: idle.group_id != group_id):
             self._idle.remove(process)
@@ -93,7 +121,8 @@ class ProcessPool:
     def release_process(self, process: TaskProcess) -> None:
         server = process.fork_client
         is_current = server.is_running and server in self._servers.values()
-        if process.is_reusable and process.idle.done() and is_current:
+        self._new_modules += process.new_modules
+        if process.is_reusable and process.idle.done() and is_current and not _is_outdated(process):
             self._add_idle(process)
             return
         process.close()
@@ -181,3 +210,7 @@ class ProcessPool:
         for process in processes:
             self._idle.remove(process)
             process.close()
+
+
+def _is_outdated(process: TaskProcess) -> bool:
+    return len(process.preloaded_modules) < process.fork_client.min_module_count

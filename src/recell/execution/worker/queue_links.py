@@ -129,6 +129,10 @@ class QueueLinks:
         for connection in self._connections.values():
             connection.notify(protocol.REGISTER_WORKER, self._info)
 
+    def report_modules(self, names: list[str]) -> None:
+        for connection in self._connections.values():
+            connection.notify(protocol.REPORT_MODULES, names)
+
     def _choose_queue(self) -> Connection:
         """Skip a queue that offers other workers' tasks of a group of which this one still has its own."""
         local_groups = {grant.local_group for grant in self._with_work.values() if grant} - {None}

@@ -8,7 +8,7 @@ import msgspec
 
 from recell.cluster.concurrency import Notifier
 from recell.cluster.store_client import StoreClient
-from recell.execution.protocol import GET_PEER_BLOBS, CacheUpdate, Lease, TaskId, WorkerInfo
+from recell.execution.protocol import GET_PEER_BLOBS, PRELOAD, CacheUpdate, Lease, TaskId, WorkerInfo
 from recell.execution.worker.disk_cache import DiskCache, choose_capacity
 from recell.execution.worker.environment import EnvironmentWatcher
 from recell.execution.worker.groups import GroupCache
@@ -84,9 +84,9 @@ class Worker:
             lambda: self._resources.slots.free_count > 0,
             self._disk.list_contents,
         )
-        self._links = QueueLinks(
-            client, ConnectionPool(client.config.credential), info, listener, random.Random()
-        )
+        pool = ConnectionPool(client.config.credential)
+        pool.register(PRELOAD, lambda names, _: processes.preload_in_background(names))
+        self._links = QueueLinks(client, pool, info, listener, random.Random())
         self._peers = PeerBlobs(client, options.address, self._counters)
         store = StoreAccess(
             client, options.node_id, self._peers, self._disk, self._counters, self._announce_cache
@@ -141,6 +141,8 @@ class Worker:
             await wait_for_tick(ENVIRONMENT_CHECK_INTERVAL)
             self._check_environment()
             self._resources.processes.remove_replaced_servers()
+            if names := self._resources.processes.take_new_modules():
+                self._links.report_modules(names)
 
     async def _maintain_cache(self) -> None:
         while True:

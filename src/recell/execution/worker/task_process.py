@@ -47,6 +47,7 @@ class TaskProcess:
         self.preloaded_modules = fork_client.modules
         self.loaded_modules: frozenset[str] = frozenset()
         self.imported_modules: list[str] = []
+        self.new_modules: list[str] = []  # Those of the last batch.
         self.setup_duration = 0.0
         self.outdated_variables: list[str] = []
         self.foreign_patches: list[str] = []
@@ -168,7 +169,8 @@ class TaskProcess:
             self._set_idle()
         elif isinstance(message, channel.BatchFinished):
             self.is_reusable &= not message.is_exiting
-            self.imported_modules = message.imported_modules
+            self.imported_modules += message.imported_modules
+            self.new_modules = message.imported_modules
             self.setup_duration = message.setup_duration
             self.outdated_variables = message.outdated_variables
             self.foreign_patches = message.foreign_patches

@@ -15,6 +15,7 @@ import signal
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -42,15 +43,18 @@ def fetch_statuses(cluster_file: str) -> list[NodeStatus]:
     return asyncio.run(query_nodes())
 
 
-def start_workers(options: argparse.Namespace, stack: contextlib.ExitStack) -> list[psutil.Process]:
-    node_ids = [f"worker-{index}" for index in range(options.workers)]
+def start_workers(
+    options: argparse.Namespace, indexes: range, stack: contextlib.ExitStack
+) -> list[psutil.Process]:
+    node_ids = [f"worker-{index}" for index in indexes]
     command = [sys.executable, "-m", "benchmarks.routed_edits.workers", options.cluster_file]
-    hosts = [subprocess.Popen(command + node_ids[index::HOST_COUNT]) for index in range(HOST_COUNT)]
+    hosts = [
+        subprocess.Popen(command + node_ids[index::HOST_COUNT]) for index in range(HOST_COUNT) if node_ids
+    ]
     for host in hosts:
         stack.callback(host.kill)
     while any(
-        status.metrics["queue_worker_slots"] < options.workers
-        for status in fetch_statuses(options.cluster_file)
+        status.metrics["queue_worker_slots"] < indexes.stop for status in fetch_statuses(options.cluster_file)
     ):
         check_equal("exit codes of the workers", {host.poll() for host in hosts}, {None})
         time.sleep(0.5)
@@ -87,11 +91,24 @@ def draw_edits(options: argparse.Namespace) -> list[tuple[float, range]]:
     return edits
 
 
-def inject_fault(options: argparse.Namespace, host: psutil.Process, stack: contextlib.ExitStack) -> None:
-    """Stop the controller and a tenth of the workers. Paused processes keep their connections open."""
-    statuses = fetch_statuses(options.cluster_file)
+def inject_fault(
+    options: argparse.Namespace, hosts: list[psutil.Process], stack: contextlib.ExitStack
+) -> None:
+    """Slow the controller, or stop it and a tenth of the workers. A paused process keeps its connections."""
+
+    def throttle_store() -> None:
+        while not is_finished.wait(0.025):
+            store.suspend()
+            time.sleep(0.075)
+            store.resume()
+
+    statuses, is_finished = fetch_statuses(options.cluster_file), threading.Event()
     store = psutil.Process(next(item.pid for item in statuses if item.metrics["store_is_controller"]))
-    for process in (store, host):
+    if options.fault == "slow":
+        threading.Thread(target=throttle_store).start()
+        stack.callback(is_finished.set)
+        return
+    for process in (store, *hosts[::HOST_COUNT]):
         process.send_signal(signal.SIGSTOP if options.fault == "pause" else signal.SIGKILL)
     if options.fault == "pause":
         stack.callback(store.resume)
@@ -100,13 +117,13 @@ def inject_fault(options: argparse.Namespace, host: psutil.Process, stack: conte
 def main(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
     os.environ["RECELL_CLUSTER"] = cluster_file = options.cluster_file
     context, hosts = multiprocessing.get_context("spawn"), []
+    hosts += start_workers(options, range(options.holders), stack)
+    load_seasons(options.members)
+    run_edit(range(options.members))
     with measure_phase("start", cluster_file, hosts):
-        hosts += start_workers(options, stack)
+        hosts += start_workers(options, range(options.holders, options.workers), stack)
     with measure_phase("idle_second", cluster_file, hosts, options.idle_seconds):
         time.sleep(options.idle_seconds)
-    load_seasons(options.members)
-    with measure_phase("first_edit_task", cluster_file, hosts, options.members * tasks.YEAR_COUNT):
-        run_edit(range(options.members))
     users = stack.enter_context(ProcessPoolExecutor(USER_COUNT, context, load_seasons, (options.members,)))
     list(users.map(run_edit, [range(1)] * 3 * USER_COUNT))
     background = context.Process(target=occupy_slots, args=(round(options.workers * options.load),))
@@ -121,7 +138,7 @@ def main(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
                 time.sleep(max(start_time + offset - time.time(), 0))
                 futures.append(users.submit(run_edit, members))
                 if options.fault and (round_index + 1, index) == (options.rounds, len(edits) // 2):
-                    inject_fault(options, hosts[0], stack)
+                    inject_fault(options, hosts, stack)
             waits = [future.result() for future in futures]
             fields |= {"tasks": task_count, "wait_s": summarize_samples(waits)}
             fields["wait_s"]["p90"] = round(statistics.quantiles(waits, n=10)[-1], 3)
@@ -133,13 +150,14 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster_file")
     parser.add_argument("--workers", type=int, default=300)
+    parser.add_argument("--holders", type=int, default=100, help="the workers that compute the inputs")
     parser.add_argument("--members", type=int, default=200, help=f"of {tasks.YEAR_COUNT} inputs each")
     parser.add_argument("--edits", type=int, default=45, help="of each round")
     parser.add_argument("--rounds", type=int, default=2)
     parser.add_argument("--rate", type=float, default=3, help="edits per second")
     parser.add_argument("--load", type=float, default=0.3, help="fraction of the slots that run 1 s tasks")
     parser.add_argument("--idle-seconds", type=float, default=3)
-    parser.add_argument("--fault", choices=("kill", "pause"), help="in the middle of the last round")
+    parser.add_argument("--fault", choices=("kill", "pause", "slow"), help="in the middle of the last round")
     parser.add_argument("--seed", type=int, default=1)
     with contextlib.ExitStack() as exit_stack:
         main(parser.parse_args(), exit_stack)

@@ -1,0 +1,82 @@
+# Intermittent tests
+
+**Problem.** A release needs about 5,000 test executions to pass in one run. Four tests had each failed and then passed, with no
+known cause. Repeating a test reproduced none of the two for which that was tried. What worked was reading the files that a failure
+left, running the test at old commits, and forcing a suspected condition. Two of the four led to faults in the product.
+
+| Test | Cause | Wrong part | Evidence |
+| --- | --- | --- | --- |
+| `test_run_waits_for_an_absent_attached_bundle` | Random digests chose which blob was missing | The test | The failed run's bundle and report |
+| `test_tasks_that_change_no_library_state_share_a_process` | A regression, which an unrelated commit ended | The product, before 0.1.0 | Bisection, and the reported change |
+| `test_cell_that_returned_before_its_tasks_adopts_a_racing_winner` | Probably IPython's locked history database | The product | Forced; the original output is lost |
+| `test_store_opens` | Probably another cluster at an address in the fixture | The product | Forced; the original output is lost |
+
+## The absent bundle
+
+Both variants timed out in one test process, waiting for a file that the last cell creates first. The guesses were that the run had
+raised at once, or that earlier tests had changed the shared cluster. Both were wrong: the run's report showed that it had waited 120 s for
+the bundle, as it should.
+
+The test damaged the largest pack, so that the bundle stayed attached and the other packs were ingested. Packs hold 16 blobs in the order
+of their digests, and the 31 blobs here are 30 random chunks and the 232 bytes of the variable `block`. In the failed run the variable was in
+the damaged pack. A cell's variables load before it starts, so the run waited before it could create the file. The variable is in the first
+pack with probability 16/31, and that pack is then the larger one if the 65-byte size table is in the other (15/30): 26% of all runs. The
+variants failed together because their task was the same, so the second reused the result of the first.
+
+The test now damages every data pack and stores chosen blobs itself. Five variants lack the variable, the result's root or half its chunks, in
+the kernel or in a task. `wait_until` takes the background work, and reports its exception.
+
+## Tasks that share a process
+
+The guess was timing: a garbage collection or a late preload that ends a process. But 24 runs on two contended cores passed, and 1,500
+tasks used two processes, against a limit of three.
+
+Every third source commit of the last 126 before 0.1.0 then gave one contiguous range of 18 failures, each with 12 processes for 12
+tasks. Commit 4a46845 wrapped `numpy.random.seed` in each task process, after the fork server had recorded the state of libraries. The wrapper
+counted as the task's change to numpy, and `find_changes` names exactly that. Commit de3d36f, which rewrote that comparison for another reason,
+is the first to pass again. The test was right and deterministic; it only seemed intermittent because the source changed between runs.
+
+## The racing winner
+
+The name suggested a race in adopting the winner. None was found:
+
+| Attempt | Failures |
+| --- | --- |
+| 0.1.0, four at a time on two cores | 0 of 40 |
+| Random delays of up to 0.3 s before 3% of the statements that save, publish and adopt a cell | 0 of 60 |
+| Each source commit from the test's own to 0.1.0 | 0 of 72 |
+| An exclusive lock on `history.sqlite` while the last cell waits, in 0.1.0 and in 0.2.0 | 2 of 2 |
+
+All kernels of an account share IPython's SQLite history. After 5 s without its lock, IPython's thread prints an error, and ipykernel
+adds that to the running cell, whose text the test compares. That message stopped four seeds of [the fuzzer](differential-fuzzing.md), so the timeout
+does occur under load.
+
+Forcing this showed a wrong answer: the message was saved with the cell, and every later restore showed it, also to colleagues. Home
+directories on NFS make that likely. The kernel now sends the history's messages to its log. Disabling the history would also have worked,
+but consoles use it. Each kernel of the tests has its own IPython directory too, because some run plain ipykernel.
+
+## Ports
+
+The guess was that another launcher took a port between `cluster init` and `cluster up`. That is unlikely, because `init` leaves each port in
+TIME_WAIT, which other launchers avoid for a minute. But the fixtures' placement maps hold the four addresses at which they were
+written, and nodes and clients try those until the map is updated. With a second cluster started there, `cluster up` failed for both fixtures:
+"the peer and this credential belong to different clusters".
+
+Users on one login node can meet this: a store node is down, someone else's cluster takes its port, and clients fail although the other
+replicas are up. A foreign certificate now means that this node is unavailable. It is an authentication error only if every store address has one.
+
+Programs other than recell ignore the reservation, and it expires. The options for that:
+
+| Option | Covers | Cost |
+| --- | --- | --- |
+| **`up` replaces the occupied ports of nodes that have never run** | The gap after `init` | Files issued in that gap list an old address, which `up` says |
+| Replace those of any stopped node | Restarts too | Breaks issued files, needs changes of etcd's membership, and would move a node that systemd is running |
+| A random address in 127.0.0.0/8 for each cluster (not built) | Everything but listeners on all interfaces | Linux only, and firewall rules and tunnels assume 127.0.0.1 |
+
+The S3 server and the proxy of the tests took ephemeral ports and released them, so any outgoing connection could get one. They now use the reservation.
+
+## Other dependence on order and load
+
+- The shared cluster's fixture left `RECELL_CLUSTER` set. A test that did not request it used that cluster or the embedded one, according
+  to the tests before it. It is now hidden from those tests.
+- Three property tests kept Hypothesis's health check on generation time, which a loaded machine can fail.

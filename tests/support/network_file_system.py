@@ -52,6 +52,23 @@ class NetworkMount:
         self._log_path.write_text("")
         return counts
 
+    def was_requested(self, relative_path: str) -> bool:
+        return f" /{relative_path}\n" in self._log_path.read_text()
+
+    @contextlib.contextmanager
+    def pause_requests(self, relative_path: str) -> Iterator[None]:
+        """Answer no request for `relative_path` in this context."""
+        marker = Path(_get_pause_marker(str(self._log_path), f"/{relative_path}"))
+        marker.touch()
+        try:
+            yield
+        finally:
+            marker.unlink()
+
+
+def _get_pause_marker(log_path: str, path: str) -> str:
+    return f"{log_path}.paused{path.replace('/', '-')}"
+
 
 def can_mount() -> bool:
     return os.geteuid() == 0 and os.path.exists("/dev/fuse")
@@ -86,6 +103,8 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
     def send_request(operation: str, path: str) -> str:
         os.write(log, os.fsencode(f"{operation} {path}\n"))
         time.sleep(options.latency)
+        while os.path.exists(_get_pause_marker(log_path, path)):
+            time.sleep(0.01)
         return source + path
 
     def convert_time(time_ns: int) -> int:

@@ -6,14 +6,18 @@ import functools
 import itertools
 import os
 import re
+import sys
 import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
+from recell.formats.command_start import record_command_start
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
+from recell.formats.digest import Buffer, Digest
+from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.idle_work import use_idle_work
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
@@ -33,6 +37,7 @@ from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.reporting.reruns import UneditedReruns
 from recell.notebook.saving.background_saves import BackgroundSaves
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
+from recell.notebook.speculation import DeferredCalls, Speculation, claim_speculation
 from recell.notebook.state import State
 from recell.notebook.widget_state import build_widget_metadata
 from recell.tracing.locations.paths import format_subject
@@ -96,7 +101,9 @@ class NotebookRunner:
             CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
         ]
         self._file_name, self._notebook = os.path.basename(path), document.encode()
-        self._observer = observer
+        self._observer: RunObserver = (deferred_calls := DeferredCalls(observer))
+        self._speculation = Speculation(session, deferred_calls, self._restarter)
+        self._may_speculate = False
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
         self._messages: dict[int, list[Message]] = {}
         self._commit_time = 0.0
@@ -104,6 +111,8 @@ class NotebookRunner:
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
         session.on_notice = self._handle_notice
+        if self.progress.last_change_time:
+            record_command_start(self.progress.last_change_time)
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
         self._engine.required_executions = self.progress.required_executions
         self._engine.completed_work = self.progress.completed_work
@@ -125,8 +134,11 @@ class NotebookRunner:
         if self._continuation is None:
             self._reruns.check_plan()
         engine.files.postpones_deletions = True
+        if self._new_codes and sys.stdin and not (self._restarter.progress or engine.session.assumed_inputs):
+            self._may_speculate, engine.index.assume_inputs = True, self._assume_inputs
         try:
-            self._run_remaining_cells()
+            with self._speculation:
+                self._run_remaining_cells()
             engine.files.apply_deletions()
         finally:
             self._writer.stop_delaying()
@@ -191,6 +203,11 @@ class NotebookRunner:
         earlier_report = self.report.cells[index - 1]
         report = self.report.cells[index - 1] = CellReport(index)
         step: Step | Miss
+        if self.progress.is_interrupted and index > self.progress.shown_count:
+            raise KeyboardInterrupt
+        if source.is_forced:  # Its lookup invalidates the saved execution.
+            self._may_speculate = False
+            self._engine.session.wait_for_confirmation()
         if self._continuation and index < self._first_index:
             step, differences = self._continuation.take_next_cell(source)
             report.reason = differences and f"taken from the checkpoint despite: {differences}"
@@ -233,6 +250,26 @@ class NotebookRunner:
                 self._handle_notice(notice)
         return report.status != "failed"
 
+    def _assume_inputs(self, code: Digest, entry: Entry, observations: list[Buffer]) -> bool:
+        """Start checking the encoded `observations` in the background, if that is likely to save time."""
+        engine = self._engine
+        if not self._may_speculate:
+            return False
+        validator = engine.session.create_validator()
+        if not validator.is_slow_to_check(observations):
+            return False
+        # If the last run used an older entry, the inputs have probably returned to that entry's state.
+        variants = {cell.entry.variant for cell in engine.list_previous_cells() if cell.record.code == code}
+        if (variants and entry.variant not in variants) or not self._is_first_speculation:
+            return False
+        if is_unchanged := validator.assume_files(observations):
+            self._speculation.add_check(is_unchanged, self.progress, len(engine.steps))
+        return is_unchanged is not None
+
+    @functools.cached_property
+    def _is_first_speculation(self) -> bool:
+        return claim_speculation(self.report.name, [source.digest for source in self._sources])
+
     def _import_for_new_cells(self, is_finished: Callable[[], bool]) -> None:
         """The first cell that has never executed will execute, and probably those below it."""
         remaining = self._sources[len(self._engine.steps) :]
@@ -243,7 +280,7 @@ class NotebookRunner:
                 executor.import_libraries(sources, state, is_finished)
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
-        executor = self._executor
+        executor, self._may_speculate = self._executor, False
         self._report_undone_updates(self._engine.completed_work.prepare_execution(report.index))
         cell, error = self._run_source(report.index)
         self._messages[report.index] = self._shell.output_recorder.get_messages()
@@ -289,6 +326,7 @@ class NotebookRunner:
     def _save_cell(self, cell: "RunningCell", capture: "CellCapture") -> Step:
         executor = self._executor
         unsaved = executor.build_cell(capture, cell)
+        self._speculation.verify_execution()
         if not self._saves.can_defer(unsaved):
             return executor.append_cell(
                 cell.index, cell.source.text, capture, self._engine.store_cell(unsaved)
@@ -316,6 +354,7 @@ class NotebookRunner:
         """Report `error`. If it is due to lost values, go back to the cell that produces them instead."""
         if isinstance(error, KeyboardInterrupt):
             raise error
+        self._engine.session.wait_for_confirmation()
         if isinstance(error, ContentMissingError):
             if cell is not None:
                 self._executor.discard_cell(cell)
@@ -406,8 +445,11 @@ class NotebookRunner:
     def _executor(self) -> "Executor":
         shell = self._shell
         from recell.notebook.executor import Executor
+        from recell.tracing.tracer import start_tracer
 
         executor = Executor(self._engine, shell, self._supervisor)
+        self._speculation.attach_gate(gate := start_tracer().effect_gate)
+        self._may_speculate &= gate is not None
         executor.runtime.replayer.on_notice = self._handle_notice
         executor.runtime.replayer.on_replay = self._report_replay
         # Releasing the notebook's values flushes their files. The exit handlers of cells run before this one.

@@ -123,6 +123,8 @@ class TaskRunner:
         posix.umask(self._umask)
         try:
             with tracer.observe(group.view, stage_writes=True):
+                if group.view.is_speculative and not tracer.can_deny_effects():
+                    raise RecellError(f"This process cannot run task {group.name} speculatively")
                 if group.view.sandbox:
                     prepare_task(group.view, self._store, self._store)
                 if self._function is None:
@@ -166,7 +168,8 @@ class TaskRunner:
         if self._random_use.detect_use():
             record.flags |= NONDETERMINISTIC
         self._state.restore_warning_filters()
-        if context.finalizers or self._state.has_changed() or is_clock_shifted():
+        has_denied_effect = details.log and details.log.has_denied_effect  # A library may remember the error.
+        if has_denied_effect or context.finalizers or self._state.has_changed() or is_clock_shifted():
             self.is_reusable = False
         elif details.log and details.log.touched_files:
             value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.

@@ -13,6 +13,7 @@ import signal
 from typing import Any
 
 from recell.formats.system_calls import libc
+from recell.tracing.effect_gate import pass_effect_gate
 from recell.tracing.hooks.patching import Function, wrap_function
 
 _UNRETRIED_FUNCTIONS = (
@@ -23,6 +24,13 @@ _UNRETRIED_FUNCTIONS = (
 
 def install_signal_hooks() -> None:
     wrap_function("signal", "signal", _set_handler)
+    for name in ("kill", "killpg"):
+        wrap_function("os", name, _send_signal)
+
+
+def _send_signal(original: Function, /, *args: Any) -> Any:
+    pass_effect_gate()
+    return original(*args)
 
 
 def _set_handler(original: Function, signalnum: int, handler: Any) -> Any:

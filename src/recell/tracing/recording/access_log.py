@@ -83,6 +83,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     where a key that ends in "/" stands for the entries of a tree.
     `rehashed_paths` are inputs whose times may lag their content, so only hashing reveals a write. If there
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
+    `has_denied_effect` says that a speculative task attempted one.
     `failure` is the error that prevented completing the log.
     """
 
@@ -114,6 +115,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     closed_versions: dict[str, list[tuple[int, int, bytes, int] | None]] = {}
     probe_times: dict[str, float] = {}
     change_times: dict[str, float] = {}
+    has_denied_effect: bool = False
     failure: str = ""
 
     def mark_volatile(self, reason: str) -> None:

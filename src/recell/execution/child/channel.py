@@ -154,7 +154,7 @@ class Started(_Message):
 
 
 class BatchFinished(_Message):
-    """If `is_exiting`, the process is not reusable, and `imported_modules` are worth preloading.
+    """The batch loaded `imported_modules`. If `is_exiting`, the process is not reusable.
 
     It ran no task if its libraries read `outdated_variables` with other values than the group has, or were
     changed by the import of `foreign_patches`, which the group does not use.

@@ -4,6 +4,7 @@ import contextlib
 import enum
 import functools
 import itertools
+import time
 import types
 import warnings
 from collections.abc import Iterator, Sequence
@@ -12,6 +13,7 @@ from typing import Any, TypeAlias
 
 import msgspec
 
+from recell.client.dask.block_cache import cache_block, take_block
 from recell.client.dask.graph.costs import get_defining_package
 from recell.client.dask.graph.expressions import Evaluator, compile_code
 from recell.client.dask.local.compilations import report_compilations
@@ -92,7 +94,7 @@ class ProgramRunner:
         recipes, process_fields = options or ({}, None)
         for index, recipe in recipes.items():
             inputs[index] = _recompute_block(recipe, inputs[index])
-        program = _decode_program(code)
+        program, start_time = _decode_program(code), time.monotonic()
         with contextlib.ExitStack() as stack:
             stack.enter_context(forward_warnings())
             if options:
@@ -109,7 +111,9 @@ class ProgramRunner:
 
             return put_many(outputs)
         if program.mode is ResultMode.DIGEST:
-            return BlockDigest(hash_value(outputs[0]))
+            duration, digest = time.monotonic() - start_time, hash_value(outputs[0])
+            cache_block(outputs[0], digest, duration)
+            return BlockDigest(digest)
         return _drain_iterator(outputs[0])
 
 
@@ -146,6 +150,8 @@ def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
     """Return the block that `recipe` computes. Its reads are not inputs, because its digest is one."""
     code, inputs = recipe
     with ignore_reads(), warnings.catch_warnings(action="ignore"):
+        if (block := take_block(expected.digest)) is not None:
+            return block
         (block,) = _run_program(_decode_program(code), (), inputs)
         if hash_value(block) != expected.digest:
             raise InputMismatchError(

@@ -42,13 +42,21 @@ class NetworkMount:
     def __init__(self, source: Path, path: Path, log_path: Path) -> None:
         self.source, self.path, self._log_path = source, path, log_path
 
-    def take_request_counts(self, suffix: str = "") -> dict[str, collections.Counter]:
-        """Return the requests since the last call, by operation and by path that ends in `suffix`."""
+    def take_request_counts(
+        self, suffix: str = "", counts_bytes: bool = False
+    ) -> dict[str, collections.Counter]:
+        """Return the requests since the last call, by operation and by path that ends in `suffix`.
+
+        If `counts_bytes`, the operation "read_bytes" has the bytes that reads returned.
+        """
         counts = collections.defaultdict(collections.Counter)
         for line in self._log_path.read_text().splitlines():
             operation, _, path = line.partition(" ")
             if path.endswith(suffix):
+                operation, _, size = operation.partition("=")
                 counts[operation][path] += 1
+                if size and counts_bytes:
+                    counts["read_bytes"][path] += int(size)
         self._log_path.write_text("")
         return counts
 
@@ -155,8 +163,9 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
             return os.open(send_request("create", path), os.O_RDWR | os.O_CREAT, mode)
 
         def read(self, path, size, offset, fh):
-            send_request("read", path)
-            return os.pread(fh, size, offset)
+            data = os.pread(fh, size, offset)
+            send_request(f"read={len(data)}", path)
+            return data
 
         def write(self, path, data, offset, fh):
             if options.quota:

@@ -16,5 +16,5 @@ def test_other_directory_at_the_saved_path_is_kept(cluster, tmp_path):
     assert project.run().executed == []
     directory.mkdir(0o700)
     (directory / "data").write_text("1")
-    assert project.run().get_reason(1) == "its temporary directory is not available"
+    assert project.run().get_reason(1) == f"its temporary directory {directory} is not available"
     assert (directory / "data").read_text() == "1"

@@ -112,8 +112,8 @@ class Engine:
         if paths := outcome.record.temporary_directories:
             from recell.notebook.temporary_directories import claim_directory
 
-            if not all(map(claim_directory, paths)):
-                return Miss(reason="its temporary directory is not available")
+            if path := next(itertools.filterfalse(claim_directory, paths), None):
+                return Miss(reason=f"its temporary directory {path} is not available")
         if not self.files.can_restore_logs(outcome):
             return Miss(reason="its log file is not open")
         try:

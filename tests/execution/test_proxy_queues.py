@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from recell.execution.protocol import MIN_CACHED_SIZE, TaskResult
-from recell.execution.queue.task_queue import MAX_PROXIED_WAIT, MIN_PROXIED_WORKER_COUNT
+from recell.execution.queue.task_queue import MIN_PROXIED_WORKER_COUNT, PROXY_CHECK_INTERVAL
 from recell.execution.submission import encode_group
 from recell.formats.blob import encode_blob
 from recell.formats.content import Payload, get_digest, make_stored_content
@@ -105,7 +105,7 @@ async def test_proxy_of_few_workers_redirects_every_call():
         assert workload.sum_metric("redirected_calls_total") == TASK_COUNT
 
 
-@pytest.mark.parametrize("task_duration", [0.001, 2 * MAX_PROXIED_WAIT])
+@pytest.mark.parametrize("task_duration", [0.001, 2 * PROXY_CHECK_INTERVAL])
 @pytest.mark.parametrize("seed", range(3))
 @simulated
 async def test_equal_calls_at_proxies_and_primaries_share_one_execution(seed, task_duration):

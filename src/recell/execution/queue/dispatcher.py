@@ -43,6 +43,8 @@ CACHE_READ_RATE = 2e9
 # A holder gets this many seconds to answer. With less, a loaded store node takes its own delay for the
 # holder's, and adds transfers to its load.
 MIN_RESERVATION_DURATION = 0.15
+# All store nodes would send the inputs of a proxied lane. It waits this long rather than saturate them.
+PROXIED_RESERVATION_DURATION = 2.0
 
 
 class Dispatcher:
@@ -117,9 +119,14 @@ class Dispatcher:
         task_cost = task_cost or max(backlog.wait_time - MIN_RESERVATION_DURATION, 0.0)
         # The holder has about as many calls in each of the lane's other queues.
         remaining_time = (backlog.count - 1) * self._count_queues(lane) * task_cost / holder.info.slot_count
-        max_wait = max(lane.held_size / TRANSFER_RATE, MIN_RESERVATION_DURATION)
-        is_late = backlog.wait_time + remaining_time > max_wait
+        is_late = backlog.wait_time + remaining_time > self._get_max_wait(lane)
         lane.set_open(backlog, is_late or holder.is_lost or not holder.accepts_lane(lane))
+
+    def _get_max_wait(self, lane: Lane) -> float:
+        duration = lane.held_size / TRANSFER_RATE
+        if lane.is_proxied:
+            duration = max(duration / self._queue_count, min(duration, PROXIED_RESERVATION_DURATION))
+        return max(duration, MIN_RESERVATION_DURATION)
 
     def _count_queues(self, lane: Lane) -> int:
         return 1 if lane.is_proxied else self._queue_count
@@ -205,6 +212,7 @@ class Dispatcher:
             self._counters["local_claims_total"] += len(lease.calls)
         self._update_reservation(lane, backlog)
         self._lanes.record_lease(lane)
+        lane.recent_claim_count += len(lease.calls)
         self._counters["leases_total"] += 1
         self._counters["claims_total"] += len(lease.calls)
         return lease

@@ -38,7 +38,8 @@ class Lane(msgspec.Struct, eq=False):
 
     `backlogs` has the latter by holder, and the holders cache `held_size` bytes of their inputs. Any worker
     may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
-    Every queue has a similar share of the group's calls, unless the lane `is_proxied`.
+    Every queue has a similar share of the group's calls, unless the lane `is_proxied`. In that case,
+    workers claimed `recent_claim_count` calls in the last `recent_wait_time` seconds with any queued.
     """
 
     user: str
@@ -51,6 +52,8 @@ class Lane(msgspec.Struct, eq=False):
     open_count: int = 0
     held_size: int = 0
     submitted_count: int = 0
+    recent_claim_count: int = 0
+    recent_wait_time: float = 0.0
     batches: "dict[Batch, None]" = {}
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
 
@@ -94,7 +97,7 @@ class Lane(msgspec.Struct, eq=False):
 
 
 class Batch(msgspec.Struct, eq=False):
-    """The unanswered calls of one CallBatch, which arrived `age` seconds ago if it is proxied."""
+    """The unanswered calls of one CallBatch."""
 
     client: Hashable
     id: int
@@ -103,7 +106,6 @@ class Batch(msgspec.Struct, eq=False):
     first_call_id: int
     waiters: "dict[Waiter, None]" = {}
     running_count: int = 0
-    age: float = 0.0
 
 
 class Waiter(msgspec.Struct, eq=False):

@@ -1,6 +1,7 @@
 """The state machine that merges calls into tasks and tracks the workers' claims on them."""
 
 import itertools
+import math
 import random
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
@@ -8,6 +9,7 @@ from collections.abc import Callable, Hashable, Iterable, Sequence
 from recell.execution.messages import Call, Failure, InputMissing, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
+    LEASE_DURATION,
     CacheUpdate,
     CallBatch,
     Completion,
@@ -34,8 +36,11 @@ MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
 # With fewer workers, the primaries' leases are long enough, and a proxy redirects all calls.
 MIN_PROXIED_WORKER_COUNT = 16
-# Calls that a proxy still queues after this many seconds wait for slots, which all queues share more fairly.
-MAX_PROXIED_WAIT = 3.0
+# The primaries share slots more fairly than one queue can. A proxy therefore redirects a lane whose tasks
+# are long, or of whose backlog it leased less than this fraction in this many seconds. Age alone must not
+# decide: an overloaded cluster would switch to the path that costs more.
+MIN_PROXIED_PROGRESS = 0.1
+PROXY_CHECK_INTERVAL = 3.0
 RESERVATION_TIMEOUT = 2.0
 
 _CHECKING, _QUEUED, _CLAIMED, _FINISHED = TaskState
@@ -346,10 +351,20 @@ class TaskQueue:
                 del self._proxies[proxy.peer]
                 for tasks in list(proxy.claims):
                     self._restart_tasks(tasks)
-        for batch in [batch for lane in self.lanes if lane.is_proxied for batch in lane.batches]:
-            batch.age += elapsed
-            if batch.age > MAX_PROXIED_WAIT:
-                self._redirect_calls([waiter for waiter in batch.waiters if waiter.tasks.state is _QUEUED])
+        for lane in [lane for lane in self.lanes if lane.is_proxied and lane.queued_count]:
+            lane.recent_wait_time += elapsed
+            if lane.recent_wait_time > PROXY_CHECK_INTERVAL:
+                if self._is_waiting_for_slots(lane):
+                    self._redirect_calls(
+                        [item for backlog in lane.backlogs.values() for item in backlog.waiters]
+                    )
+                lane.recent_wait_time, lane.recent_claim_count = 0.0, 0
+
+    def _is_waiting_for_slots(self, lane: Lane) -> bool:
+        task_cost = self.dispatcher.costs.get_cost(lane.group.id, may_estimate=False) or math.inf
+        return (
+            task_cost > LEASE_DURATION or lane.recent_claim_count < MIN_PROXIED_PROGRESS * lane.queued_count
+        )
 
     def _redirect_calls(self, waiters: list[Waiter]) -> None:
         for waiter in waiters:

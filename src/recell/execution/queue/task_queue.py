@@ -1,7 +1,6 @@
 """The state machine that merges calls into tasks and tracks the workers' claims on them."""
 
 import itertools
-import math
 import random
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
@@ -361,7 +360,7 @@ class TaskQueue:
                 lane.recent_wait_time, lane.recent_claim_count = 0.0, 0
 
     def _is_waiting_for_slots(self, lane: Lane) -> bool:
-        task_cost = self.dispatcher.costs.get_cost(lane.group.id, may_estimate=False) or math.inf
+        task_cost = self.dispatcher.costs.get_cost(lane.group.id, may_estimate=False) or 0.0
         return (
             task_cost > LEASE_DURATION or lane.recent_claim_count < MIN_PROXIED_PROGRESS * lane.queued_count
         )

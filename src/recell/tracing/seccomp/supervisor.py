@@ -10,7 +10,11 @@ import weakref
 
 import msgspec
 
+<<<<<<< Updated upstream
 from recell.tracing.effect_gate import has_effect
+=======
+from recell.formats.frame_stack import call_with_large_stack
+>>>>>>> Stashed changes
 from recell.tracing.outputs.staging_area import remove_staging_root
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, PausedWork
@@ -21,9 +25,11 @@ from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.listener import Listener
 from recell.tracing.seccomp.protocol import (
+    COLLECT_DESCRIPTOR,
     SUCCESS,
     TOUCHED,
     Attach,
+    Collect,
     Configure,
     Pause,
     Request,
@@ -56,6 +62,7 @@ class _Tracee:
         self._ptrace = ptrace
         self._staging_root = staging_root
         self._handler: SyscallHandler | None = None
+        self._collected_number: int | None = None
         self._handler_number = 0
         self._is_speculative = False
         # A notebook's sandbox serves every later call, also between observations. A task has its own.
@@ -65,6 +72,10 @@ class _Tracee:
 
     def observe_call(self, notification: Notification) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
+        if notification[4] == COLLECT_DESCRIPTOR:
+            self._send_log(Collect(notification[6], []))
+            self._collected_number = notification[6]
+            return 0
         if (mode := self.channel.thread_modes[notification[1]]) > Mode.SUSPENDED:
             if is_write(Call(notification, mode)) and notification not in self._untracked_calls:
                 self.channel.thread_modes[notification[1]] = Mode.WRITE_DENIED
@@ -107,6 +118,11 @@ class _Tracee:
                 self._sandbox = self._sandbox or self._create_sandbox(f"{self._staging_root}/sandbox")
             self.channel.send_message(SUCCESS)
             return
+        self._send_log(request)
+
+    def _send_log(self, request: Collect) -> None:
+        if request.observation_number == self._collected_number:
+            return  # Some kernels let a signal interrupt a notification that has just been answered.
         handler = self._get_handler(request.observation_number)
         recorder = handler.recorder
         self._handler = None
@@ -252,6 +268,6 @@ def run_supervisor(attach_descriptor: int, staging_root: str) -> None:
         signal.signal(signal_number, signal.SIG_IGN)
     os.mkdir(staging_root, 0o700)
     try:
-        _EventLoop(socket.socket(fileno=attach_descriptor), staging_root).serve_tracees()
+        call_with_large_stack(_EventLoop(socket.socket(fileno=attach_descriptor), staging_root).serve_tracees)
     finally:
         remove_staging_root(staging_root)

@@ -5,9 +5,9 @@ import collections
 import ctypes
 import itertools
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from recell.client.session import Session, find_session
+from recell.client.current_session import find_session
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
 from recell.formats.batches import split_by_size
@@ -16,6 +16,9 @@ from recell.formats.digest import Buffer
 from recell.formats.errors import ClusterError, ContentMissingError
 from recell.formats.merkle import CHUNK_SIZE
 from recell.tracing.scope import mark_volatile
+
+if TYPE_CHECKING:
+    from recell.client.session import Session
 
 # Each batch hands the GIL between threads several times (journal/client-speed.md).
 PREFETCH_BATCH_SIZE = 8 * 1024 * 1024
@@ -93,7 +96,7 @@ class _Download:
         ctypes.memset(reservation, 0, len(reservation))  # type: ignore[arg-type]
 
 
-def _stream_frames(session: Session, blocks: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
+def _stream_frames(session: "Session", blocks: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
     batches = _split_blocks(blocks)
     downloads: collections.deque[_Download] = collections.deque()
     try:
@@ -121,7 +124,7 @@ def _split_blocks(blocks: Iterable[list[Content]]) -> Iterator[list[Content]]:
     yield []
 
 
-def _recover_frames(session: Session, batches: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
+def _recover_frames(session: "Session", batches: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
     """A long request finds many lost results, so that their producers rerun in parallel."""
     remaining = itertools.chain.from_iterable(batches)
     while contents := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):

@@ -3,8 +3,8 @@
 import contextlib
 from collections.abc import Iterable
 
+from recell.client.current_session import find_session
 from recell.client.results import ResultColumn
-from recell.client.session import find_session
 from recell.cluster.content_client import ContentClient
 from recell.formats.content import Content, get_size, is_stored
 from recell.formats.errors import ContentMissingError, CorruptDataError

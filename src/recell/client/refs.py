@@ -4,10 +4,11 @@ import bisect
 import itertools
 import operator
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any, cast, overload
+from typing import Any, cast, overload
 
 import msgspec
 
+from recell.client.current_session import current
 from recell.client.failures import DeferredFailure, TaskError
 from recell.client.fetching import fetch_values, load_value
 from recell.client.read_ahead import record_read
@@ -17,9 +18,6 @@ from recell.fingerprint.input_binding import bind_inputs, get_binding
 from recell.formats.content import Content, Links, get_digest, get_size, pack_links
 from recell.formats.errors import SerializationError
 from recell.tracing.scope import mark_volatile
-
-if TYPE_CHECKING:
-    from recell.client.evaluator import Evaluator
 
 # `RefList.result` fetches each block of results while later tasks still run.
 FETCH_BLOCK_LENGTH = 1024
@@ -60,11 +58,11 @@ class Ref:
         if self.done():
             callback(self)
         else:
-            _get_evaluator().add_callback(self, callback)
+            current.get_or_start().evaluator.add_callback(self, callback)
 
     def split(self, count: int) -> list["Ref"]:
         """Return at once the Refs in this result, which must be a sequence of `count` Refs."""
-        return list(RefList.from_column(_get_evaluator().split_result(self, count)))
+        return list(RefList.from_column(current.get_or_start().evaluator.split_result(self, count)))
 
     def __eq__(self, other: object) -> bool:
         """Refs are equal if their results are, as they are after a restore. Blocks until both are saved."""
@@ -120,7 +118,7 @@ class RefList(Sequence[Ref]):
 
     def cancel(self) -> None:
         if not self.done():
-            _get_evaluator().cancel_segments(self.segments)
+            current.get_or_start().evaluator.cancel_segments(self.segments)
 
     def get_contents(self, reads_failure: bool = True) -> list[Content]:
         """As `result`, but return the contents instead of fetching their values.
@@ -228,9 +226,3 @@ def _get_contents_to_serialize(refs: RefList) -> list[Content]:
         return refs.get_contents(reads_failure=False)
     except Exception as error:
         raise SerializationError(f"Cannot serialize the Ref of a failed task: {error!r}") from error
-
-
-def _get_evaluator() -> "Evaluator":
-    from recell.client.session import get_session
-
-    return get_session().evaluator

@@ -128,7 +128,10 @@ class Overlay:
             _require(bool(flags & os.O_CREAT), errno.ENOENT)
             self._check_parent(path)
         elif not is_foreign(self._account):
-            os.close(os.open(path, flags & ~os.O_TRUNC, mode))
+            # Opening gives the exact error. If it succeeded, a CloseWatch would take it for a write.
+            is_writable = stat.S_ISREG(status.st_mode) and os.access(path, os.R_OK | os.W_OK)
+            if flags & os.O_EXCL or not is_writable:
+                os.close(os.open(path, flags & ~os.O_TRUNC, mode))
         initial_mode = stat.S_IMODE(status.st_mode) if status else mode
         location = self._allocate_location(path, is_directory=False)
         descriptor = os.open(location, flags | os.O_CREAT, initial_mode | stat.S_IRUSR)

@@ -1,0 +1,169 @@
+"""A kernel cannot start again in a new process, so it has to replay every deterministic cell."""
+
+import pytest
+
+from recell.notebook.cell_execution import MAX_SPECULATIVE_DURATION
+from tests.fuzzing.campaign import create_project, encode_file
+from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
+from tests.notebook.test_replay import EXPENSIVE
+
+# No analysis predicts this read, so the replay starts while the cell is running.
+LATE_READ = "print(list(globals()['item' + 's']))"
+WRITER = "Path('level.txt').write_text('first')\nitems = (x for x in [Path('level.txt').read_text()])"
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    project = create_project(tmp_path)
+    project.write_file("data.nc", encode_file("data.nc", "1"))
+    return project
+
+
+def restore_and_execute(project, saved_cells, new_cells):
+    """Return the executions of `new_cells` in a kernel that has restored `saved_cells`."""
+    project.run(saved_cells)
+    with open_kernel(project) as kernel:
+        executions = run_cells(kernel, project, [*saved_cells, *new_cells])
+    assert {item.status for item in executions[: len(saved_cells)]} == {"restored"}
+    return executions[len(saved_cells) :]
+
+
+def find_refusal(project, saved_cells, new_cells):
+    project.run(saved_cells)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, [*saved_cells, *new_cells[:-1]])
+        return kernel.execute_cell(new_cells[-1], expected_status="error").reply["evalue"]
+
+
+@pytest.mark.parametrize("tracer", ["seccomp", "ptrace"])
+def test_replay_in_a_running_cell_writes_privately_and_keeps_that_cell_observed(project, tracer):
+    project.environment["RECELL_TRACER"] = tracer
+    saved_cells = ["from pathlib import Path", WRITER]
+    reader = (
+        f"Path('level.txt').write_text(Path('a.txt').read_text())\n{LATE_READ}\n"
+        "Path('copy.txt').write_text(Path('level.txt').read_text() + Path('b.txt').read_text());"
+    )
+    for name in "ab":
+        project.write_file(f"{name}.txt", name)
+    assert restore_and_execute(project, saved_cells, [reader])[0].text == "['first']\n"
+    assert (project.directory / "copy.txt").read_text() == "ab"
+    for name in ("level.txt", "copy.txt"):
+        (project.directory / name).unlink()
+    project.check([*saved_cells, reader], executed=[])
+    for name in "ab":
+        project.write_file(f"{name}.txt", name.upper())
+        project.check(executed=[3], replayed=[2])
+
+
+@pytest.mark.parametrize(
+    ("start", "writer"),
+    [
+        (
+            "threading.Thread(target=lambda: time.sleep(300), name='saver', daemon=True).start()",
+            "thread saver",
+        ),
+        ("process = subprocess.Popen(['cat'], stdin=subprocess.PIPE)", "program cat"),
+    ],
+)
+def test_replay_discards_no_files_of_concurrent_work(project, start, writer):
+    saved_cells = ["import subprocess, threading, time\nfrom pathlib import Path", WRITER]
+    assert writer in find_refusal(project, saved_cells, [f"{start}\n{LATE_READ}"])
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "with tempfile.TemporaryDirectory() as path: open(path + '/part', 'w').close()",
+        "descriptor, path = tempfile.mkstemp()\nos.close(descriptor); os.remove(path); del descriptor",
+        "scratch = tempfile.TemporaryDirectory()\npath = scratch.name",
+    ],
+)
+def test_replay_draws_the_saved_temporary_names(project, statement):
+    saved_cells = ["import os, tempfile", f"{statement}\nitems = (x for x in [path, os.path.exists(path)])"]
+    reader = "list(items) == [path, os.path.exists(path)]"
+    assert restore_and_execute(project, saved_cells, [reader])[0].text == "True"
+
+
+def test_replay_does_not_see_later_files_in_its_temporary_directory(project):
+    cells = [
+        "import os, tempfile\nscratch = tempfile.TemporaryDirectory()\n"
+        "items = (x for x in os.listdir(scratch.name))",
+        "open(scratch.name + '/part', 'w').close()",
+    ]
+    project.run(cells)
+    project.check([*cells, "print(list(items))"])
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "xr.apply_ufunc(lambda block: block + 1, opened, dask='parallelized')",
+        "xr.open_dataset('data.nc', chunks=3).t.map_blocks(lambda block: block + 1)",
+        "dask.delayed(lambda block: block + 1)(np.arange(6))",
+    ],
+)
+def test_replay_may_give_a_graph_other_keys(project, expression):
+    saved_cells = [
+        "import dask, numpy as np, xarray as xr\nopened = xr.open_dataset('data.nc', chunks=2).t",
+        f"lazy = {expression}\nitems = (x for x in [1])",
+    ]
+    reader = "next(items), int(lazy.sum().compute())"
+    assert restore_and_execute(project, saved_cells, [reader])[0].text == "(1, 21)"
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "lazy = dask.delayed(abs)(os.getpid())\nitems = (x for x in [1])",
+        "lazy = dask.delayed(os.urandom)(8)\nitems = (x for x in [lazy[:]])",
+    ],
+)
+def test_other_graph_or_one_that_an_unsaved_object_holds_is_refused(project, cell):
+    assert "gives other values" in find_refusal(project, ["import dask, os", cell], ["next(items)"])
+
+
+def test_replay_from_loaded_inputs_equals_an_execution_from_live_ones(project):
+    saved_cells = [
+        "import xarray as xr\ndataset = xr.open_dataset('data.nc')\ndataset.t.values[0] = 8",
+        "dataset.attrs['level'] = 1\nitems = (x for x in [int(dataset.t[0])])",
+    ]
+    assert restore_and_execute(project, saved_cells, [LATE_READ])[0].text == "[8]\n"
+
+
+@pytest.mark.parametrize("is_change_saved", [False, True])
+@pytest.mark.parametrize(
+    ("prefix", "change"),
+    [(EXPENSIVE, "sensors.calibrate(5)"), (EXPENSIVE, "import sensors_patch"), ("", "import sensors_patch")],
+)
+def test_object_is_rebuilt_before_its_library_changes(project, prefix, change, is_change_saved):
+    cells = [
+        "import sensors",
+        prefix + "items = (x for x in [0, sensors.measure(1)])",
+        "next(items)",
+        change,
+        LATE_READ,
+    ]
+    saved_count = 3 + is_change_saved
+    assert restore_and_execute(project, cells[:saved_count], cells[saved_count:])[-1].text == "[1]\n"
+
+
+def test_long_cell_is_replayed_only_on_demand_and_never_after_its_library_changed(project):
+    long_cell = f"time.sleep({MAX_SPECULATIVE_DURATION})\nitems = (x for x in [sensors.measure(1)])"
+    cells = ["import sensors, time", long_cell, "sensors.calibrate(5)", LATE_READ]
+    assert "kernel restart" in find_refusal(project, cells[:2], cells[2:])
+    assert project.take_counts()[0] == [3]
+    with open_kernel(project) as kernel:
+        assert run_cells(kernel, project, cells)[-1].text == "[1]\n"
+
+
+def test_unsaved_object_puts_no_expensive_cell_into_the_lineage_of_the_debugger(project):
+    cells = [
+        "import sqlite3\nfirst = sqlite3.connect(':memory:')",
+        "items = (x for x in [1, 2])",
+        EXPENSIVE + "first.execute('select 1');",
+    ]
+    for reader in ("next(items)", "list(items)"):
+        project.take_counts()
+        with open_kernel(project) as kernel:
+            run_cells(kernel, project, [*cells, reader])
+    assert project.take_counts()[0] == [2, 4]

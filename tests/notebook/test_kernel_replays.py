@@ -147,6 +147,13 @@ def test_object_is_rebuilt_before_its_library_changes(project, prefix, change, i
     assert restore_and_execute(project, cells[:saved_count], cells[saved_count:])[-1].text == "[1]\n"
 
 
+def test_second_import_of_a_patch_does_not_precede_the_replay_of_the_first(project):
+    user = "sensors.calibrate(2)\nitems = (x for x in [sensors.measure(1)])"
+    saved_cells = ["import sensors", user, "import sensors_patch", "import sensors_patch, os"]
+    assert restore_and_execute(project, saved_cells, [LATE_READ])[0].text == "[2]\n"
+    project.check([*saved_cells, "print(*items)"])
+
+
 def test_long_cell_is_replayed_only_on_demand_and_never_after_its_library_changed(project):
     long_cell = f"time.sleep({MAX_SPECULATIVE_DURATION})\nitems = (x for x in [sensors.measure(1)])"
     cells = ["import sensors, time", long_cell, "sensors.calibrate(5)", LATE_READ]

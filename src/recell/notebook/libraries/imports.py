@@ -58,10 +58,13 @@ class CellImports:
 
 def repeat_imports(origin: Origin, imports: DeferredImports, process_settings: ProcessSettings) -> None:
     """Perform or defer the imports of the restored cell `origin`."""
+    replayed_names = {
+        item.module for item in (*origin.state.imports, *origin.record.imports) if item.is_replayed
+    }
     for item in origin.record.imports:
         if item.accessors:
             import_on_access(item.module, item.accessors)
-        elif item.module and not item.is_replayed:
+        elif item.module and item.module not in replayed_names:
             # A library may keep what it reads at import, so the import needs the variables of its own time.
             settings = origin.state.settings | dict(item.environment)
             with process_settings.use_variables(settings) as is_different:

@@ -1,6 +1,7 @@
 """The ids and version tags of many objects at once. Each call of `id` raises a slow audit event."""
 
 import ctypes
+import functools
 import operator
 import struct
 import sys
@@ -27,6 +28,15 @@ def iterate_ids(items: Collection[Any]) -> Iterable[int]:
     return map(id, items) if len(items) < _MIN_BULK_COUNT else memoryview(pack_ids(list(items))).cast("P")
 
 
+def _locate_version(address: int) -> int:
+    return (address + _VERSION_OFFSET) // 8 - 1
+
+
+def create_version_getter(dictionary: dict[Any, Any]) -> Callable[[], int]:
+    """Return a native function that gives the version tag of `dictionary`, which must outlive it."""
+    return functools.partial(_MEMORY_WORDS.__getitem__, _locate_version(id(dictionary)))
+
+
 def create_version_reader(dictionaries: list[dict[Any, Any]]) -> Callable[[], bytes]:
     """Return a function that gives eight bytes for each of `dictionaries`, which change whenever it does.
 
@@ -34,7 +44,7 @@ def create_version_reader(dictionaries: list[dict[Any, Any]]) -> Callable[[], by
     """
     if not dictionaries:
         return bytes
-    indexes = [(address + _VERSION_OFFSET) // 8 - 1 for address in iterate_ids(dictionaries)]
+    indexes = [_locate_version(address) for address in iterate_ids(dictionaries)]
     numpy: Any = sys.modules.get("numpy")
     # The default argument keeps the memory of the dictionaries allocated.
     if len(indexes) >= MIN_VECTORIZED_COUNT and hasattr(numpy, "frombuffer"):

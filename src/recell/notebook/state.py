@@ -83,6 +83,8 @@ class State:
     cell_count: int = 0
     last_origin: Origin | None = None
     cached_arrays: dict[IndexToken, tuple[Origin, bytes]] = field(default_factory=dict)
+    # The names in `bindings` that belong to modules. Every cell needs them, and few notebooks have any.
+    external_names: tuple[str, ...] = ()
 
     def apply_record(self, record: CellRecord, origin: Origin) -> "State":
         """Return the state after the cell `origin`, whose changes `record` describes."""
@@ -97,6 +99,7 @@ class State:
             _resolve_link(link, origin): (origin, digest) for link, digest in record.cached_arrays
         }
         is_library_origin = record.imports or record.library_changes or record.is_replayed_early
+        names = (*self.external_names, *record.list_written_names())
         return State(
             bindings,
             settings,
@@ -106,6 +109,7 @@ class State:
             self.cell_count + 1,
             origin,
             cached_arrays | self.cached_arrays,
+            tuple(name for name in dict.fromkeys(names) if get_owner_module(name) and name in bindings),
         )
 
     def list_origins_since(self, earlier: "State") -> list[Origin] | None:

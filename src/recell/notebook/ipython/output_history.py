@@ -17,7 +17,7 @@ _HISTORY_NAME = re.compile(r"_{1,3}|_i{1,3}|_i?\d+|_[io]h|In|Out")
 def provide_output_history(runtime: Runtime, steps: Sequence[Step], source: CellSource) -> list[str]:
     """Bind the history variables that `source` reads, and return their names."""
     loaded_names, bound_names = source.predict_names()
-    candidates = loaded_names - bound_names - runtime.variables.state.bindings.keys()
+    candidates = (name for name in loaded_names - bound_names if name not in runtime.variables.state.bindings)
     names = sorted(filter(_HISTORY_NAME.fullmatch, candidates))
     if not names:
         return []

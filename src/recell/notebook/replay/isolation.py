@@ -156,6 +156,7 @@ def _use_empty_namespace(process: Process) -> Iterator[LiveVariables]:
         process.variables = present
         clear_namespace()
         namespace.update(original_values)
+        namespace.write_log.invalidate()  # The replay has reset it.
         namespace.set_traps(trapped_names)
 
 

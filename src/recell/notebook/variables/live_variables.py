@@ -96,6 +96,9 @@ class LiveVariables:
         # The id of each array that only the namespace references.
         self._lent_ids: dict[str, int] = {}
         self._incomplete_groups: set[Binding] = set()
+        # With the namespace's written names, these are all whose loaded and present objects may differ.
+        self._unsettled_names: set[str] = set()
+        self._callable_groups: set[Binding] = set()
         self._lock = threading.RLock()
 
     def activate_state(self, state: State, values: dict[Binding, dict[str, Any]] | None = None) -> None:
@@ -108,15 +111,19 @@ class LiveVariables:
             self._values |= values or {}
             for binding in self._list_affected_groups(state, values or {}):
                 names, members = state.list_members(binding), self._values[binding]
+                self._unsettled_names.update(binding.group.variables)
                 if names and all(name in members for name in names):
-                    self._values[binding] = {name: members[name] for name in names}
+                    self._set_members(binding, {name: members[name] for name in names})
                     self.indexes.discard_variables(binding, binding.group.variables.keys() - names)
                 else:
                     self.discard_values([binding])
             self.state = state
             self.indexes.release_stand_ins()
             self.classes.reset_classes(lambda: self._list_variables(self._values))
-            loaded, present = self.get_loaded_values(), self.collect_namespace_values()
+            written_names = self.namespace.get_written_names()
+            self.namespace.write_log.reset()
+            loaded, present = self._pair_values(written_names)
+            self._unsettled_names = set()
             for name in present.keys() - loaded.keys():
                 self.namespace.discard(name)
             rebound = itertools.filterfalse(get_owner_module, list_rebound_names(present, loaded))
@@ -137,6 +144,8 @@ class LiveVariables:
         for binding in bindings:
             self._values.pop(binding, None)
             self._digests.pop(binding, None)
+            self._callable_groups.discard(binding)
+            self._unsettled_names.update(binding.group.variables)
             self.indexes.discard_variables(binding, binding.group.variables)
 
     def release_value(self, name: str) -> None:
@@ -145,6 +154,7 @@ class LiveVariables:
             if issubclass(type(members[name]), type):
                 return
             del members[name]
+            self._unsettled_names.add(name)
             self._incomplete_groups.add(binding)
             self.indexes.add_variable(binding, name, [])
 
@@ -157,6 +167,7 @@ class LiveVariables:
             members = self._values.get(self.state.bindings[name], {}) if name in self.state.bindings else {}
             if type(members.get(name)).__name__ == "ndarray" and self.namespace.get(name) is members[name]:
                 self._lent_ids[name] = id(members.pop(name))
+                self._unsettled_names.add(name)
                 self._incomplete_groups.add(self.state.bindings[name])
 
     def reclaim_arrays(self, names: Iterable[str] | None = None) -> None:
@@ -187,13 +198,55 @@ class LiveVariables:
 
     def collect_namespace_values(self) -> dict[str, Any]:
         """Return the notebook variables that are in the namespace now."""
-        values = self.namespace.copy_values()
-        for name, value in list(self._shell_values.items()):
-            if values.get(name, _MISSING) is value:
+        return self._keep_variables(self.namespace.copy_values())
+
+    def _keep_variables(self, values: dict[str, Any]) -> dict[str, Any]:
+        for name in values.keys() & self._shell_values.keys():
+            if values[name] is self._shell_values.get(name, _MISSING):
                 del values[name]
         for name in list(itertools.filterfalse(is_tracked_name, values)):
             del values[name]
         return values
+
+    def compare_values(self, names: Iterable[str]) -> tuple[dict[str, Any], dict[str, Any]]:
+        """Return `get_loaded_values()` and `collect_namespace_values()`, or at least their relevant parts.
+
+        Those are the groups of `names`, and each variable in which the two differ.
+        """
+        if (selected_names := self.namespace.get_written_names()) is not None:
+            for name in names:
+                binding = self.state.bindings.get(name)
+                selected_names.update(binding.group.variables if binding else [name])
+        return self._pair_values(selected_names)
+
+    def _pair_values(self, names: set[str] | None) -> tuple[dict[str, Any], dict[str, Any]]:
+        if names is None:
+            return self.get_loaded_values(), self.collect_namespace_values()
+        self.reclaim_arrays()
+        names, bindings, namespace = names | self._unsettled_names, self.state.bindings, self.namespace
+        groups = {name: self._values.get(bindings[name], {}) for name in names if name in bindings}
+        bound_names = namespace.write_log.sort_names(filter(namespace.__contains__, names))
+        return (
+            {name: members[name] for name, members in groups.items() if name in members},
+            self._keep_variables({name: namespace.get(name) for name in bound_names}),
+        )
+
+    def list_callables(self) -> list[Any]:
+        """Return the loaded values that are callable."""
+        groups = (self._values[binding].values() for binding in self._callable_groups)
+        return list(filter(callable, itertools.chain.from_iterable(groups)))
+
+    def _set_members(self, binding: Binding, members: dict[str, Any]) -> None:
+        self._values[binding] = members
+        self._unsettled_names.update(members)
+        if any(map(callable, members.values())):
+            self._callable_groups.add(binding)
+
+    def has_rebound_names(self) -> bool:
+        """Return whether code has bound or deleted a notebook variable, even unobserved."""
+        loaded, present = self.compare_values(())
+        external_count = len(loaded.keys() & self.state.external_names)
+        return len(loaded) - external_count != len(present) or bool(list_rebound_names(loaded, present))
 
     def load_variables(self, names: Iterable[str], overwritten_names: Iterable[str] = ()) -> None:
         """Load the groups of `names` into the namespace, except the members in `overwritten_names`."""
@@ -256,13 +309,14 @@ class LiveVariables:
             return
         members = {name: values[name] for name in self.state.list_members(binding)}
         values = install_external_values(members, may_mutate=not self.is_replay)
-        self._values[binding] = values
+        self._set_members(binding, values)
         self.indexes.attach_loaded_values(binding, values, self.namespace.globals)
         if all(
             item.size <= MAX_REHASHED_SIZE and not item.error for item in binding.group.variables.values()
         ):
             self._digests[binding] = hash_live_values(values, self.namespace.globals)
-        skipped = {*overwritten_names, *self.collect_namespace_values()}
+        bound = {name: self.namespace.get(name) for name in values if name in self.namespace}
+        skipped = {*overwritten_names, *self._keep_variables(bound)}
         self.namespace.update(
             {
                 name: value

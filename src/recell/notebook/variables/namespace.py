@@ -19,6 +19,8 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Protocol
 
+from recell.notebook.variables.write_log import WriteLog
+
 _TYPE_POINTER_OFFSET = object.__basicsize__ - ctypes.sizeof(ctypes.c_void_p)
 _MISSING = object()
 # These modules copy the namespace only to look up a few names, as `DataFrame.query` does.
@@ -48,6 +50,7 @@ class Namespace:
     def __init__(self, listener: NamespaceListener) -> None:
         self.listener = listener
         self.globals: dict[str, Any] = {}
+        self.write_log = WriteLog(self.globals)
         self._traps: dict[str, _Trap] = {}
         self._has_had_traps = False
         self._observed_type = _create_observed_type(self)
@@ -74,12 +77,20 @@ class Namespace:
 
     def update(self, values: dict[str, Any]) -> None:
         for name, value in values.items():
-            trap = self._traps.get(name)
-            dict.__setitem__(self.globals if trap is None else trap.item, name, value)
+            if (trap := self._traps.get(name)) is None:
+                self.write_log.set_item(name, value)
+            else:
+                trap.item[name] = value
 
     def discard(self, name: str) -> None:
-        trap = self._traps.get(name)
-        dict.pop(self.globals if trap is None else trap.item, name, None)
+        if (trap := self._traps.get(name)) is None:
+            self.write_log.discard_item(name)
+        else:
+            trap.item.pop(name, None)
+
+    def get_written_names(self) -> set[str] | None:
+        """Return the names that were written since `write_log.reset`, or None if any may have been."""
+        return None if self._traps else self.write_log.get_names()
 
     def copy_values(self) -> dict[str, Any]:
         values = dict(dict.items(self.globals)) if not self._traps else {}
@@ -136,7 +147,7 @@ class _Trap(str):
 
 
 def _create_observed_type(namespace: Namespace) -> type:
-    get_item, traps = dict.__getitem__, namespace._traps
+    get_item, traps, write_log = dict.__getitem__, namespace._traps, namespace.write_log
 
     class ObservedGlobals(dict[str, Any]):
         __slots__ = ()
@@ -147,13 +158,13 @@ def _create_observed_type(namespace: Namespace) -> type:
 
         def __setitem__(self, name: str, value: Any) -> None:
             namespace.listener.handle_write(name)
-            dict.__setitem__(self, name, value)
+            write_log.set_item(name, value)
 
         def __delitem__(self, name: str) -> None:
             if not namespace.listener.handle_probe(name):
                 raise KeyError(name)
             namespace.listener.handle_write(name)
-            dict.pop(self, name, None)
+            write_log.discard_item(name)
 
         def __contains__(self, name: Any) -> bool:
             return namespace.listener.handle_probe(name)
@@ -197,7 +208,8 @@ def _create_observed_type(namespace: Namespace) -> type:
             values = dict(*arguments, **keywords)
             for name in values:
                 namespace.listener.handle_write(name)
-            dict.update(self, values)
+            for name, value in values.items():
+                write_log.set_item(name, value)
 
         def clear(self) -> None:
             namespace.remove_traps()

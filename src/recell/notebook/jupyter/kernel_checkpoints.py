@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 import threading
+import time
 from collections.abc import Sequence
 from concurrent.futures import CancelledError, Future
 
@@ -18,7 +19,8 @@ from recell.notebook.jupyter.checkpoint_names import choose_name, hash_location
 from recell.notebook.jupyter.notebook_order import NotebookOrder, OrderedCell
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.records import Group
-from recell.notebook.saving.checkpoint_writer import CheckpointWriter
+from recell.notebook.saving.checkpoint_writer import COMMIT_DELAY, CheckpointWriter
+from recell.notebook.saving.commit_pacing import is_commit_due
 from recell.notebook.state import Origin
 from recell.tracing.scope import suspend_thread
 
@@ -42,6 +44,9 @@ class KernelCheckpoints:
         self._pin_id = os.urandom(16).hex()
         self._commit: Future[Content] | None = None
         self._idle_commit: Future[Content] | None = None
+        # The arguments of `commit_steps`.
+        self._postponed_commit: tuple[Sequence[Step], bool] | None = None
+        self._request_time = self._commit_time = 0.0
         self._idle_timer: asyncio.TimerHandle | None = None
         self._lock = threading.RLock()
         threading.Thread(target=self._commit_after_saves, name="recell-notebook", daemon=True).start()
@@ -50,11 +55,22 @@ class KernelCheckpoints:
         """Make sure that a GC session is open, and keep it open until the next commit."""
         with self._lock:
             self._idle_commit = None
+            self._postponed_commit = self._postponed_commit and (self._postponed_commit[0], False)
             self._session.resume()
 
     def commit_steps(self, steps: Sequence[Step], is_idle: bool) -> None:
-        """Start committing the state after `steps`."""
+        """Start committing the state after `steps`. In a long notebook, that may wait until cells pause."""
         with self._lock:
+            self._postponed_commit, self._request_time = (steps, is_idle), time.monotonic()
+            if is_commit_due(len(steps), self._commit_time):
+                self._start_commit()
+
+    def _start_commit(self) -> None:
+        with self._lock:
+            if self._postponed_commit is None:
+                return
+            (steps, is_idle), self._postponed_commit = self._postponed_commit, None
+            self._commit_time = time.monotonic()
             self._steps, self._document = steps, self._notebook.load_document()
             if (path := self._notebook.path) != self._named_path:
                 self._writer = CheckpointWriter(self._session, choose_name(self._session, path))
@@ -72,6 +88,7 @@ class KernelCheckpoints:
         return self._writer.name
 
     def wait_for_commit(self) -> None:
+        self._start_commit()
         if commit := self._commit:
             with contextlib.suppress(RecellError, CancelledError):
                 commit.result()
@@ -84,6 +101,7 @@ class KernelCheckpoints:
         """Finish the last commit and remove the pin."""
         self._is_closed.set()
         self._commit_if_saved()
+        self._start_commit()
         with self._lock, contextlib.suppress(RecellError):
             self._idle_commit = None
             self._writer.stop_delaying()
@@ -95,6 +113,9 @@ class KernelCheckpoints:
         suspend_thread()
         while not self._is_closed.wait(SAVE_POLL_INTERVAL):
             self._commit_if_saved()
+            if time.monotonic() - self._request_time > COMMIT_DELAY:
+                with contextlib.suppress(RecellError):
+                    self._start_commit()
 
     def _commit_if_saved(self) -> None:
         """Commit the same steps again if the file changed, since it numbers the cells."""

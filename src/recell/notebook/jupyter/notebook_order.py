@@ -52,6 +52,31 @@ class _Executions(NamedTuple):
     unrecorded_source: str | None = None
 
 
+class _OrderedPrefix:
+    """The first `steps` of a kernel, which ran the first recorded cells of `document`."""
+
+    def __init__(self, document: Document | None) -> None:
+        self.steps: list[Step] = []
+        self._document = document
+        self._expected_cells = [item for item in _identify_cells(document) if item[2]] if document else None
+        self._cell_ids: set[str] = set()
+
+    def is_valid(self, document: Document | None, steps: Sequence[Step]) -> bool:
+        count = len(self.steps)
+        return document is self._document and 0 < count <= len(steps) and steps[count - 1] is self.steps[-1]
+
+    def add_step(self, step: Step) -> bool:
+        """Add `step` if it ran the next cell without an error, and return whether it did."""
+        if not step.cell_id or step.cell_id in self._cell_ids or step.cell.record.has_failed():
+            return False
+        cells, index = self._expected_cells, len(self.steps)
+        if cells is not None and (index == len(cells) or cells[index][0] != step.cell_id):
+            return False
+        self.steps.append(step)
+        self._cell_ids.add(step.cell_id)
+        return True
+
+
 class NotebookOrder:
     """Repeats the walk only from the first cell whose executions changed since the last call."""
 
@@ -61,7 +86,22 @@ class NotebookOrder:
         self._keys: list[object] = []
         self._cells: list[OrderedCell] = []
         self._first_documents: dict[str, Document] = {}
+        self._prefix = _OrderedPrefix(None)
         self._lock = threading.Lock()
+
+    def is_top_to_bottom(self, steps: Sequence[Step]) -> bool:
+        """Return whether `steps` ran the first cells in order, each once and without an error.
+
+        No cell is out of date then. Unlike `list_cells`, this examines only the new steps.
+        """
+        document = self._notebook.load_document()
+        if not self._prefix.is_valid(document, steps):
+            self._prefix = _OrderedPrefix(document)
+        new_steps = steps[len(self._prefix.steps) :]
+        if document is not None:
+            for step in new_steps:
+                self._first_documents.setdefault(step.cell_id, document)
+        return all(map(self._prefix.add_step, new_steps))
 
     def list_cells(self, steps: Sequence[Step]) -> list[OrderedCell]:
         """Return the code cells. A step that is still being saved, and each later one, takes no part."""
@@ -75,13 +115,14 @@ class NotebookOrder:
         keys: list[object] = [([step.origin for step in group.steps], *group[1:]) for group in groups]
         pairs = itertools.takewhile(lambda pair: pair[0] == pair[1], zip(keys, self._keys, strict=False))
         cells = self._cells[: len(list(pairs))]
+        writers = [step for step in steps if step.cell.entry.effects]
         for group in groups[len(cells) :]:
-            cells.append(self._select_execution(group, cells, steps)._replace(is_saved=group.is_saved))
+            cells.append(self._select_execution(group, cells, writers)._replace(is_saved=group.is_saved))
         self._keys, self._cells = keys, cells
         return cells
 
     def _select_execution(
-        self, group: _Executions, cells_above: list[OrderedCell], steps: Sequence[Step]
+        self, group: _Executions, cells_above: list[OrderedCell], file_writers: list[Step]
     ) -> OrderedCell:
         index, state = len(cells_above) + 1, cells_above[-1].state if cells_above else State()
         executions, _, source = group
@@ -92,7 +133,7 @@ class NotebookOrder:
             return OrderedCell(None, state, "has not run")
         code = executions[-1].cell.record.code
         outcomes = (
-            (step, self._describe_problem(step, state, cells_above, steps))
+            (step, self._describe_problem(step, state, cells_above, file_writers))
             for step in reversed(executions)
             if step.cell.record.code == code
         )
@@ -102,7 +143,7 @@ class NotebookOrder:
         return OrderedCell(step, state.apply_record(step.cell.record, origin), problem)
 
     def _describe_problem(
-        self, step: Step, state: State, cells_above: list[OrderedCell], steps: Sequence[Step]
+        self, step: Step, state: State, cells_above: list[OrderedCell], file_writers: list[Step]
     ) -> str:
         if step.cell.record.has_failed():
             return RAISED_EXCEPTION
@@ -121,14 +162,16 @@ class NotebookOrder:
                 for name, index in writers.items()
                 if cells_above[index - 1].problem
             ]
-            or self._describe_rewritten_files(step, cells_above, steps)
+            or self._describe_rewritten_files(step, cells_above, file_writers)
         )
 
     def _describe_rewritten_files(
-        self, step: Step, cells_above: list[OrderedCell], steps: Sequence[Step]
+        self, step: Step, cells_above: list[OrderedCell], file_writers: list[Step]
     ) -> list[str]:
         """Name the inputs of `step` that a cell above it has written differently since `step` ran."""
-        earlier_steps = itertools.takewhile(lambda other: other is not step, steps)
+        earlier_steps = [other for other in file_writers if other.origin.position < step.origin.position]
+        if len(earlier_steps) == len(file_writers):
+            return []
         effects = {cell.step.cell.entry.effects for cell in cells_above if cell.step}
         paths = {
             item.path

@@ -4,12 +4,14 @@ import builtins
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from recell.client.dask.persisted_blocks import has_modifications
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.session import Session, get_session
 from recell.fingerprint.input_binding import bind_inputs
 from recell.fingerprint.library_objects import copy_selector, get_holding_module
 from recell.formats.context_variables import use_value
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.libraries.held_objects import get_holder_setting
 from recell.notebook.records import Group
@@ -60,6 +62,8 @@ class CheckpointMapping(Mapping[str, Any]):
         variable = binding.group.variables[name]
         if variable.error:
             raise SerializationError(f"it was not saved: {variable.error}")
+        if has_modifications(self._state.settings) and "dask" in map(get_package, variable.modules):
+            raise SerializationError("a function has modified persisted Dask blocks, which it may hold")
         for key in filter(get_holding_module, variable.global_names):
             if key not in self._library_objects and (group := self._find_later_copy(key, binding.origin)):
                 self._library_objects |= self._decode_group(group)

@@ -248,13 +248,13 @@ class Executor:
         execution.tracker.resume_observing(sys.maxsize)
         return execution
 
-    def capture_idle_changes(self, execution: CellExecution) -> CellCapture | None:
-        """End an idle period, and describe it if it changed a variable."""
+    def capture_idle_changes(self, execution: CellExecution, has_new_settings: bool) -> CellCapture | None:
+        """End an idle period, and describe it if it changed a variable or `has_new_settings`."""
         execution.stop_observing()
         if "IPython.extensions.autoreload" in sys.modules:
             # The extension patches functions in place, without executing their module.
             self.runtime.modules.reloaded_names += adopt_edited_sources()
-        if not execution.has_accessed_state():
+        if not (has_new_settings or execution.has_accessed_state()):
             return None
         capture = execution.capture_cell(
             [], None, capture_view(self._session.directory), self._session.digests

@@ -35,28 +35,39 @@ T = TypeVar("T")
 _GET_CLOSER_CODE = msgspec.msgpack.encode([CALL, [CONSTANT, 0], [[OPERAND, 0], "_close"], {}])
 
 
-def submit_keys(dask_graph: Any, keys: Sequence[DaskKey], should_wait: bool = False) -> list[Ref | Any]:
+def submit_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Ref | Any]:
     """Return a Ref for each of `keys` that a task computes, and the value of each of the others."""
-
-    def submit_graph(graph: Graph, submission: Submission) -> list[Ref | Any]:
-        results = submission.run_tasks(graph, should_wait)
-        values = evaluate_nodes(graph, results, [node for node in graph.outputs if node not in results])
-        return [results[node] if node in results else values[node] for node in graph.outputs]
-
-    # A lost block would be noticed too late to translate the graph again.
-    return _evaluate_graph(GraphSource(dask_graph), keys, submit_graph, should_find_blocks=True)
+    return [result for _, result in _submit_outputs(dask_graph, keys, should_wait=False)]
 
 
 def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
     """Return the graph entry that stands for each of `keys` in a persisted collection."""
-    results = submit_keys(dask_graph, keys, should_wait=not has_client())
-    persisted_blocks.reset_blocks(
-        item for item in zip(keys, results, strict=True) if isinstance(item[1], Ref)
-    )
-    return [
-        PersistedTask(key, load_persisted_block, Future(result, key)) if isinstance(result, Ref) else result
-        for key, result in zip(keys, results, strict=True)
-    ]
+    outputs = dict(zip(keys, _submit_outputs(dask_graph, keys, should_wait=not has_client()), strict=True))
+    entries = {key: result for key, (_, result) in outputs.items()}
+    arrays: dict[str, list[Future]] = {}
+    for key, (node, result) in outputs.items():
+        if node.kind is Kind.PERSISTED and node.operation.constants and not has_client():
+            # As under Dask's threads, both arrays now hold the same block.
+            entries[key] = PersistedTask(key, load_persisted_block, node.operation.constants[0].value)
+        elif isinstance(result, Ref):
+            arrays.setdefault(get_key_name(key), []).append(future := Future(result, key))
+            entries[key] = PersistedTask(key, load_persisted_block, future)
+    for futures in () if has_client() else arrays.values():
+        label = persisted_blocks.take_label(future.ref for future in futures)
+        for future in futures:
+            future.array_label = label
+        persisted_blocks.reset_blocks(((future.key, future.ref) for future in futures), label)
+    return [entries[key] for key in keys]
+
+
+def _submit_outputs(dask_graph: Any, keys: Sequence[DaskKey], should_wait: bool) -> list[tuple[Node, Any]]:
+    def submit_graph(graph: Graph, submission: Submission) -> list[tuple[Node, Any]]:
+        results = submission.run_tasks(graph, should_wait)
+        values = evaluate_nodes(graph, results, [node for node in graph.outputs if node not in results])
+        return [(node, results[node] if node in results else values[node]) for node in graph.outputs]
+
+    # A lost block would be noticed too late to translate the graph again.
+    return _evaluate_graph(GraphSource(dask_graph), keys, submit_graph, should_find_blocks=True)
 
 
 def compute_keys(dask_graph: Any, keys: Any) -> Any:

@@ -13,12 +13,15 @@ from recell.formats.arguments import replace_leaves
 
 
 class Future:
-    """The result of one task. Like its Ref, it survives a checkpoint and belongs to no client."""
+    """The result of one task. Like its Ref, it survives a checkpoint and belongs to no client.
+
+    The block of a persisted array has an `array_label` (see persisted_blocks.py).
+    """
 
     __recell_immutable__ = True
 
-    def __init__(self, ref: Ref, key: Any = None) -> None:
-        self.ref = ref
+    def __init__(self, ref: Ref, key: Any = None, array_label: str = "") -> None:
+        self.ref, self.array_label = ref, array_label
         self.key = f"{ref.column.name or 'value'}-{uuid.uuid4().hex}" if key is None else key
 
     @property
@@ -32,7 +35,7 @@ class Future:
 
     def get_present_ref(self) -> Ref:
         """Return `ref`, unless this is a persisted block that a function has modified."""
-        return persisted_blocks.get_present_ref(self.key, self.ref)
+        return persisted_blocks.get_present_ref(self.key, self.ref, self.array_label)
 
     def exception(self, timeout: float | str | None = None) -> BaseException | None:
         refs = RefList([self.ref])
@@ -68,7 +71,7 @@ class Future:
         return self.ref.digest
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Future, (self.ref, self.key)
+        return Future, (self.ref, self.key, *filter(None, [self.array_label]))
 
     def __repr__(self) -> str:
         return f"<Future: {self.status}, key: {self.key}>"

@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass, field
 
 from recell.client.cell_reporter import CellReporter
+from recell.client.dask.persisted_blocks import persisted_blocks
 from recell.client.results import forbid_waiting
 from recell.client.session import Session
 from recell.client.task_log import TaskLog
@@ -90,7 +91,7 @@ class InteractiveEngine:
         engine.session.files.begin_period()
         request.status_line.start_progress(engine.session.store.loop, lambda: self._notices)
         self._retire_classes(request.source)
-        self.leave_idle_state()
+        self.leave_idle_state(has_new_settings=self._release_array_labels(request))
         step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
             step = engine.restore_cell(report.index, request.source, is_interactive=True)
@@ -135,9 +136,7 @@ class InteractiveEngine:
             if request.step is not None:
                 request.step.cell_id = request.cell_id
                 self._notices += self._guarded_files.check_step(request.step)
-                self._notices += describe_order_hazards(self.engine.steps, self.notebook.list_cell_ids())
-                cells = self.checkpoints.order.list_cells(self.engine.steps)
-                self._notices += describe_outdated_inputs(request.step, cells)
+                self._check_order(request.step)
         except BaseException:
             if request.running is not None and request.step is None:
                 self._discard_execution(request.running)
@@ -155,11 +154,13 @@ class InteractiveEngine:
             self.continuation = None
         self.engine.truncate_steps(0)
 
-    def leave_idle_state(self) -> None:
+    def leave_idle_state(self, has_new_settings: bool = False) -> None:
         """Turn what changed since the last cell into a step."""
         self.checkpoints.resume_session()
         execution, self._idle_execution = self._idle_execution, None
-        if execution is not None and (capture := self.executor.capture_idle_changes(execution)):
+        if execution is not None and (
+            capture := self.executor.capture_idle_changes(execution, has_new_settings)
+        ):
             self._append_capture(self._shell.execution_count - 1, "", capture, None)
         self._races.adopt_winners()
 
@@ -172,6 +173,12 @@ class InteractiveEngine:
         request = self._request
         cells = dict.fromkeys([*self.background_cells, request.running if request else None])
         return [(f"[{cell.index}]", cell.start_time, cell.tasks) for cell in cells if cell]
+
+    def _check_order(self, step: Step) -> None:
+        steps, order = self.engine.steps, self.checkpoints.order
+        if not order.is_top_to_bottom(steps):
+            self._notices += describe_order_hazards(steps, self.notebook.list_cell_ids())
+            self._notices += describe_outdated_inputs(step, order.list_cells(steps))
 
     def _retire_classes(self, source: CellSource) -> None:
         """Set apart the classes that `source` defined before, and is about to define again.
@@ -186,6 +193,16 @@ class InteractiveEngine:
             self._idle_execution.tracker.read_variables(holders)
             self._idle_execution.tracker.writes |= holders
             release_class_keys(keys)
+
+    def _release_array_labels(self, request: CellRequest) -> bool:
+        """Let a cell that runs again replace the arrays that it persisted, so later cells can be restored."""
+        steps = (step for step in reversed(self.engine.steps) if step.cell_id == request.cell_id)
+        step = (
+            next(steps, None)
+            if request.cell_id and self._idle_execution and persisted_blocks.has_labels()
+            else None
+        )
+        return step is not None and persisted_blocks.release_labels(step.cell.record.settings)
 
     def _save_execution(self, request: CellRequest, cell: RunningCell, error: BaseException | None) -> None:
         is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
@@ -292,7 +309,7 @@ class InteractiveEngine:
 
     def _commit_saved_steps(self) -> None:
         with self._commit_lock:
-            if steps := self.engine.list_saved_steps():
+            if steps := self.engine.list_saved_steps() if self.background_cells else list(self.engine.steps):
                 self.checkpoints.commit_steps(
                     steps, is_idle=not self.background_cells and self._request is None
                 )

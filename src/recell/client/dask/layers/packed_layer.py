@@ -59,8 +59,8 @@ class PackedLayer(msgspec.Struct, array_like=True, gc=False):
     results: list[Content]
 
 
-def restore_future(content: Content, key: Any) -> Future:
-    return Future(RefList.from_contents([content])[0], key)
+def restore_future(content: Content, key: Any, array_label: str = "") -> Future:
+    return Future(RefList.from_contents([content])[0], key, array_label)
 
 
 # Saved layers refer to these by index, so new ones are appended.

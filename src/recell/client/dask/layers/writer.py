@@ -236,6 +236,7 @@ class LayerWriter:
         self._output += _CONSTRUCTOR_CODES[restore_future] + pickle.MARK
         self._write_value(content)
         self._write_key(future.key)
+        self._write_value(future.array_label)
         self._output += _CALL
 
     def _write_legacy_value(self, value: Any, is_shared: bool = False) -> None:

@@ -35,7 +35,9 @@ def save_mutated_blocks(graph: Graph, blocks: list[Node]) -> None:
     if blocks:
         futures = [node.operation.constants[0].value for node in blocks]
         values = RefList(put_many(graph.local_values[node] for node in blocks))
-        persisted_blocks.replace_blocks([(future.key, future.ref) for future in futures], values)
+        persisted_blocks.replace_blocks(
+            [(future.key, future.ref, future.array_label) for future in futures], values
+        )
 
 
 def _find_view_path(node: Node) -> list[Node]:

@@ -170,6 +170,9 @@ class Engine:
         """Return what saves `cell`, also on another thread and after later cells have run."""
         return CellPublication(self.session.store, self.index, self.process_settings, cell, lookup)
 
+    def has_step(self, source: CellSource) -> bool:
+        return source.digest in self._latest_records
+
     def list_saved_steps(self) -> list[Step]:
         """Return the steps before the first one that is still being saved."""
         return list(itertools.takewhile(lambda step: not step.origin.wait_until_saved, self.steps))

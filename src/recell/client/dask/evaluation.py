@@ -106,6 +106,7 @@ def _evaluate_graph(
     summaries = load_summaries(segments, emulates_threads) if can_summarize else []
     saved_blocks = SavedBlocks(summaries, shared)
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
+    source.grids |= saved_blocks.grids
     while True:
         submission = Submission(summaries, shared)
         try:

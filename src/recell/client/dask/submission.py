@@ -24,7 +24,7 @@ from recell.client.dask.planning.local_blocks import replace_cheap_blocks
 from recell.client.dask.planning.program_task import ProgramTask
 from recell.client.dask.planning.saved_nodes import (
     is_tree_level,
-    mark_saved,
+    mark_always_saved,
     plan_graph,
     propagate_local_nodes,
 )
@@ -90,7 +90,7 @@ class Submission:
         for node, ref in graph.saved_results.items():
             if node not in self._builder.sources:
                 self._builder.sources[node] = CapturedConstant(ref)
-                mark_saved(node)
+                mark_always_saved(node, graph)
 
     def cancel_tasks(self) -> None:
         RefList(self._refs.values()).cancel()
@@ -110,7 +110,7 @@ class Submission:
             RefList(results.values()).get_contents()
         self._count_samples(should_wait)
         if should_wait:
-            extend_summaries(self._summaries, self._builder.sources, self._refs)
+            extend_summaries(self._summaries, self._builder.sources, self._refs, graph.grids)
         retain_summaries(self._summaries)
         if should_wait:
             get_session().print_task_output(can_raise=True)

@@ -41,6 +41,8 @@ MIN_REDUCTION_RATIO = 16
 # it can run on the worker that caches that.
 MIN_ROUTED_SIZE = 2**20
 MAX_FETCH_COUNT = 64
+# Neighbouring saved blocks of up to this total size are reduced together (planning/tiles.py).
+MAX_TILE_SIZE = 32 * 2**20
 # The reductions of a larger graph are submitted while the rest of it is translated.
 WINDOW_LENGTH = 8192
 # A smaller input of an opaque function is saved, because that is cheaper than reading it twice.

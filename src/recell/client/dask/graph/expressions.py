@@ -17,6 +17,7 @@ TUPLE = 3  # [TUPLE, item, ...]
 LIST = 4  # [LIST, item, ...]
 DICT = 5  # [DICT, key, value, ...]
 SLICE = 6  # [SLICE, start, stop, step]
+ITEM = 7  # [ITEM, container, index]
 
 # Larger literals become constants, which are serialized once per graph instead of once per node.
 MAX_LITERAL_LENGTH = 32
@@ -31,6 +32,7 @@ _CONSTRUCTORS: dict[int, Callable[[list[Any]], Any]] = {
     LIST: list,
     DICT: lambda items: dict(zip(items[::2], items[1::2], strict=True)),
     SLICE: lambda items: slice(*items),
+    ITEM: lambda items: items[0][items[1]],
 }
 
 

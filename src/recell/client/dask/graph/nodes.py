@@ -2,13 +2,18 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeAlias
 
 import msgspec
 
 from recell.client.dask.graph.costs import Kind, Profile, is_library_array
 from recell.client.dask.graph.expressions import compile_code
 from recell.client.dask.layers.packed_layer import UnloadedArray
+
+# A number of blocks on each axis.
+Grid: TypeAlias = tuple[int, ...]
+# The name of a saved layer, and the indices of a box of its blocks (planning/tiles.py).
+Tile: TypeAlias = tuple[Any, ...]
 
 
 @dataclass(slots=True, eq=False)
@@ -49,6 +54,9 @@ class Node(msgspec.Struct, eq=False):
     `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store,
     at the price of `task_cost`. Tasks whose roots have one `level` (grouping.py) are independent.
     `is_always_saved` says that the choice did not depend on how many steps of this graph use the node.
+    `tile` has most of the saved bytes that a consumer loads. A saved partial result with a `pack_tile` shares
+    a task with the others of that tile that its consumer needs. Its `pack_depth` exceeds that of each such
+    result that it is computed from.
     """
 
     key: Any
@@ -66,6 +74,9 @@ class Node(msgspec.Struct, eq=False):
     task_cost: int = 0
     level: int = 0
     container: Any = None
+    tile: Tile | None = None
+    pack_tile: Tile | None = None
+    pack_depth: int = 0
 
     def __repr__(self) -> str:
         return f"<Node {self.key!r}>"
@@ -76,6 +87,7 @@ class Graph:
     """`nodes` is in depth-first postorder from `outputs`, which depends on no key's name.
 
     `is_threaded` says that Dask would use threads by default, as it does for every collection but a bag.
+    `grids` has the layers of arrays, by name.
     `local_values` has the nodes that this process has already evaluated. `saved_results` has the Ref of each
     node that stands for a block of a summary. `loaded_values` has task results that were fetched early.
     """
@@ -83,6 +95,7 @@ class Graph:
     nodes: list[Node]
     outputs: list[Node]
     is_threaded: bool
+    grids: dict[Any, Grid]
     local_values: dict[Node, Any] = field(default_factory=dict)
     saved_results: dict[Node, Any] = field(default_factory=dict)
     loaded_values: dict[Node, Any] = field(default_factory=dict)

@@ -37,7 +37,7 @@ from recell.client.dask.graph.expressions import (
     encode_literal,
     is_mutable_literal,
 )
-from recell.client.dask.graph.nodes import Constant, Node, Operation
+from recell.client.dask.graph.nodes import Constant, Grid, Node, Operation
 from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
 from recell.client.dask.internals import DaskKey
 from recell.client.dask.layers.packing import find_packed_layer, load_for_translation
@@ -135,6 +135,14 @@ def _estimate_block_size(layer: Any) -> int:
     return costs.UNKNOWN_SIZE if math.isnan(size) else max(int(size), 1)
 
 
+def _estimate_grid(layer: Any) -> Grid:
+    """Return the grid of `layer` as if its blocks were equal, or () if it is unknown or has one block."""
+    annotations = layer.collection_annotations or {}
+    pairs = zip(annotations.get("shape", ()), annotations.get("chunksize", ()), strict=False)
+    counts = [length / (block_length or 1) for length, block_length in pairs]
+    return tuple(map(math.ceil, counts)) if math.prod(counts) > 1 else ()
+
+
 def _add_argument(tasks: dict[DaskKey, Any], key: DaskKey, argument: Any) -> DaskKey:
     """Define `key` as a task's `argument`, and return it."""
     if isinstance(argument, TaskRef):
@@ -163,6 +171,7 @@ class GraphSource:
         self._unread_layers: dict[Any, Any] = {}
         self._inner_layers: dict[str, InnerLayers] = {}
         self.is_threaded = True
+        self.grids: dict[Any, Grid] = {}
         self.containers: dict[DaskKey, Any] = {}
         self._tasks: dict[DaskKey, Any] = {}
         self._blockwise_layers: dict[str, Blockwise] = {}
@@ -239,6 +248,8 @@ class GraphSource:
 
     def _add_layer(self, name: str, layer: Any) -> None:
         self._block_sizes[name] = _estimate_block_size(layer)
+        if grid := _estimate_grid(layer):
+            self.grids[name] = grid
         if type(layer) is Blockwise and all(
             indices is None or set(indices) <= set(layer.output_indices) for _, indices in layer.indices
         ):

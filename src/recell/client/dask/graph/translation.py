@@ -50,7 +50,7 @@ def translate_source(
             operands.append(operand)
         else:
             if not stack:
-                return Graph(nodes, operands, source.is_threaded)
+                return Graph(nodes, operands, source.is_threaded, source.grids)
             size = source.get_block_size(key)
             if operation is None:
                 node = operands[0]
@@ -64,7 +64,7 @@ def translate_source(
             key, operation, operand_keys, operands = stack.pop()
             operands.append(node)
             if window_start is not None and len(nodes) >= window_start + costs.WINDOW_LENGTH:
-                should_continue = on_window(Graph(nodes[window_start:], [], source.is_threaded))
+                should_continue = on_window(Graph(nodes[window_start:], [], source.is_threaded, source.grids))
                 window_start = len(nodes) if should_continue else None
 
 

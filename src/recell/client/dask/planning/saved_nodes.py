@@ -5,11 +5,13 @@ literals. Editing a threshold therefore leaves the tasks upstream of it unchange
 """
 
 import math
+import operator
 from collections import Counter, defaultdict
 
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.planning.tiles import find_tile
 
 # On Python 3.11, reading a member from its enum class takes 70 ns.
 _READ, _INEXACT = Kind.READ, Kind.INEXACT
@@ -48,22 +50,22 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
     use_counts = Counter(whole_operands)
     for node in nodes:
         if node.kind >= persisted_kind:
-            mark_saved(node)
-            node.is_always_saved = True
+            mark_always_saved(node, graph)
             continue
         if node.kind is slice_kind:
             _plan_slice(node, len(slices[node.operands[0]]))
         else:
-            _plan_step(node)
-        if node in partial_results and node.size * costs.MIN_REDUCTION_RATIO > node.loaded_size:
+            _plan_step(node, graph)
+        if node in partial_results and not _is_reduced(node):
             continue
         if node in partial_results and _reduces_saved_results(node):
             mark_saved(node)
             continue
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
-        if gain_per_use * use_counts.get(node, 1) > estimate_save_cost(node.size):
+        if gain_per_use > (save_cost := estimate_save_cost(node.size)):
+            mark_always_saved(node, graph)
+        elif gain_per_use * use_counts.get(node, 1) > save_cost:
             mark_saved(node)
-            node.is_always_saved = gain_per_use > estimate_save_cost(node.size)
     return slices
 
 
@@ -73,7 +75,9 @@ def is_tree_level(node: Node) -> bool:
 
 
 def _reduces_saved_results(node: Node) -> bool:
-    """Return whether `node` reads no file, and fetches many bytes or many results."""
+    """Return whether `node` reads no file, and fetches many bytes or results that are not of one tile."""
+    if node.tile:
+        return False
     return node.fetch_count >= costs.MAX_FETCH_COUNT or (
         node.fetch_count > 0 and node.loaded_size >= costs.MIN_ROUTED_SIZE
     )
@@ -85,6 +89,14 @@ def mark_saved(node: Node) -> None:
     node.is_saved = node.is_exact = True
     node.loaded_size = node.size
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
+    if not node.is_always_saved:
+        node.tile = None
+
+
+def mark_always_saved(node: Node, graph: Graph) -> None:
+    mark_saved(node)
+    if not node.pack_tile:
+        node.is_always_saved, node.tile, node.pack_depth = True, find_tile(node, graph.grids), 0
 
 
 def estimate_save_cost(size: int) -> int:
@@ -96,11 +108,39 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
     node.size = node.size or source.size // sibling_count + 1
     node.cost = source.cost // sibling_count + costs.STEP_COST
     node.is_exact = source.is_exact
-    node.fetch_count = source.fetch_count
+    node.fetch_count, node.tile, node.pack_depth = source.fetch_count, source.tile, source.pack_depth
     node.loaded_size = source.loaded_size // sibling_count
 
 
-def _plan_step(node: Node) -> None:
+def _assign_tile(node: Node) -> None:
+    """Set the tile of `node`. If it combines the partial results of several tiles, save those instead."""
+    operands = [operand for operand in node.operands if operand.kind]
+    node.tile = operands[0].tile
+    if len(operands) == 1 or all(operand.tile == node.tile for operand in operands):
+        return
+    tiled = [operand for operand in operands if operand.tile]
+    if node.kind is _INEXACT and all(map(_is_reduced, tiled)):
+        node.tile = None
+        for operand in dict.fromkeys(tiled):
+            operand.pack_tile, operand.pack_depth = operand.tile, operand.pack_depth + 1
+            mark_saved(operand)
+    elif is_tree_level(node):
+        node.tile = None
+    else:
+        node.tile = max(operands, key=operator.attrgetter("loaded_size")).tile
+
+
+def _is_reduced(node: Node) -> bool:
+    return node.size * costs.MIN_REDUCTION_RATIO <= node.loaded_size
+
+
+def _plan_step(node: Node, graph: Graph) -> None:
+    for operand in node.operands:
+        if operand.tile:
+            _assign_tile(node)
+            break
+    else:
+        node.tile = None
     operands = set(node.operands)
     input_size = input_cost = loaded_size = 0
     is_exact = node.kind is not _INEXACT
@@ -109,11 +149,15 @@ def _plan_step(node: Node) -> None:
         input_cost += operand.cost
         loaded_size += operand.loaded_size
         is_exact = is_exact and operand.is_exact
+        if operand.pack_depth > node.pack_depth:
+            node.pack_depth = operand.pack_depth
     if input_cost > costs.MAX_SERIAL_COST and len(operands) >= costs.MIN_TREE_WIDTH:
         for operand in operands:
-            if operand.kind is not Kind.LITERAL:
-                operand.is_always_saved |= not operand.is_exact
+            if operand.kind and operand.is_exact:
                 mark_saved(operand)
+            elif operand.kind:
+                mark_always_saved(operand, graph)
+        node.tile = None
         input_cost = sum(operand.cost for operand in operands)
     profile = node.operation.profile
     node.fetch_count = 0

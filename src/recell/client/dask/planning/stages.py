@@ -13,6 +13,7 @@ from recell.client.dask.graph.nodes import Constant, Node, Operation, collect_un
 from recell.client.dask.local.mutation import Watch
 from recell.client.dask.planning.constants import CapturedConstant
 from recell.client.dask.planning.read_windows import find_read_windows
+from recell.client.dask.planning.tiles import pack_partial_results
 from recell.client.dask.program import Program, ResultMode
 from recell.client.dask.sample_counts import sample_counts
 from recell.formats.digest import Digest, hash_parts
@@ -82,17 +83,18 @@ class StageBuilder:
         self.stages: list[Stage] = []
         self._constants = constants
         self.sources: dict[Node, Source] = {}
+        self._packed_items: dict[Node, Node] = {}
         self._pure_stages: dict[tuple[Any, ...], Stage] = {}
         self._occurrences: Counter[tuple[Any, ...]] = Counter()
 
     def add_tasks(self, tasks: list[list[Node]]) -> None:
         """Build a stage for the saved nodes of each of `tasks`, which are in dependency order."""
         for nodes in tasks:
-            if len(nodes) == 1:
-                self.get_source(nodes[0])
-            else:
+            if len(nodes) > 1:
                 stage = self._build_pure_stage(nodes, ResultMode.PARTS)
                 self.sources.update({node: Part(stage, position) for position, node in enumerate(nodes)})
+            elif not nodes[0].pack_tile:  # The stage of its consumer adds that of a tile.
+                self.get_source(nodes[0])
 
     def get_source(self, node: Node) -> Source:
         """Return where the value of `node` is stored, adding a stage for it if there is none."""
@@ -143,11 +145,24 @@ class StageBuilder:
             return self._build_pure_stage([operand], ResultMode.DIGEST)
         return self.get_source(operand)
 
+    def _get_packed_items(self, saved_nodes: list[Node]) -> dict[Node, Node]:
+        """Return the steps that read the partial results among `saved_nodes`, adding their tiles' stages."""
+        packed = [node for node in saved_nodes if node.pack_tile and node not in self.sources]
+        if not packed:
+            return {}
+        for items in pack_partial_results(node for node in packed if node not in self._packed_items):
+            self.get_source(next(iter(items.values())).operands[0])
+            self._packed_items |= items
+        return {node: self._packed_items[node] for node in packed}
+
     def _build_program(
         self, outputs: Sequence[Node], mode: ResultMode, operand_sources: dict[Node, Source]
     ) -> tuple[Program, tuple[CapturedConstant, ...], tuple[Source, ...]]:
         """Return the program of `outputs` and their unsaved ancestors, with its functions and inputs."""
         nodes, boundary = collect_unsaved_nodes(outputs, operand_sources)
+        if items := self._get_packed_items(boundary):
+            nodes = [*items.values(), *nodes]
+            boundary = list({items[node].operands[0] if node in items else node: None for node in boundary})
         constants = {
             operation: [self._constants[constant] for constant in operation.constants]
             for operation in dict.fromkeys([node.operation for node in nodes])
@@ -159,6 +174,7 @@ class StageBuilder:
             node: table.add_source(operand_sources.get(node) or self.sources[node]) for node in boundary
         }
         indices.update(zip(nodes, range(len(functions), len(functions) + len(nodes)), strict=True))
+        indices.update({node: indices[item] for node, item in items.items()})
         encodings: dict[tuple[bytes, tuple[int, ...]], int] = {}
         positions: dict[Operation, int] = {
             operation: encodings.setdefault(

@@ -6,7 +6,7 @@ from typing import cast
 
 from recell.client.batch import Batch
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Node
+from recell.client.dask.graph.nodes import Grid, Node
 from recell.client.dask.planning.stages import Part, Source, Stage
 from recell.client.dask.summaries.index import Summary, publish_summaries
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
@@ -28,7 +28,10 @@ from recell.formats.trace import Observation
 
 @pause_cyclic_gc()
 def extend_summaries(
-    summaries: Sequence[Summary], sources: Mapping[Node, Source], refs: Mapping[Source, Ref]
+    summaries: Sequence[Summary],
+    sources: Mapping[Node, Source],
+    refs: Mapping[Source, Ref],
+    grids: Mapping[str, Grid],
 ) -> None:
     """Publish the blocks among `sources`. `refs` has the finished task of each stage."""
     layers: defaultdict[str, list[tuple[Node, Stage]]] = defaultdict(list)
@@ -48,7 +51,7 @@ def extend_summaries(
         return
     stages = [stage for blocks in new_blocks.values() for pairs in blocks.values() for _, stage in pairs]
     try:
-        builder = _TableBuilder(stages, refs)
+        builder = _TableBuilder(stages, refs, grids)
     except ContentMissingError:
         return
     if extended := [summary for summary, blocks in new_blocks.items() if builder.add_table(summary, blocks)]:
@@ -76,8 +79,11 @@ def _number_stages(outputs: Sequence[Stage]) -> dict[Stage, int]:
 class _TableBuilder:
     """Builds tables for some of `outputs`. `trees` collects their blobs."""
 
-    def __init__(self, outputs: Sequence[Stage], refs: Mapping[Source, Ref]) -> None:
+    def __init__(
+        self, outputs: Sequence[Stage], refs: Mapping[Source, Ref], grids: Mapping[str, Grid]
+    ) -> None:
         session = get_session()
+        self._grids = grids
         self.trees: list[ContentTree] = []
         self._calls = {
             stage: (cast(Batch, refs[stage].column), refs[stage].index) for stage in _number_stages(outputs)
@@ -118,7 +124,9 @@ class _TableBuilder:
             for digest, pairs in layers.items()
         }
         pages = [self._build_page(stages, numbers) for stages in split_by_length(list(numbers), PAGE_LENGTH)]
-        table = Table(blocks, [self._add_record(page, []) for page in pages])
+        names = {digest: split_key(pairs[0][0].key)[0] for digest, pairs in layers.items()}
+        grids = {digest: self._grids[name] for digest, name in names.items() if name in self._grids}
+        table = Table(blocks, [self._add_record(page, []) for page in pages], grids)
         summary.tables = {
             content: earlier
             for content, earlier in summary.tables.items()

@@ -60,10 +60,11 @@ class Block(msgspec.Struct, array_like=True, gc=False):
 
 
 class Table(msgspec.Struct, array_like=True):
-    """`blocks` is by layer digest, and then by the indices in the block's key."""
+    """`blocks` is by layer digest, and then by the indices in the block's key. `grids` is by layer too."""
 
     blocks: dict[Digest, dict[tuple[int, ...], Block]]
     pages: list[Content]
+    grids: dict[Digest, tuple[int, ...]] = {}
 
 
 class SummaryRecord(msgspec.Struct, array_like=True):

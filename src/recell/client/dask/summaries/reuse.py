@@ -8,7 +8,7 @@ import msgspec
 
 from recell.client.batch import Batch, TaskDefinition
 from recell.client.dask.graph.costs import Kind, Profile
-from recell.client.dask.graph.nodes import Graph, Node, Operation
+from recell.client.dask.graph.nodes import Graph, Grid, Node, Operation
 from recell.client.dask.local.fallback import explain_process_use
 from recell.client.dask.local.mutation import OperandReport, read_report
 from recell.client.dask.local.process_use import SharedProcess
@@ -75,6 +75,7 @@ class SavedBlocks:
 
     def __init__(self, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
         self.layers: dict[str, list[tuple[_TableReader, dict[tuple[int, ...], Block]]]] = {}
+        self.grids: dict[str, Grid] = {}
         self.batches: list[Batch] = []
         self._shared = shared
         self._readers: list[_TableReader] = []
@@ -98,6 +99,7 @@ class SavedBlocks:
             for digest, blocks in table.blocks.items():
                 for name in names[digest]:
                     self.layers.setdefault(name, []).append((reader, blocks))
+            self.grids |= {name: grid for digest, grid in table.grids.items() for name in names[digest]}
 
     def __contains__(self, key: Any) -> bool:
         return self._find_block(key) is not None

@@ -11,8 +11,8 @@ from recell.client.dask.planning.program_task import ProgramTask
 from recell.client.dask.waiting import find_futures
 from recell.fingerprint.variables import serialize_variables
 
-BLOCK_SHAPE = (1, 64, 3)
-BLOCK_SIZE = 4 * 64 * 3
+BLOCK_SHAPE = (1, 64, 64)
+BLOCK_SIZE = 4 * 64 * 64
 GRID = (9, 10)
 
 
@@ -21,7 +21,7 @@ def blocks(session, monkeypatch, tmp_path):
     """Blocks that no other test has saved, in tiles of 4 by 4."""
     monkeypatch.setattr(tiles, "MIN_CACHED_SIZE", BLOCK_SIZE)
     monkeypatch.setattr(costs, "MAX_TILE_SIZE", 16 * BLOCK_SIZE)
-    values = np.random.default_rng(list(bytes(tmp_path))).random((GRID[0], GRID[1] * 64, 3), np.float32)
+    values = np.random.default_rng(list(bytes(tmp_path))).random((GRID[0], GRID[1] * 64, 64), np.float32)
     return da.from_array(values, BLOCK_SHAPE).map_blocks(np.cbrt)
 
 
@@ -38,8 +38,9 @@ ANALYSES = {
     "one_member": lambda array: array[3].mean(0),
     "reversed_and_strided": lambda array: array[::-2].std(1),
     "wide_tree": lambda array: array.sum(split_every=27),
-    "weighted": lambda array: (array * da.cos(da.arange(3))).mean((1, 2)),
+    "weighted": lambda array: (array * da.cos(da.arange(64))).mean((1, 2)),
     "anomaly": lambda array: ((array - array.mean((0, 1))) ** 2).max(1),
+    "series": lambda array: array.mean(2),
     "argmax": lambda array: array.argmax(1),
     "cumulative": lambda array: array.sum(1).cumsum(0),
     "function_of_partial_results": lambda array: array.sum(1).map_blocks(np.cbrt),
@@ -57,8 +58,8 @@ def test_reductions_equal_dasks_bit_for_bit(blocks, monkeypatch, window_length):
     np.testing.assert_equal(dask.compute(arrays)[0], expected)
 
 
-@pytest.mark.parametrize("first_member", [0, 1, 2])
-def test_each_task_reads_one_tile_wherever_the_selection_starts(blocks, monkeypatch, first_member):
+@pytest.mark.parametrize(("first_member", "axis"), [(0, (0, 1)), (1, (0, 1)), (2, (0, 1)), (1, 2)])
+def test_each_task_reads_one_tile_wherever_the_selection_starts(blocks, monkeypatch, first_member, axis):
     persisted = blocks.persist()
     block_indices = {future.ref.digest: future.key[1:3] for future in find_futures(persisted)}
     task_inputs, map_programs = [], ProgramTask.map_programs
@@ -68,7 +69,7 @@ def test_each_task_reads_one_tile_wherever_the_selection_starts(blocks, monkeypa
         return map_programs(task, codes, inputs, *arguments)
 
     monkeypatch.setattr(ProgramTask, "map_programs", record_inputs)
-    persisted[first_member:].sum((0, 1)).compute()
+    persisted[first_member:].sum(axis).compute()
     reads = [
         [block_indices[ref.digest] for ref in refs if ref.digest in block_indices] for refs in task_inputs
     ]

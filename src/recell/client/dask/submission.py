@@ -29,6 +29,7 @@ from recell.client.dask.planning.saved_nodes import (
     propagate_local_nodes,
 )
 from recell.client.dask.planning.stages import Part, Source, Stage, StageBuilder, identify_functions
+from recell.client.dask.planning.tiles import group_small_results
 from recell.client.dask.program import CallOptions, ProgramRunner, ResultMode
 from recell.client.dask.sample_counts import sample_counts
 from recell.client.dask.summaries.extension import extend_summaries
@@ -132,6 +133,7 @@ class Submission:
         needed = self._list_local_operands()
         if writes is not None:
             needed = replace_cheap_blocks(needed, is_streamed=bool(writes))
+        self._builder.add_tasks(group_small_results(graph, needed))
         return self._submit_nodes(needed)
 
     def _list_local_operands(self) -> list[Node]:

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
-from recell.client.dask.planning.tiles import find_tile
+from recell.client.dask.planning.tiles import find_tile, is_reduced
 
 # On Python 3.11, reading a member from its enum class takes 70 ns.
 _READ, _INEXACT = Kind.READ, Kind.INEXACT
@@ -56,7 +56,7 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
             _plan_slice(node, len(slices[node.operands[0]]))
         else:
             _plan_step(node, graph)
-        if node in partial_results and not _is_reduced(node):
+        if node in partial_results and not is_reduced(node):
             continue
         if node in partial_results and _reduces_saved_results(node):
             mark_saved(node)
@@ -119,7 +119,7 @@ def _assign_tile(node: Node) -> None:
     if len(operands) == 1 or all(operand.tile == node.tile for operand in operands):
         return
     tiled = [operand for operand in operands if operand.tile]
-    if node.kind is _INEXACT and all(map(_is_reduced, tiled)):
+    if node.kind is _INEXACT and all(map(is_reduced, tiled)):
         node.tile = None
         for operand in dict.fromkeys(tiled):
             operand.pack_tile, operand.pack_depth = operand.tile, operand.pack_depth + 1
@@ -128,10 +128,6 @@ def _assign_tile(node: Node) -> None:
         node.tile = None
     else:
         node.tile = max(operands, key=operator.attrgetter("loaded_size")).tile
-
-
-def _is_reduced(node: Node) -> bool:
-    return node.size * costs.MIN_REDUCTION_RATIO <= node.loaded_size
 
 
 def _plan_step(node: Node, graph: Graph) -> None:

@@ -23,7 +23,7 @@ import msgspec
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind, Profile
 from recell.client.dask.graph.expressions import ITEM, OPERAND, TUPLE
-from recell.client.dask.graph.nodes import Grid, Node, Operation, Tile
+from recell.client.dask.graph.nodes import Graph, Grid, Node, Operation, Tile
 from recell.execution.protocol import MIN_CACHED_SIZE
 
 
@@ -52,6 +52,19 @@ def compute_tile_shape(grid: Grid, block_size: int) -> Grid:
         shape[min(axes, key=shape.__getitem__)] *= 2
         block_count *= 2
     return tuple(shape) if block_count > 1 else ()
+
+
+def is_reduced(node: Node) -> bool:
+    return node.size * costs.MIN_REDUCTION_RATIO <= node.loaded_size
+
+
+def group_small_results(graph: Graph, needed: Iterable[Node]) -> list[list[Node]]:
+    """Return, by tile, the reduced blocks among those `needed` by the client, as of a time series."""
+    small_nodes = {node for node in needed if node.tile and is_reduced(node)}
+    groups: defaultdict[Tile | None, list[Node]] = defaultdict(list)
+    for node in filter(small_nodes.__contains__, graph.nodes) if small_nodes else ():
+        groups[node.tile].append(node)
+    return list(groups.values())
 
 
 def pack_partial_results(nodes: Iterable[Node]) -> Iterator[dict[Node, Node]]:

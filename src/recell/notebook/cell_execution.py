@@ -19,7 +19,7 @@ from recell.notebook.libraries.internal_writes import InternalWrites
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import is_secret
-from recell.notebook.records import CellRecord, Message, Read, get_owner_module
+from recell.notebook.records import CellRecord, Message, Read
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import take_drawn_names
@@ -109,18 +109,12 @@ class CellExecution:
         self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
 
     def has_accessed_state(self) -> bool:
-        variables = self._runtime.variables
-        loaded = {
-            (name, id(value))
-            for name, value in variables.get_loaded_values().items()
-            if not get_owner_module(name)
-        }
         return (
             any(map(is_tracked_name, self.tracker.reads | self.tracker.writes))
             or bool(
                 self._runtime.modules.reloaded_names or self._changes.patches or self._changes.list_packages()
             )
-            or loaded != {(name, id(value)) for name, value in variables.collect_namespace_values().items()}
+            or self._runtime.variables.has_rebound_names()
         )
 
     def capture_cell(
@@ -194,9 +188,12 @@ class CellExecution:
         view: View,
     ) -> set[str]:
         """Add to `trace` what the cell used without a traced access. Return all of its volatile reasons."""
-        values = self._runtime.variables.get_loaded_values() | variables.values
+        values = [*self._runtime.variables.list_callables(), *variables.values.values()]
         observations, reasons = self._runtime.modules.inherit_cached_inputs(
-            libraries.local_modules, values.values(), trace.observations, trace.volatile_reasons
+            libraries.local_modules,
+            values,
+            trace.observations,
+            trace.volatile_reasons,
         )
         time_zone = Observation(
             ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ)

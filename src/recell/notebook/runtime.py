@@ -33,7 +33,6 @@ from recell.notebook.process.plot_backend import PlotBackend
 from recell.notebook.process.random_state import create_random_states
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.process.warning_filters import WarningFilters
-from recell.notebook.records import get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.isolation import execute_in_isolation
 from recell.notebook.replay.lineage import get_use_setting
@@ -129,7 +128,7 @@ class Runtime:
             self._prepare_libraries(origins)
         self.modules.record_initial_data()
         self.library_options.apply_settings(state.settings, resets_options=bool(origins))
-        self.variables.load_variables(filter(get_owner_module, state.bindings))
+        self.variables.load_variables(state.external_names)
         for item in self.accumulated_states:
             item.apply_settings(state.settings)
 

@@ -89,7 +89,7 @@ def capture_variables(
     the digests that they have while they are not part of the state.
     """
     state, namespace = variables.state, variables.namespace.globals
-    previous, present = variables.get_loaded_values(), variables.collect_namespace_values()
+    previous, present = variables.compare_values(read_names | written_names)
     rebound = (present.keys() & written_names).union(list_rebound_names(previous, present))
     # A function unbound these while only the namespace held their arrays, which it may have mutated.
     lost_names = (read_names & state.bindings.keys()) - previous.keys()

@@ -98,7 +98,7 @@ class CellVariables:
             if get_open_figures() or OPEN_FIGURES in state.bindings:
                 external_values[OPEN_FIGURES] = get_open_figures()
         read_names = set(filter(is_tracked_name, tracker.reads))
-        read_names |= {name for name in state.bindings if get_owner_module(name) in owner_modules}
+        read_names |= {name for name in state.external_names if get_owner_module(name) in owner_modules}
         changes = capture_variables(
             runtime.variables,
             read_names,

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import os
 import tempfile
 from collections.abc import Iterator
@@ -38,6 +39,8 @@ from recell.tracing.seccomp.transport import TransportKind
 from recell.tracing.seccomp.write_denial import deny_native_writes
 
 _EMPTY_LOG = AccessLog()
+# The supervisor tells observations apart by number, including those of nested tracers.
+_observation_numbers = itertools.count(1)
 
 
 class Backend(Protocol):
@@ -71,7 +74,6 @@ class Tracer:
         self._staging_root = staging_root
         self._staging_prefix = ""
         self._view: View | None = None
-        self._observation_count = 0
         self._open_handles = OpenHandles()
         self._early_threads = EarlyThreads()
 
@@ -108,15 +110,15 @@ class Tracer:
             yield Tracer(self._backend, self._staging_root, self.transport, self.fallback_reason), work
 
     def __enter__(self) -> "Tracer":
-        self._observation_count += 1
-        state.staging_directory = self._staging_prefix and f"{self._staging_prefix}{self._observation_count}"
+        number = next(_observation_numbers)
+        state.staging_directory = self._staging_prefix and f"{self._staging_prefix}{number}"
         if state.sent_notes:
             state.sent_notes, state.url_versions = set(), {}
         if state.path_origins:
             state.path_origins = {}
         if self._early_threads.names:
             self._early_threads.record_activities()
-        self._backend.begin_observation(self._observation_count)
+        self._backend.begin_observation(number)
         state.view = self._view
         return self
 

@@ -186,6 +186,8 @@ class InteractiveEngine:
         As in ipykernel, existing instances keep their class. They are saved again with another key for it,
         so that the new class has the key of a top-to-bottom run, and later cells can be restored.
         """
+        if not self.engine.has_step(source):
+            return
         records = (step.cell.record for step in self.engine.steps if step.cell.record.code == source.digest)
         keys = {key for record in records for key in record.list_reads(ReadKind.EQUAL_CLASS)}
         holders = {name for key in keys for name in self.engine.state.list_holders(key)}

@@ -37,6 +37,7 @@ from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.reporting.reruns import UneditedReruns
 from recell.notebook.saving.background_saves import BackgroundSaves
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
+from recell.notebook.saving.commit_pacing import is_commit_due
 from recell.notebook.speculation import DeferredCalls, Speculation, claim_speculation
 from recell.notebook.state import State
 from recell.notebook.widget_state import build_widget_metadata
@@ -51,9 +52,6 @@ if TYPE_CHECKING:
 
 # How often the run may go back to one cell because a value is lost or cannot be replayed.
 MAX_RESTARTS = 3
-# A commit takes time in proportion to the number of cells. Beyond this many, so does their interval.
-MAX_EAGERLY_COMMITTED_CELLS = 200
-COMMIT_INTERVAL_PER_CELL = 0.003
 
 
 class RunObserver(Protocol):
@@ -319,8 +317,7 @@ class NotebookRunner:
         self._messages[report.index], report.status = step.messages, "executed"
         step.reason = report.reason = explain_execution(step.cell.record, report.reason)
         step.task_reuse = report.tasks.describe_reuse()
-        is_due = time.monotonic() - self._commit_time > report.index * COMMIT_INTERVAL_PER_CELL
-        if report.index < len(self._sources) and (is_due or report.index <= MAX_EAGERLY_COMMITTED_CELLS):
+        if report.index < len(self._sources) and is_commit_due(report.index, self._commit_time):
             self._commit_steps()
 
     def _save_cell(self, cell: "RunningCell", capture: "CellCapture") -> Step:

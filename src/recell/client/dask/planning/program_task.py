@@ -29,7 +29,7 @@ class ProgramTask(Task[..., Any]):
         capture, definition = Capture(session.store), capture_definition(self, session)
         distinct_codes = list(set(codes))
         code_contents = dict(zip(distinct_codes, capture.capture_arguments(distinct_codes), strict=True))
-        templates: dict[int, Any] = {}
+        templates: dict[object, Any] = {}
 
         def capture_inputs(arguments: list[Any]) -> CapturedArgument:
             if set(map(type, arguments)) != {Ref}:
@@ -39,14 +39,21 @@ class ProgramTask(Task[..., Any]):
                 (templates[len(arguments)],) = capture.capture_arguments([refs])
             return PendingComposite(templates[len(arguments)].template, refs)
 
-        captured_options = iter(
-            capture.capture_arguments([Unhashed(None), *map(Unhashed, filter(None, options))])
-        )
-        no_options = next(captured_options)
+        def capture_options(item: CallOptions | None) -> Unhashed:
+            recipes, process_fields = item or ({}, None)
+            refs = [argument for _, arguments in recipes.values() for argument in arguments]
+            if not {Ref}.issuperset(map(type, refs)):
+                return Unhashed(capture.capture_arguments([item])[0])
+            shapes = [(index, code, len(arguments)) for index, (code, arguments) in recipes.items()]
+            if (key := item and (*shapes, process_fields)) not in templates:
+                (templates[key],) = capture.capture_arguments([item])
+            template = templates[key]
+            return Unhashed(PendingComposite(template.template, _merge_refs(refs)) if refs else template)
+
         columns: list[Sequence[CapturedArgument]] = [
             list(map(code_contents.__getitem__, codes)),
             list(map(capture_inputs, inputs)),
-            [next(captured_options) if item else no_options for item in options],
+            list(map(capture_options, options)),
         ]
         trees = definition.trees + capture.trees
         batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)

@@ -68,8 +68,10 @@ class Dispatcher:
         self._workers.unpark_worker(worker)
         leases: list[Lease] = []
         preferred_groups = request.preferred_groups
+        worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
         while (lane := self._lanes.find_lane(worker, preferred_groups)) and len(leases) < request.lease_count:
             leases.append(self._create_lease(lane, worker, request.max_duration))
+        worker.accepts_open_calls = True
         if lane is None:
             self._workers.park_worker(worker)
             return Grant(leases, has_more=False)
@@ -175,7 +177,7 @@ class Dispatcher:
             long_duration = balanced_count / slot_count * task_cost / LONG_LEASE_COUNT
             duration = max(duration, min(long_duration, max_duration))
         max_size = min(MAX_LEASE_INPUT_SIZE // (tasks.input_size or 1), MAX_LEASE_SIZE)
-        if backlog.holder and not is_local:
+        if backlog.holder and not is_local and backlog.wait_time < MIN_RESERVATION_DURATION:
             max_size = min(max_size, backlog.count // 2)
         return max(1, min(round(duration / task_cost), max_size))
 

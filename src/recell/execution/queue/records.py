@@ -61,6 +61,8 @@ class Lane(msgspec.Struct, eq=False):
         """Return the calls from which `worker` would receive a lease."""
         if not self.queued_count or not worker.accepts_lane(self):
             return None
+        if not worker.accepts_open_calls:
+            return self.backlogs.get(worker)
         return self.backlogs.get(worker) or self.backlogs.get(None) or next(iter(self.open_backlogs), None)
 
     def set_open(self, backlog: Backlog, is_open: bool) -> None:
@@ -172,6 +174,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     claims: dict[TaskSet, None] = {}
     silent_time: float = 0.0
     min_depth: int = 0
+    accepts_open_calls: bool = True
     is_lost: bool = False
     cached_size: int = 0
     module_count: int = 0

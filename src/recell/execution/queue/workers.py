@@ -90,6 +90,10 @@ class WorkerRegistry:
         """Return whether `worker` is parked, or has had no time to answer its wake-up as a holder."""
         return self.is_parked(worker) or self.unwoken_holders.get(worker) or worker in self._pending_holders
 
+    def has_pending_substitute(self, worker: WorkerRecord) -> bool:
+        """Return whether a worker with a much smaller cache has been woken for the open calls."""
+        return any(other.cached_size < worker.cached_size // 4 for other in self.pending_wakes)
+
     def record_answer(self, worker: WorkerRecord) -> None:
         self.pending_wakes.discard(worker)
         self._pending_holders.discard(worker)

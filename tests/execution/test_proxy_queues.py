@@ -112,7 +112,7 @@ async def test_equal_calls_at_proxies_and_primaries_share_one_execution(seed, ta
     workload = ProxiedWorkload(seed, task_duration)
     async with workload.cluster:
         await workload.start_workers()
-        task_counts = [TASK_COUNT, TASK_COUNT, TASK_COUNT, 30]
+        task_counts = [TASK_COUNT, TASK_COUNT, TASK_COUNT, 15]
         await asyncio.gather(
             *(workload.submit_tasks(f"user-{index}", count) for index, count in enumerate(task_counts))
         )

@@ -24,9 +24,8 @@ from recell.formats.blob import Blob
 from recell.formats.entry import Entry, Key
 from recell.rpc.connection import Connection
 
-# Reports are forwarded once none has arrived for COMMIT_INTERVAL seconds, or after this many intervals.
-COMMIT_INTERVAL = 0.02
-MAX_COMMIT_INTERVAL_COUNT = 10
+# Seconds for which a report waits for others. Each commit costs every store node two writes.
+COMMIT_DELAY = 0.25
 
 
 class LocalIndex(Protocol):
@@ -48,6 +47,7 @@ async def publish_results(index: LocalIndex, results: list[TaskResult], gc_epoch
 
 class _Commit(NamedTuple):
     task: asyncio.Task[list[list[Entry]]]
+    is_due: asyncio.Event
     blobs: list[Blob]
     results: list[TaskResult]
 
@@ -82,11 +82,15 @@ class Proxy:
             if needed_ids := list(filter(is_needed, task_ids)):
                 self._reservations[connection] = needed_ids
 
-    async def commit_completion(self, completion: Completion) -> list[list[Entry]]:
+    async def commit_completion(self, completion: Completion, is_urgent: bool) -> list[list[Entry]]:
         """Store the blobs of `completion`, then publish its results, and return their committed entries."""
         if (gc_epoch := completion.gc_epoch) not in self._open_commits:
-            self._open_commits[gc_epoch] = _Commit(asyncio.create_task(self._run_commit(gc_epoch)), [], [])
+            self._open_commits[gc_epoch] = _Commit(
+                asyncio.create_task(self._run_commit(gc_epoch)), asyncio.Event(), [], []
+            )
         commit = self._open_commits[gc_epoch]
+        if is_urgent:
+            commit.is_due.set()
         start = len(commit.results)
         commit.blobs.extend(completion.blobs)
         commit.results.extend(completion.results)
@@ -99,12 +103,10 @@ class Proxy:
             completion = Completion(b"", gc_epoch, results=batch)
             return await self._client.connections.call(address, protocol.FORWARD_COMPLETION, completion)
 
-        _, blobs, results = self._open_commits[gc_epoch]
-        for _ in range(MAX_COMMIT_INTERVAL_COUNT):
-            result_count = len(results)
-            await asyncio.sleep(COMMIT_INTERVAL)
-            if len(results) == result_count:
-                break
+        _, is_due, blobs, results = self._open_commits[gc_epoch]
+        timer = asyncio.get_running_loop().call_later(COMMIT_DELAY, is_due.set)
+        await is_due.wait()
+        timer.cancel()
         del self._open_commits[gc_epoch]
         await self._client.put_blobs(blobs, gc_epoch)
         return await self._client.route_items(

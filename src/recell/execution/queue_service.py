@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+from collections import Counter
 from collections.abc import Awaitable
 from typing import cast
 
@@ -38,6 +39,7 @@ class QueueService:
         self._index = index
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._proxy = Proxy(index)
+        self._uncommitted_counts: Counter[protocol.GroupId] = Counter()
         self._modules = SharedModules(self._queue.workers)
         self._tracker = BlobTracker()
         self._background = BackgroundTasks()
@@ -170,7 +172,7 @@ class QueueService:
     ) -> list[list[Entry]]:
         task_ids, gc_epoch = [result.task_id for result in completion.results], completion.gc_epoch
         if completion.is_proxied:
-            entry_lists = await self._proxy.commit_completion(completion)
+            entry_lists = await self._commit_proxied(completion)
         else:
             entry_lists = await publish_results(self._index, completion.results, gc_epoch)
         # An entry must be stamped with the epoch of every session that receives it.
@@ -179,6 +181,23 @@ class QueueService:
             entry_lists = (await self._fetch_entries(task_ids, gc_epoch, completion.is_proxied)).entry_lists
         self._edit_queue().complete_tasks(peer, completion, entry_lists)
         return entry_lists
+
+    async def _commit_proxied(self, completion: protocol.Completion) -> list[list[Entry]]:
+        """Wait for further reports only while other tasks of the group are queued or running."""
+        group_id, counts = completion.group_id, self._uncommitted_counts
+        unfinished_count = sum(
+            lane.queued_count + sum(batch.running_count for batch in lane.batches)
+            for lane in self._queue.lanes
+            if lane.is_proxied and lane.group.id == group_id
+        )
+        counts[group_id] += len(completion.results)
+        try:
+            is_urgent = counts[group_id] >= unfinished_count or not completion.results
+            return await self._proxy.commit_completion(completion, is_urgent)
+        finally:
+            counts[group_id] -= len(completion.results)
+            if not counts[group_id]:
+                del counts[group_id]
 
     async def _fetch_entries(
         self, task_ids: list[protocol.TaskId], gc_epoch: int, is_proxied: bool

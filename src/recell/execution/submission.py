@@ -21,11 +21,11 @@ MAX_ROUND_SIZE = 32_768
 WINDOW_GROWTH = 8
 MAX_WINDOW_SIZE = 28_672
 MIN_PROXIED_NODE_COUNT = 4
-# Fewer calls per store node finish sooner at their primaries, which grant leases in parallel.
-MIN_PROXIED_CALLS_PER_NODE = 64
+# With fewer calls per store node, a proxy saves no messages.
+MIN_PROXIED_CALLS_PER_NODE = 4
 CALLS_PER_PROXY = 8192
 # With larger inputs, even a proxy's leases would hold few tasks.
-MAX_PROXIED_INPUT_SIZE = MAX_LEASE_INPUT_SIZE // 8
+MAX_PROXIED_INPUT_SIZE = MAX_LEASE_INPUT_SIZE // 4
 _SAMPLE_COUNT = 8
 
 

@@ -145,7 +145,8 @@ class PullRequest(msgspec.Struct, array_like=True):
 class Lease(msgspec.Struct, array_like=True):
     """Claimed tasks of one group. `group_data` is empty if it is large: GET_GROUP returns it.
 
-    If `is_proxied`, they are reported to the sender instead of the primaries of their keys.
+    If `is_proxied`, they are reported to the sender instead of the primaries of their keys, and `blobs`
+    has some of their inputs.
     """
 
     group_id: GroupId
@@ -156,6 +157,7 @@ class Lease(msgspec.Struct, array_like=True):
     calls: list[Call]
     depth: int = 0
     is_proxied: bool = False
+    blobs: Sequence[Blob] = ()
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [

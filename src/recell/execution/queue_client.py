@@ -15,6 +15,7 @@ from recell.execution.submission import (
     Submission,
     Window,
     encode_group,
+    estimate_call_weight,
     needs_proxy,
 )
 from recell.execution.task_context import get_call_depth
@@ -53,6 +54,8 @@ class QueueClient:
         self.slot_count = 0
         """The number of all workers' slots, as a queue last reported it. 0: unknown."""
         self._generator = generator or random.Random()
+        # A map and its reduction start at one proxy, which still has the small results between them.
+        self._first_proxy_index = self._generator.getrandbits(32)
         self._store = store
         self._environment_timeout = environment_timeout
         self._batch_ids = itertools.count()
@@ -111,18 +114,17 @@ class QueueClient:
         node_count = len(self._store.routes.addresses)
         if not (window.may_use_proxy and submission.group.cache and node_count) or get_call_depth():
             return False
-        return window.proxied_count > 0 or needs_proxy(
+        return window.proxied_weight > 0 or needs_proxy(
             submission.calls[indexes.start : indexes.stop], node_count
         )
 
     def _route_to_proxies(self, window: Window, submission: Submission, indexes: range) -> None:
         addresses = list(self._store.routes.addresses.values())
-        if not window.proxied_count:
-            window.first_proxy_index = self._generator.randrange(len(addresses))
-        for part in split_by_length(indexes, CALLS_PER_MESSAGE):
-            address_index = window.first_proxy_index + window.proxied_count // CALLS_PER_PROXY
+        weight = estimate_call_weight(submission.calls[indexes.start : indexes.stop])
+        for part in split_by_length(indexes, -(-CALLS_PER_MESSAGE // weight)):
+            address_index = self._first_proxy_index + window.proxied_weight // CALLS_PER_PROXY
             self._add_batch(submission, addresses[address_index % len(addresses)], set(part), is_proxied=True)
-            window.proxied_count += len(part)
+            window.proxied_weight += len(part) * weight
 
     def _route_calls(self, submission: Submission, indexes: Sequence[int]) -> None:
         addresses = self._store.get_primaries([submission.calls[index].key for index in indexes])

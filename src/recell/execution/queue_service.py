@@ -9,6 +9,7 @@ from typing import cast
 
 from recell.cluster.replication.messages import PEER_ROLES
 from recell.execution import protocol
+from recell.execution.attachments import AttachmentCache
 from recell.execution.blob_tracker import BlobTracker
 from recell.execution.files.router import FileRequestRouter
 from recell.execution.proxy import LocalIndex, Proxy, publish_results
@@ -40,6 +41,7 @@ class QueueService:
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._proxy = Proxy(index)
         self._uncommitted_counts: Counter[protocol.GroupId] = Counter()
+        self._attachments = AttachmentCache(index.client)
         self._modules = SharedModules(self._queue.workers)
         self._tracker = BlobTracker()
         self._background = BackgroundTasks()
@@ -133,7 +135,11 @@ class QueueService:
 
     def _grant_leases(self, request: protocol.PullRequest, peer: Connection) -> None:
         if request.lease_count:
-            peer.notify(protocol.GRANT, self._edit_queue().dispatcher.grant_leases(peer, request))
+            grant = self._edit_queue().dispatcher.grant_leases(peer, request)
+            for lease in grant.leases:
+                if lease.is_proxied:
+                    self._attachments.attach_inputs(lease)
+            peer.notify(protocol.GRANT, grant)
         else:
             self._edit_queue().dispatcher.decline_wake(peer)
 
@@ -190,6 +196,7 @@ class QueueService:
             for lane in self._queue.lanes
             if lane.is_proxied and lane.group.id == group_id
         )
+        self._attachments.add_blobs(completion.blobs)
         counts[group_id] += len(completion.results)
         try:
             is_urgent = counts[group_id] >= unfinished_count or not completion.results
@@ -210,6 +217,8 @@ class QueueService:
     async def _look_up_tasks(self, lookup: Lookup, is_proxied: bool) -> None:
         try:
             response = await self._fetch_entries(lookup.task_ids, lookup.gc_epoch, is_proxied)
+            if is_proxied:
+                await self._attachments.prefetch_inputs(self._queue.table.list_calls(lookup.task_ids))
         except RecellError as error:
             self._edit_queue().fail_lookup(lookup, encode_error(error))
         else:

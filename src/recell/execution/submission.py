@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
+from recell.execution.attachments import list_small_inputs
 from recell.execution.messages import Call, Outcomes, TaskGroup
 from recell.execution.protocol import FUNCTION_ID_SIZE, MAX_LEASE_INPUT_SIZE, MIN_CACHED_SIZE, EncodedGroup
 from recell.formats.arguments import list_stored_contents
@@ -35,17 +36,28 @@ def compute_round_size(node_count: int) -> int:
 
 
 def needs_proxy(calls: Sequence[Call], node_count: int) -> bool:
-    """Return whether a sample of `calls` shows that the queues would divide them among many holders."""
-    if node_count < MIN_PROXIED_NODE_COUNT or len(calls) < node_count * MIN_PROXIED_CALLS_PER_NODE:
+    """Return whether a sample shows that `calls` would be divided among holders, or request many blobs."""
+    sample, weight = _select_sample(calls), estimate_call_weight(calls)
+    if node_count < MIN_PROXIED_NODE_COUNT or len(calls) * weight < node_count * MIN_PROXIED_CALLS_PER_NODE:
         return False
     input_sets = set()
-    for call in calls[:: -(-len(calls) // _SAMPLE_COUNT)]:
+    for call in sample:
         contents = [
             item for item in list_stored_contents(call.arguments) if get_size(item) >= MIN_CACHED_SIZE
         ]
         if not call.affinity and 0 < sum(map(get_size, contents)) <= MAX_PROXIED_INPUT_SIZE:
             input_sets.add(frozenset(contents))
-    return len(input_sets) >= _SAMPLE_COUNT // 2
+    return weight > 1 or 2 * len(input_sets) >= len(sample)
+
+
+def estimate_call_weight(calls: Sequence[Call]) -> int:
+    """Return a proxy's work for one of `calls`, in which two small inputs equal a call without any."""
+    sample = _select_sample(calls)
+    return max(len(list_small_inputs(sample)) // (2 * len(sample)), 1)
+
+
+def _select_sample(calls: Sequence[Call]) -> Sequence[Call]:
+    return calls[:: -(-len(calls) // _SAMPLE_COUNT)]
 
 
 class RoutedBatch(msgspec.Struct, eq=False):
@@ -99,12 +111,12 @@ class Window:
     """Limits how many of one group's calls the queues hold, which is `call_count`. One refill may exceed it.
 
     It grows by WINDOW_GROWTH per started call, so calls that would wait for minutes stay in the client.
-    `proxied_count` calls went to proxies, starting with the store node at `first_proxy_index`.
+    `proxied_weight` is that of the calls that went to proxies.
     """
 
     def __init__(self, node_count: int) -> None:
         self.may_use_proxy = True
-        self.proxied_count = self.first_proxy_index = 0
+        self.proxied_weight = 0
         self.backlog: deque[Submission] = deque()
         self.call_count = 0
         self._refill_size = compute_round_size(node_count)

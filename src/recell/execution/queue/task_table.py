@@ -38,6 +38,11 @@ class TaskTable:
         """Return the sets that hold any of `task_ids`."""
         return list(filter(None, dict.fromkeys(map(self.sets.get, task_ids))))
 
+    def list_calls(self, task_ids: Iterable[TaskId]) -> list[Call]:
+        """Return the calls that wait for the sets that hold any of `task_ids`."""
+        waiters = [waiter for tasks in self.find_sets(task_ids) for waiter in tasks.waiters]
+        return [call for waiter in waiters for call in waiter.calls.values()]
+
     def select_tasks(self, task_ids: Iterable[TaskId]) -> list[TaskSet]:
         """Return sets that hold exactly the present ones of `task_ids`, after splitting off other tasks."""
         selections: dict[TaskSet, dict[TaskId, None]] = {}

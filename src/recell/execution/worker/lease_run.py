@@ -1,6 +1,7 @@
 """Runs the tasks of one lease."""
 
 import asyncio
+import contextlib
 import itertools
 
 import msgspec
@@ -26,8 +27,10 @@ from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import LeaseFiles, StoreAccess
 from recell.execution.worker.task_process import TaskProcess
 from recell.formats.arguments import list_stored_contents
+from recell.formats.blob import decode_blob
 from recell.formats.content import Content, get_digest, get_size
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, CorruptDataError
+from recell.formats.merkle import read_single_blob
 from recell.rpc.connection import Connection
 
 # A lease that is late by both of these reports its finished tasks and releases the unstarted ones.
@@ -150,7 +153,9 @@ class LeaseRun:
                 self._has_large_download = max(absent_sizes, default=0) >= MIN_CACHED_SIZE
                 if self._has_large_download:
                     self._resources.processes.preload_group(self._group.id, self._group.definition)
-                return await inputs.get_contents([*self._list_shared_contents(), *contents])
+                attached = _load_attached_inputs(self._lease, contents)
+                remaining = [*self._list_shared_contents(), *contents.difference(attached)]
+                return attached | await inputs.get_contents(remaining)
             self._release_last(len(calls) // 2)
 
     async def _run_batches(self, contents: dict[Content, channel.LocalContent]) -> None:
@@ -279,3 +284,15 @@ class LeaseRun:
         task_ids = self._lease.task_ids[:count]
         del self._lease.task_ids[:count], self._lease.calls[:count]
         return task_ids
+
+
+def _load_attached_inputs(lease: Lease, contents: set[Content]) -> dict[Content, Input]:
+    """Return those of `contents` for which `lease` carries an intact blob."""
+    blobs = {blob.digest: blob for blob in lease.blobs if not blob.children}
+    inputs: dict[Content, Input] = {}
+    for content in contents if blobs else ():
+        if blob := blobs.get(get_digest(content)):
+            with contextlib.suppress(CorruptDataError):
+                frames = read_single_blob(memoryview(decode_blob(blob).body))
+                inputs[content] = channel.LocalContent(list(map(memoryview, frames)))
+    return inputs

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
+from recell.execution.attachments import MAX_ATTACHED_CONTENT_SIZE, MAX_ATTACHED_SIZE
 from recell.execution.child.channel import TaskRecord
 from recell.execution.messages import Failure, TaskGroup
 from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId
@@ -19,9 +20,6 @@ from recell.rpc.background import BackgroundTasks
 
 # A waiting lease needs this many loop steps to start. Hashing results earlier would leave its slot idle.
 LEASE_START_STEP_COUNT = 3
-# A report to a proxy carries its blobs if they are at most this large on average, and in all.
-MAX_ATTACHED_BLOB_SIZE = 16 * 1024
-MAX_ATTACHED_SIZE = 2 * 1024 * 1024
 
 _logger = logging.getLogger(__name__)
 
@@ -82,7 +80,7 @@ class Reporter:
 
         async def save_blobs(blobs: list[Blob]) -> None:
             size = sum(len(blob.data) for blob in blobs)
-            if report.is_proxied and size <= min(MAX_ATTACHED_SIZE, len(blobs) * MAX_ATTACHED_BLOB_SIZE):
+            if report.is_proxied and size <= min(MAX_ATTACHED_SIZE, len(blobs) * MAX_ATTACHED_CONTENT_SIZE):
                 attached.extend(blobs)
             else:
                 await (await self._uploader.start_upload(blobs))

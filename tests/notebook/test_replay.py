@@ -80,6 +80,32 @@ def test_plugin_that_the_core_calls_counts_as_used(project, expression):
     project.check([start, "gauges.store(2)", reader + "\nprint()"], executed=[3], replayed=[2])
 
 
+@pytest.mark.parametrize(
+    ("registration", "expression"),
+    [
+        (
+            "codecs.register(lambda name: codecs.CodecInfo(lambda text: (bytes(fetch()), 0), None))",
+            "list(''.encode('gain'))",
+        ),
+        ("dask.sizeof.sizeof.register(complex, lambda value: fetch())", "dask.sizeof.sizeof(1j)"),
+        ("class Codec: from_config = lambda config: fetch()", "numcodecs.get_codec({'id': 'gain'})"),
+    ],
+    ids=["setter", "registry", "entry_point"],
+)
+def test_library_whose_code_the_core_holds_counts_as_used(project, registration, expression):
+    imports = "import codecs, dask.sizeof, numcodecs"
+    project.write_file("site-packages/gauges.py", f"{imports}{LIBRARY}{registration}")
+    project.write_file("site-packages/gauges-1.dist-info/METADATA", "Name: gauges\nVersion: 1")
+    project.write_file("site-packages/gauges-1.dist-info/RECORD", "gauges.py,,")
+    project.write_file(
+        "site-packages/gauges-1.dist-info/entry_points.txt", "[numcodecs.codecs]\ngain = gauges:Codec"
+    )
+    start, reader = f"{imports}, gauges", f"print({expression})"
+    project.run([start, "gauges.store(1)", reader])
+    assert project.check([start, "gauges.store(2)", reader]).texts[2] == "[2]\n"
+    assert project.check([start, "gauges.store(2)", reader + "\nprint()"]).texts[2] == "[2]\n\n"
+
+
 def test_expensive_use_without_a_seen_change_is_neither_replayed_nor_invalidated(project):
     def list_cells(gain):
         return [
@@ -266,6 +292,12 @@ def test_cheap_random_fit_is_in_the_lineage_of_its_library(project):
     project.run([*list_cells(1), "sensors.fetch()"])
     project.check([*list_cells(2), "sensors.fetch()"], executed=[2, 3])
     project.check([*list_cells(2), "print(sensors.fetch())"], executed=[3], replayed=[2])
+
+
+def test_cheap_random_fit_that_writes_to_a_descriptor_is_replayed(project):
+    start = ["import sensors", "model = sensors.Model()\nweight = model.weight\nsensors.store(3)"]
+    project.run(start)
+    project.check([*start, "print(model.weight == weight, sensors.fetch())"], executed=[3], replayed=[2])
 
 
 def test_random_fit_is_not_repeated_after_its_model_was_used(project):

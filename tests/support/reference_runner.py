@@ -5,7 +5,6 @@ with the text and the image digests of each. No module of the engine is imported
 """
 
 import base64
-import contextlib
 import copy
 import functools
 import hashlib
@@ -118,9 +117,10 @@ def main():
         config=config, displayhook_class=PlainDisplayHook, display_pub_class=ImageRecorder
     )
     texts, images = [], []
+    sys.stdout = stdout = io.StringIO()  # One stream for all cells, as in Jupyter.
     for source in json.loads(exchange_path.read_text()):
-        with contextlib.redirect_stdout(io.StringIO()) as stdout:
-            result = shell.run_cell(source, store_history=True)
+        stdout.truncate(stdout.seek(0))
+        result = shell.run_cell(source, store_history=True)
         if not result.success:
             sys.exit(f"The reference run failed:\n{stdout.getvalue()}")
         texts.append(stdout.getvalue())

@@ -46,6 +46,7 @@ class Encoder(PickleWriter):
     def __init__(self, reduce: Reducer, context: EncodingContext) -> None:
         super().__init__()
         self.context = context
+        self.enclosing_types: list[type] = []  # Those of the reduced objects around the present value.
         self._reduce = reduce
         # id of an importable object -> (the opcode that pushes it, the object kept alive)
         self._references: dict[int, tuple[bytes, object]] = {}
@@ -75,7 +76,9 @@ class Encoder(PickleWriter):
         elif isinstance(reduction := self._reduce(value, self), Reduction):
             is_class = issubclass(value_type, type)
             self._class_depth += is_class
+            self.enclosing_types.append(value_type)
             self._encode_reduction(reduction, value, key)
+            self.enclosing_types.pop()
             self._class_depth -= is_class
             if self._statements and not self._class_depth and not self._is_flushing:
                 self._flush_statements()
@@ -131,6 +134,7 @@ class Encoder(PickleWriter):
         clone = copy.copy(self)
         for name in (
             "context",
+            "enclosing_types",
             "findings",
             "_retained",
             "_output",

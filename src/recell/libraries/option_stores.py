@@ -48,20 +48,26 @@ class OptionStore:
         except AttributeError:
             return None
 
-    def list_options(self, storage: Options | None, prefix: str = "") -> Options:
+    def list_options(self, storage: Options | None) -> Options:
         """Return copies of the options in `storage` by their dotted names."""
+        return {name: copy_containers(value) for name, value in self.list_live_options(storage).items()}
+
+    def list_live_options(self, storage: Options | None, prefix: str = "") -> Options:
         options, is_ignored = Options(), re.compile(self.ignored_pattern).match
         for key, value in dict.items(storage or {}):
             if is_ignored(name := f"{prefix}{key}"):
                 continue
             if self.is_nested and isinstance(value, dict):
-                options |= self.list_options(value, f"{name}.")
+                options |= self.list_live_options(value, f"{name}.")
             else:
-                options[name] = copy_containers(value)
+                options[name] = value
         return options
 
     def read_options(self) -> Options:
         return self.list_options(self.find_storage())
+
+    def read_live_options(self) -> Options:
+        return self.list_live_options(self.find_storage())
 
     def list_defaults(self) -> Options:
         return self.list_options(self.read_defaults(sys.modules[self.module_name]))

@@ -15,7 +15,6 @@ from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
-from recell.notebook.libraries.internal_writes import InternalWrites
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import is_secret
@@ -77,7 +76,8 @@ class CellExecution:
         self._imports = CellImports(state, runtime.libraries, self._changes)
         runtime.on_assignment = self._imports.record_assignment
         runtime.libraries.start_listening(self._changes)
-        runtime.libraries.internal_writes = InternalWrites(runtime.libraries.watch)
+        runtime.libraries.internal_writes.begin_cell()
+        runtime.libraries.has_written_descriptor = False
         runtime.lazy_arrays.begin_cell()
         self.tracker.read_variables(runtime.background_work.exposed_names)
         take_imports()
@@ -107,6 +107,7 @@ class CellExecution:
         if self._runtime.libraries.has_used_unaudited_package():
             self.tracker.read_variables(self._state.list_library_classes())
         self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
+        self._runtime.libraries.internal_writes.end_cell()
 
     def has_accessed_state(self) -> bool:
         return (

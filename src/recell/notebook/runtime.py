@@ -260,8 +260,14 @@ class Runtime:
                     module_names = tracker.imports | find_accessor_modules(tracker.attributes)
                     module_names |= find_pending_accessor_modules(tracker.attributes)
                     self.prepare_use(self.variables.state, [], module_names)
-                    imported_names = (name.rpartition(".")[2] for name in tracker.imports)
-                    self.libraries.internal_writes.add_attributes(tracker.attributes.union(imported_names))
+                    self.libraries.add_code(code, is_persistent=self.variables.is_replay)
+                    return
+            if isinstance(code, CodeType) and self.libraries.is_importing_local_module():
+                self.libraries.add_code(code, is_persistent=True)
+
+        def handle_new_function(code: CodeType) -> None:
+            if str(dict.get(sys._getframe(2).f_globals, "__name__")).startswith("recell.fingerprint."):
+                self.libraries.add_code(code, is_persistent=True)
 
         def handle_field_access(owner: object, name: str, value: object = None) -> None:
             if type(owner) is FunctionType and name in FUNCTION_FIELDS and is_recording():
@@ -285,6 +291,7 @@ class Runtime:
         set_audit_handler("os.putenv", handle_assignment)
         set_audit_handler("os.unsetenv", handle_assignment)
         set_audit_handler("exec", handle_code)
+        set_audit_handler("function.__new__", handle_new_function)
         for event in FUNCTION_EVENTS:
             set_audit_handler(event, handle_field_access)
         for module_name, function_name in PLUGIN_SELECTORS:

@@ -74,7 +74,7 @@ def restore_scalar(dtype: str, data: bytes) -> Any:
 def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
     cls = type(array)
     if cls is numpy.ndarray:
-        if not array.size and id(array) not in encoder.context.variable_ids and _has_collection(encoder):
+        if not array.size and id(array) not in encoder.context.variable_ids and _is_in_collection(encoder):
             # Dask collections share such arrays as their `meta`.
             encoder.findings.borrowed[id(array)] = array
             return _reduce_array_use(ArrayUse(array, False), encoder, Sharing.PRESERVED)
@@ -88,8 +88,8 @@ def _reduce_array(array: Array, encoder: Encoder) -> Reduction | Reference:
     return Reduction(numpy.ndarray.view, arguments, object.__getstate__(array), state_setter=set_attributes)
 
 
-def _has_collection(encoder: Encoder) -> bool:
-    return any("dask" in name.split(".") for name in encoder.findings.modules)
+def _is_in_collection(encoder: Encoder) -> bool:
+    return any("dask" in str(cls.__module__).split(".") for cls in encoder.enclosing_types)
 
 
 def set_attributes(array: Array, state: Any) -> None:

@@ -250,9 +250,14 @@ def _reduce_forward_reference(value: typing.ForwardRef, encoder: Encoder) -> Red
 @register_reducer("_io._IOBase", subclasses=True)
 def _reduce_stream(stream: Any, encoder: Encoder) -> Reduction | Reference:
     """A closed file is restored without touching the file system. An open one is refused."""
-    if reference := _find_singleton(
-        stream, (Reference("sys", name) for name in ("stdout", "stderr", "stdin"))
-    ):
+    # A file or buffer with which a cell has replaced a standard stream remains the notebook's own object.
+    is_replacement = (
+        encoder.context.namespace is not None
+        and type(stream).__module__ in sys.stdlib_module_names | {"__main__"}
+        and stream not in (sys.__stdout__, sys.__stderr__, sys.__stdin__)
+    )
+    names = () if is_replacement else ("stdout", "stderr", "stdin")
+    if reference := _find_singleton(stream, (Reference("sys", name) for name in names)):
         return reference
     if type(stream).__module__ in sys.stdlib_module_names and stream.closed:
         is_text = isinstance(stream, io.TextIOBase)

@@ -110,17 +110,19 @@ class _CapturedStream(io.TextIOBase):
         self._decoder = codecs.getincrementaldecoder(self.encoding)("replace")
         self._process_id = os.getpid()
         self._lock = threading.RLock()
+        self._cell_stream: object = self  # As in Jupyter, a cell can replace it for the following cells.
 
     @contextlib.contextmanager
     def redirect_output(self) -> Iterator[None]:
         original_stream, original_descriptor = getattr(sys, self.name), os.dup(self._descriptor)
         original_stream.flush()
         os.dup2(self._spool.fileno(), self._descriptor)
-        setattr(sys, self.name, self)
+        setattr(sys, self.name, self._cell_stream)
         try:
             yield
         finally:
             original_stream.flush()
+            self._cell_stream = getattr(sys, self.name)
             setattr(sys, self.name, original_stream)
             os.dup2(original_descriptor, self._descriptor)
             os.close(original_descriptor)

@@ -90,16 +90,19 @@ class CellLibraries:
         for name in (item.module for item in self._imports.imports if item.is_replayed):
             for library in {get_library(get_package(name)), *patches}:
                 seen_changes.setdefault(library, hash_parts(name.encode()))
-        written_packages = self._runtime.libraries.internal_writes.find_changed_packages()
+        written_packages = self._runtime.libraries.internal_writes.changed_packages
         seen_changes |= dict.fromkeys(map(get_library, written_packages), UNHASHED_CHANGE)
-        read_settings, record.library_changes = classify_usage(
-            self._find_usage(record, seen_changes), record.is_cheap
-        )
+        usage = self._find_usage(record, seen_changes)
+        read_settings, record.library_changes = classify_usage(usage, record.is_cheap)
         record.imports, record.callback_names = self._imports.imports, sorted(self._changes.global_names)
-        record.is_setup = INTERPRETER in seen_changes or (
-            record.is_cheap
-            and bool(seen_changes)
-            and any(map(is_audited, self._changes.list_packages() | written_packages))
+        record.is_setup = (
+            INTERPRETER in seen_changes
+            or bool(usage.suspected)
+            or (
+                record.is_cheap
+                and bool(seen_changes)
+                and any(map(is_audited, self._changes.list_packages() | written_packages))
+            )
         )
         patch_digests = {get_state_setting(library): digest for library, digest in patches.items()}
         settings = extend_lineages(self._state.settings, patch_digests)
@@ -161,14 +164,17 @@ class CellLibraries:
         )
         record.is_random_fit = (
             record.has_unseeded_draws
-            and not opaque_packages
+            and not (opaque_packages or libraries.has_written_descriptor)
             and _has_watched_models(record, used_modules | self._tracker.plugin_packages)
         )
+        reachable_packages = libraries.find_reachable_packages(packages) | {"sys"}
         return LibraryUsage(
-            set(map(get_library, libraries.find_reachable_packages(packages))) | {INTERPRETER},
+            set(map(get_library, reachable_packages)),
             seen_changes,
             set(map(get_library, opaque_packages | (used_modules & {"ctypes"}))),
             record.used_libraries,
+            set(map(get_library, filter(is_trusted, reachable_packages))),
+            set(map(get_library, libraries.internal_writes.suspected_packages if record.is_cheap else ())),
         )
 
     def _find_called_modules(self, record: CellRecord) -> set[str]:

@@ -1,51 +1,136 @@
-"""Finding a cell's writes to the parts of libraries that are too numerous for the watch.
+"""Finding a cell's writes to the parts of audited libraries that the watch leaves out.
 
-Comparing every function and every row of every table after each cell would cost more than most cells. These
-are therefore copied only when a cell is about to reach them: a function when the interpreter reports that
-user code accesses its defaults or code, and a table when the cell's code loads an attribute of its name.
+The watch skips functions and the rows of large tables, because comparing them after each cell would cost more
+than most cells. It skips caches, because the libraries change those in every call. User code can still write
+to all of them, but it first has to reach them, and each way of doing so is observed here:
+
+- The interpreter reports an access to a function's defaults or code.
+- Any other part is an attribute. It is copied before code runs that may access an attribute of its name. That
+  is the cell's own code, and every function of the notebook or of a local module that this process has.
+- A call may return a cached instance, so cache entries are compared in the attributes that the code assigns.
+- A variable that holds such a part is not saved (see `list_held_objects`), and the part stays observed.
+
+A changed function, row or standard stream is a seen change. A changed cache may be the library's own work, so
+it is only a suspected change, which counts in cheap cells (see replay/lineage.py).
 """
 
 import contextlib
+import gc
+import itertools
+import operator
 import sys
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from types import FunctionType, ModuleType
-from typing import Any
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
 
+from recell.fingerprint.addresses import iterate_ids
+from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, is_mutable, list_cache_entries
 from recell.fingerprint.modules import is_user_module
-from recell.tracing.library_state.containers import Items, get_attribute_dict
-from recell.tracing.library_state.nodes import has_identical_items
-from recell.tracing.library_state.owners import find_defining_package
+from recell.libraries.import_hooks import call_after_import
+from recell.libraries.option_stores import OPTION_STORES
+from recell.libraries.packages import ENGINE_PACKAGES
+from recell.notebook.libraries.attribute_names import AttributeNames, find_attribute_names
+from recell.tracing.library_state.containers import get_attribute_dict
+from recell.tracing.library_state.nodes import ATOM_TYPES
+from recell.tracing.library_state.owners import find_defining_package, get_class_package
 from recell.tracing.library_state.watch import LibraryWatch
 
 FUNCTION_EVENTS = ("object.__getattr__", "object.__setattr__", "object.__delattr__")
 FUNCTION_FIELDS = ("__code__", "__defaults__", "__kwdefaults__")
 
+# Bounds of the copy of one part.
+_MAX_DEPTH = 4
+_MAX_LEVEL_SIZE = 100_000
+
+
+class _Snapshot(NamedTuple):
+    """The `items` that `read_items` returned for a part of `package`. A change to it may be `is_certain`."""
+
+    package: str
+    read_items: Callable[[], list[Any]]
+    items: list[Any]
+    is_certain: bool
+
+    def has_changed(self) -> bool:
+        if len(items := self.read_items()) != len(self.items):
+            return True
+        pairs = itertools.compress(
+            zip(self.items, items, strict=True), map(operator.is_not, self.items, items)
+        )
+        return not all(
+            type(old) is type(new) and type(old) in ATOM_TYPES and old == new for old, new in pairs
+        )
+
 
 class InternalWrites:
-    """There is one for each execution of a cell."""
+    """There is one per process. `end_cell` sets `changed_packages` and `suspected_packages`."""
 
     def __init__(self, watch: LibraryWatch) -> None:
         self._watch = watch
+        self.changed_packages: set[str] = set()
+        self.suspected_packages: set[str] = set()
+        self._original_streams = [*_list_streams(), sys.__stdin__, sys.__stdout__, sys.__stderr__]
+        self._replaced_streams: list[object] = []
+        # The names that any cell may access, and those that the running one may.
+        self._persistent_names, self._names = AttributeNames(), AttributeNames()
         self._initial_modules: dict[str, Any] | None = None
-        self._snapshots: dict[int, tuple[str, Callable[[], Items], Items]] = {}
+        self._snapshots: dict[object, _Snapshot] = {}
+        # By package, the instances among the default values of options. Settings copy only containers.
+        self._default_options: dict[str, list[object]] = {}
+        for package in OPTION_STORES:
+            call_after_import(package, partial(self._collect_default_options, package))
+
+    def begin_cell(self) -> None:
+        self._names, self._initial_modules, self._snapshots = AttributeNames(), None, {}
+        self._names.add_names(self._persistent_names)
+        self._add_snapshot("streams", "sys", _list_streams, is_certain=True)
+        self.take_snapshots()
 
     def add_function(self, function: FunctionType) -> None:
         """Is called before user code accesses one of the FUNCTION_FIELDS of `function`."""
         if not is_user_module(package := find_defining_package(function)):
-            self._add_snapshot(function, package, partial(_read_function, function))
+            self._add_snapshot(function, package, partial(_read_function, function), is_certain=True)
 
-    def add_attributes(self, names: Set[str]) -> None:
-        """Is called before code runs that may load the attributes `names`."""
-        if "modules" in names and self._initial_modules is None:
+    def add_code(self, code: CodeType, is_persistent: bool) -> None:
+        """Is called before `code` runs. Its functions count in later cells too, as it does if persistent."""
+        functions = [constant for constant in code.co_consts if type(constant) is CodeType]
+        for item in [code] if is_persistent else functions:
+            self._persistent_names.add_names(find_attribute_names(item))
+        self._names.add_names(find_attribute_names(code))
+        self.take_snapshots()
+
+    def retain_names(self) -> None:
+        """Keep observing the parts that the running cell could reach, because a variable holds one."""
+        self._persistent_names.add_names(self._names)
+
+    def take_snapshots(self) -> None:
+        """Copy the parts that the running cell can reach and that have no copy yet, as after an import."""
+        names, watch = self._names, self._watch
+        if "modules" in names.accessed and self._initial_modules is None:
             self._initial_modules = sys.modules.copy()
-        for name in names & self._watch.tables.keys():
-            for package, table in self._watch.tables[name].values():
-                if self._watch.is_tracked_elsewhere(table):
-                    continue
-                # The watch judges the keys of a dictionary, to which its library may add lazily.
-                rows = table.copy() if type(table) is dict else table
-                self._add_snapshot(table, package, partial(_read_rows, rows))
+        for name in list(watch.parts) if names.is_reflective() else names.accessed & watch.parts.keys():
+            for key, (package, part) in list(watch.parts[name].items()):
+                is_reached = name in names.accessed or key in watch.nodes or name[0] != "_"
+                if is_reached and key not in self._snapshots and not watch.is_tracked_elsewhere(part):
+                    self._add_part(key, package, part, is_named=name in names.accessed)
+        for package, values in list(self._default_options.items()):
+            self._add_snapshot(package, package, partial(_read_deeply, values))
+        for name in names.accessed:
+            for package, owners in watch.find_cache_owners(name).items():
+                reader = partial(self._read_attributes, owners.copy(), name)
+                self._add_snapshot((package, name, len(owners)), package, reader)
+        for key, (package, cache) in list(watch.caches.items()) if names.stored else ():
+            reader = partial(_read_entry_attributes, cache, names.stored.copy())
+            self._add_snapshot((key, len(names.stored)), package, reader)
+
+    def list_held_objects(self) -> dict[int, object]:
+        """Return, by id, the objects in replaced streams and in the parts that the cell could reach."""
+        objects = _read_deeply(self._replaced_streams)
+        for snapshot in self._snapshots.values():
+            objects += () if snapshot.is_certain else snapshot.read_items()
+        held = dict(zip(iterate_ids(objects), objects, strict=True))
+        return {key: held[key] for key in held.keys() - self._watch.nodes.keys()}
 
     @contextlib.contextmanager
     def exclude_import(self) -> Iterator[None]:
@@ -59,17 +144,48 @@ class InternalWrites:
                 items = sys.modules.copy().items()
                 initial.update(item for item in items if previous.get(item[0], previous) is not item[1])
 
-    def find_changed_packages(self) -> set[str]:
-        packages = {
-            package
-            for package, read_items, items in self._snapshots.values()
-            if not has_identical_items(items, read_items())
-        }
-        return packages | {"sys"} if self._has_assigned_modules() else packages
+    def end_cell(self) -> None:
+        """Is called before the cell's variables are saved, which changes caches too."""
+        original_ids = set(map(id, self._original_streams))
+        self._replaced_streams = [
+            stream
+            for stream in _list_streams()
+            if id(stream) not in original_ids and _holds_data[type(stream)]
+        ]
+        self.changed_packages = self._compare_snapshots(is_certain=True)
+        self.suspected_packages = self._compare_snapshots(is_certain=False)
+        if self._has_assigned_modules():
+            self.changed_packages.add("sys")
+        if self._replaced_streams:  # Any code may have read or written them.
+            self.suspected_packages.add("sys")
 
-    def _add_snapshot(self, owner: object, package: str, read_items: Callable[[], Items]) -> None:
-        if id(owner) not in self._snapshots:
-            self._snapshots[id(owner)] = package, read_items, read_items()
+    def _collect_default_options(self, package: str, module: object) -> None:
+        values = filter(is_mutable, OPTION_STORES[package].read_live_options().values())
+        self._default_options[package] = [value for value in values if type(value) not in (dict, list, set)]
+
+    def _compare_snapshots(self, is_certain: bool) -> set[str]:
+        snapshots = [item for item in self._snapshots.values() if item.is_certain == is_certain]
+        return {item.package for item in snapshots if item.has_changed()}
+
+    def _add_part(self, key: int, package: str, part: Any, is_named: bool) -> None:
+        if key in self._watch.nodes or type(part) is list:
+            # The watch judges the keys of a dictionary, to which its library may add lazily.
+            part = part.copy() if type(part) is dict else part
+            self._add_snapshot((key, "rows"), package, partial(_read_rows, part), is_certain=is_named)
+        if is_named:
+            self._add_snapshot(key, package, partial(_read_deeply, [part]))
+
+    def _add_snapshot(
+        self, key: object, package: str, read_items: Callable[[], list[Any]], is_certain: bool = False
+    ) -> None:
+        if key not in self._snapshots:
+            self._snapshots[key] = _Snapshot(package, read_items, read_items(), is_certain)
+        elif is_certain:
+            self._snapshots[key] = self._snapshots[key]._replace(is_certain=True)
+
+    def _read_attributes(self, owners: list[object], name: str) -> list[Any]:
+        values = (get_attribute_dict(owner).get(name) for owner in owners)
+        return _read_deeply(itertools.filterfalse(self._watch.is_tracked_elsewhere, values))
 
     def _has_assigned_modules(self) -> bool:
         """Return whether `sys.modules` has changed otherwise than by imports."""
@@ -88,14 +204,63 @@ def _is_imported(name: str, modules: dict[str, Any]) -> bool:
     return spec is not None and spec.name == name and hasattr(spec, "_initializing")
 
 
-def _read_function(function: FunctionType) -> Items:
+def _list_streams() -> list[Any]:
+    return [sys.stdin, sys.stdout, sys.stderr]
+
+
+def _read_function(function: FunctionType) -> list[Any]:
     keyword_defaults = function.__kwdefaults__ or {}
     return _read_rows([function.__code__, *(function.__defaults__ or ()), *keyword_defaults.values()])
 
 
-def _read_rows(table: object) -> Items:
+def _read_rows(table: object) -> list[Any]:
     """Return the rows of `table`, each followed by its own items."""
-    return dict(enumerate(item for row in _list_items(table) for item in (row, *_list_items(row))))
+    return [item for row in _list_items(table) for item in (row, *_list_items(row))]
+
+
+def _read_deeply(roots: Iterable[object]) -> list[Any]:
+    """Return `roots`, the data that they reference, level by level, and the bytes of the arrays among it."""
+    level: list[Any] = list(roots)
+    items, array_type = level.copy(), getattr(sys.modules.get("numpy"), "ndarray", None)
+    for _ in range(_MAX_DEPTH):
+        parents = list(itertools.compress(level, map(_holds_data.__getitem__, map(type, level))))
+        level = gc.get_referents(*(item for item in parents if type(item) is not CACHED_FUNCTION_TYPE))
+        for parent in parents:
+            if type(parent) is CACHED_FUNCTION_TYPE:
+                level += _list_mutable_entries(parent)
+            elif type(parent) is array_type and parent.flags.writeable:
+                items.append(parent.tobytes())
+        del level[_MAX_LEVEL_SIZE:]
+        items += level
+    return items
+
+
+class _DataTypes(dict[type, bool]):
+    """Whether to search the instances of each type. Definitions and the shell lead to the whole heap."""
+
+    def __missing__(self, cls: type) -> bool:
+        is_leaf = cls in ATOM_TYPES or issubclass(cls, type | ModuleType | FunctionType)
+        package = get_class_package(cls)
+        return self.setdefault(cls, not is_leaf and (package == "__main__" or package not in ENGINE_PACKAGES))
+
+
+_holds_data = _DataTypes()
+
+
+def _list_mutable_entries(cache: Any) -> list[Any]:
+    is_function = type(cache) is CACHED_FUNCTION_TYPE
+    entries = [entry[2] for entry in list_cache_entries(cache)] if is_function else list(dict.values(cache))
+    return [entry for entry in entries if type(entry).__dictoffset__ or is_mutable(entry)]
+
+
+def _read_entry_attributes(cache: Any, names: set[str]) -> list[Any]:
+    """Return the attributes `names` of the instances in `cache`."""
+    values = []
+    for entry in _list_mutable_entries(cache):
+        with contextlib.suppress(AttributeError):
+            attributes = get_attribute_dict(entry) if _holds_data[type(entry)] else {}
+            values += [attributes[name] for name in names if name in attributes]
+    return values
 
 
 def _list_items(value: Any) -> list[Any]:

@@ -7,6 +7,7 @@ Any other exists only because some cell ran, so it is not saved, and its lineage
 
 import contextlib
 import importlib
+import itertools
 import types
 from collections.abc import Iterable, Iterator, Mapping, Set
 from typing import Any
@@ -17,9 +18,11 @@ from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.generators import NUMBA_GENERATORS
 from recell.libraries.packages import is_audited
+from recell.notebook.libraries.accessors import list_registered_accessors
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_singleton_name
+from recell.tracing.library_state.plugins import record_plugins
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH, INITIAL_EPOCH, LibraryWatch
 
@@ -38,6 +41,8 @@ class LibraryObjects:
 
     def commit_changes(self, changes: list[Change], epoch: bytes) -> None:
         self.watch.commit_changes(changes, epoch)
+        for change in itertools.filterfalse(list_registered_accessors, changes):
+            record_plugins(change.node.package, change.difference.assigned_items.values())
         for change in changes if epoch != IMPORT_EPOCH else ():
             self._imported_items.setdefault(change.node, change.old_items)
             if _is_missing_in_tasks(change):

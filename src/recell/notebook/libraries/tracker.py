@@ -5,8 +5,8 @@ import itertools
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib.machinery import ModuleSpec
-from types import FrameType
-from typing import Protocol
+from types import CodeType, FrameType
+from typing import Any, Protocol
 
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
@@ -27,7 +27,9 @@ from recell.notebook.replay.lineage import get_state_setting, get_use_setting
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.environment.import_contexts import observe_imports
 from recell.tracing.environment.library_graph import find_usage
+from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.nodes import Node
+from recell.tracing.library_state.plugins import ANY_HOST, install_plugin_hooks, plugins_by_host
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import (
     install_setter_hooks,
@@ -39,6 +41,7 @@ from recell.tracing.scope import suspend_tracing
 
 # These reach any package by its name.
 _REFLECTIVE_PACKAGES = frozenset({"sys", "unittest"})
+_DESCRIPTOR_WRITERS = ("ftruncate", "pwrite", "pwritev", "write", "writev")
 _WATCH_PACKAGE = "recell.tracing.library_state"
 _IMPORT_MACHINERY = (
     *("_frozen_importlib", "contextlib", "importlib"),
@@ -79,6 +82,7 @@ class LibraryTracker:
     """There is one per process. A package is watched from when notebook code can first reach it.
 
     `on_local_import` is called after each outermost import of a local module, before its importer continues.
+    `has_written_descriptor` says that an unaudited library wrote to a file descriptor during the last cell.
     """
 
     def __init__(self, on_local_import: Callable[[], None]) -> None:
@@ -86,6 +90,7 @@ class LibraryTracker:
         self.watch = LibraryWatch()
         self.objects = LibraryObjects(self.watch)
         self.internal_writes = InternalWrites(self.watch)
+        self.has_written_descriptor = False
         self._listener: ChangeListener | None = None
         self._module_count = 0
         self._used_packages: set[str] = set()
@@ -98,6 +103,9 @@ class LibraryTracker:
         set_object_directory(self.objects)
         observe_imports(self._time_import)
         install_setter_hooks()
+        install_plugin_hooks()
+        for name in _DESCRIPTOR_WRITERS:
+            wrap_function("os", name, self._write_descriptor)
         self.watch.add_probe("IPython", read_standard_library_settings)
 
     def watch_modules(self, module_names: Iterable[str]) -> None:
@@ -109,6 +117,14 @@ class LibraryTracker:
                 self._watch_packages({package for package in packages if not is_user_module(package)})
         else:
             self.watch.add_packages()  # Another thread may have imported modules.
+
+    def add_code(self, code: CodeType, is_persistent: bool) -> None:
+        """Is called before user `code` can run. If `is_persistent`, it may matter in any later cell too."""
+        with preparation_time:
+            self.internal_writes.add_code(code, is_persistent)
+
+    def is_importing_local_module(self) -> bool:
+        return bool(self._local_imports) and not self._library_imports
 
     def has_used_unaudited_package(self) -> bool:
         return not all(map(is_audited, self._used_packages))
@@ -132,7 +148,7 @@ class LibraryTracker:
     def list_untrusted_libraries(self, module_names: Iterable[str]) -> list[str]:
         """Return the libraries outside the core whose code `module_names` may run, their own first."""
         named = set(map(get_package, expand_local_imports(module_names)))
-        packages = self.find_packages_outside(named, is_trusted)
+        packages = self.find_packages_outside(named | self._find_plugins(named), is_trusted)
         # The data of a local module is saved like the notebook's variables.
         installed = (
             name for name in sorted(packages & named) + sorted(packages - named) if not is_local_module(name)
@@ -193,6 +209,18 @@ class LibraryTracker:
             record_generator_use(self._used_packages)
             self._commit_changes()
             self._listener, self._module_count = previous, len(sys.modules)
+
+    def _write_descriptor(self, original: Function, /, *arguments: Any) -> Any:
+        caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
+        self.has_written_descriptor |= not is_audited(caller)
+        return original(*arguments)
+
+    def _find_plugins(self, packages: set[str]) -> set[str]:
+        """Return the unaudited packages whose code the libraries that `packages` reach may call."""
+        if not plugins_by_host:
+            return set()
+        hosts = self.find_reachable_packages(packages) | {ANY_HOST}
+        return set[str]().union(*(plugins_by_host[host] for host in hosts & plugins_by_host.keys()))
 
     def _commit_changes(self) -> None:
         if self._listener is not None:
@@ -315,6 +343,8 @@ class LibraryTracker:
                         self._listener,
                     )
                 self._watch_packages({package} if can_patch and is_watched else set())
+                if is_user_module(importer):
+                    self.internal_writes.take_snapshots()
             self._library_imports.pop()
 
     @contextlib.contextmanager

@@ -2,11 +2,15 @@
 
 A cell depends on whole groups, but only on those that it used: changing how tables print must not invalidate
 the cells that only compute, or those that only set another option.
+
+A variable may hold the mutable value of an option, and a cell may change the option through it. Such a
+variable is replayed, and the option then gets the replay's object instead of a loaded copy of equal content.
 """
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator, Set
+import sys
+from collections.abc import Callable, Iterable, Iterator, Set
 from typing import Any
 
 from recell.formats.errors import SerializationError
@@ -18,7 +22,9 @@ from recell.notebook.process.settings import may_contain_secret
 from recell.notebook.records import CellRecord, Read, ReadKind
 from recell.notebook.state import State
 from recell.notebook.variables.packed_values import pack_values, unpack_values
+from recell.notebook.variables.value_description import search_references
 from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.library_state.nodes import ATOM_TYPES
 from recell.tracing.options import monitor
 from recell.tracing.scope import suspend_tracing
 
@@ -43,6 +49,8 @@ class LibraryOptions:
         # By package, a copy of its storage, and its settings at that time.
         self._snapshots: dict[str, Options] = {}
         self._applied: dict[str, dict[str, bytes]] = {}
+        # By package and key, the mutable value that a cell or a replay assigned last.
+        self._assigned_values: dict[tuple[str, str], object] = {}
         monitor.install_option_hooks()
         for function_name in ("geterr", "seterr"):
             wrap_function("numpy", function_name, _read_error_modes)
@@ -76,7 +84,13 @@ class LibraryOptions:
         with monitor.ignore_accesses():
             try:
                 self.apply_settings(settings)
+                initial = {package: OPTION_STORES[package].read_live_options() for package in self._snapshots}
                 yield
+                for package, options in initial.items():
+                    items = OPTION_STORES[package].read_live_options().items()
+                    self._record_assignments(
+                        package, [key for key, value in items if value is not options.get(key)]
+                    )
             finally:
                 for package in list(self._snapshots):
                     self._set_options(package, present.get(package, {}))
@@ -89,6 +103,18 @@ class LibraryOptions:
         groups = monitor.list_groups(monitor.list_used_options(packages), packages)
         return groups | {_NUMPY_HANDLING_OPTIONS} if "numpy" in packages else groups
 
+    def list_held_objects(self) -> dict[int, object]:
+        """Return, by id, the mutable objects in the options that the notebook has set."""
+        objects: dict[int, object] = {}
+        for package, snapshot in list(self._snapshots.items()):
+            store, keys = OPTION_STORES[package], self._list_applied_values(package).keys() | set()
+            if not is_equal(storage := store.find_storage(), snapshot):
+                keys.update(subtract_options(store.list_options(storage), store.list_options(snapshot)))
+            options = store.list_live_options(storage) if keys else {}
+            for key in keys & options.keys():
+                objects |= _find_mutable_objects(options[key])
+        return objects
+
     def capture_changes(self, report_unsaved: Callable[[str], None]) -> dict[str, bytes]:
         """Return the settings that the running cell assigned. `report_unsaved` gets why one is missing.
 
@@ -99,12 +125,14 @@ class LibraryOptions:
         for package, snapshot in list(self._snapshots.items()):
             store = OPTION_STORES[package]
             assigned_keys = {key for owner, key in list(monitor.assigned_options) if owner == package}
-            if is_equal(storage := store.find_storage(), snapshot) and not assigned_keys:
+            mutated_keys = self._find_mutated_keys(package) - assigned_keys
+            if is_equal(storage := store.find_storage(), snapshot) and not (assigned_keys or mutated_keys):
                 continue
             self._snapshots[package] = copy_containers(storage)
             previous, options = store.list_options(snapshot), store.list_options(storage)
             defaults = self._get_defaults(package, options := dict.fromkeys(previous) | options)
-            changed_keys = subtract_options(options, defaults | previous).keys()
+            changed_keys = subtract_options(options, defaults | previous).keys() | mutated_keys
+            self._record_assignments(package, changed_keys | assigned_keys)
             monitor.read_options.update((package, key) for key in changed_keys - assigned_keys)
             settings = {}
             for key in changed_keys | (assigned_keys & options.keys()):
@@ -121,6 +149,33 @@ class LibraryOptions:
             changes |= settings
         return changes
 
+    def _list_applied_values(self, package: str) -> dict[str, bytes]:
+        return {name.partition("/")[2]: value for name, value in self._applied.get(package, {}).items()}
+
+    def _find_mutated_keys(self, package: str) -> set[str]:
+        """Return the options whose values hold a changed instance. A snapshot copies only containers."""
+        applied = self._list_applied_values(package)
+        options = OPTION_STORES[package].read_live_options() if applied else {}
+        return {
+            key
+            for key in applied.keys() & options.keys()
+            if not {dict, list, set}.issuperset(map(type, _find_mutable_objects(options[key]).values()))
+            and self._pack_content(key, options[key]) != applied[key]
+        }
+
+    def _record_assignments(self, package: str, keys: Iterable[str]) -> None:
+        options = OPTION_STORES[package].read_live_options()
+        for key in keys:
+            if _find_mutable_objects(options.get(key)):
+                self._assigned_values[package, key] = options[key]
+
+    def _pack_content(self, key: str, value: object) -> bytes:
+        """Return the setting of the option `key` with `value`, or b"" if it cannot be saved."""
+        try:
+            return pack_values({key: copy_containers(value)}, self._namespace)
+        except SerializationError:
+            return b""
+
     def _pack_option(self, package: str, option: Options) -> bytes:
         """Dask's configuration takes any key, and often has the credentials of a cluster."""
         if package == "dask" and may_contain_secret(repr(option).encode()):
@@ -131,6 +186,11 @@ class LibraryOptions:
         """Set `options`, and reset all others of `package`."""
         store = OPTION_STORES[package]
         store.set_options(self._get_defaults(package, store.read_options()) | options)
+        for key, value in options.items():
+            assigned = self._assigned_values.get((package, key))
+            content = b"" if assigned is None else self._pack_content(key, assigned)
+            if content and content == self._pack_content(key, value):
+                store.write_option(sys.modules[store.module_name], key, assigned)
         self._snapshots[package] = copy_containers(store.find_storage())
 
     def _get_defaults(self, package: str, keys: Options) -> Options:
@@ -145,6 +205,10 @@ class LibraryOptions:
     def _handle_import(self, package: str, module: object) -> None:
         self._defaults[package] = OPTION_STORES[package].read_options()
         self._snapshots[package] = copy_containers(OPTION_STORES[package].find_storage())
+
+
+def _find_mutable_objects(value: object) -> dict[int, object]:
+    return {} if type(value) in ATOM_TYPES else search_references(value)[0]
 
 
 def _read_error_modes(original: Function, *arguments: Any, **keywords: Any) -> Any:

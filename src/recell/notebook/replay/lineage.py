@@ -7,8 +7,9 @@ Each library has two settings, which are hash chains over its lineage:
 
 - `state of L` covers the cells in which a change was seen, or that used L although it cannot be inspected.
   Every cell that can reach L depends on it.
-- `use of L` covers the cheap cells that used L outside the core, whether or not a change was seen. Only such
-  cells depend on it, so a doubt never reruns or replays expensive work.
+- `use of L` covers the cheap cells that used L outside the core, whether or not a change was seen. In the
+  core, it covers the cheap cells with a suspected change (see libraries/internal_writes.py). Only cheap cells
+  depend on it, so a doubt never reruns or replays expensive work.
 
 A random fit is a cell that draws unseeded numbers and saves an object of a library that the watch sees
 completely. It is not replayed for the second chain once that object is in use: the library would get the
@@ -37,12 +38,15 @@ class LibraryUsage:
 
     `seen_changes` has the digest of each change that the watch found. The cell ran code of `opaque`, whose
     state cannot be inspected, and of `untrusted`, which are outside the core, those that it named first.
+    `trusted` are the `reachable` libraries in the core. It may have written to a cache of `suspected`.
     """
 
     reachable: set[str]
     seen_changes: dict[str, bytes]
     opaque: set[str]
     untrusted: list[str]
+    trusted: set[str]
+    suspected: set[str]
 
 
 def get_state_setting(library: str) -> str:
@@ -74,9 +78,12 @@ def classify_usage(usage: LibraryUsage, is_cheap: bool) -> tuple[set[str], dict[
         if usage.seen_changes.get(library) != UNHASHED_CHANGE
     }
     changes = {get_state_setting(library): digest for library, digest in sorted(states.items())}
-    uses = [get_use_setting(library) for library in usage.untrusted if is_cheap]
-    changes |= dict.fromkeys(uses, UNKNOWN_CHANGE)
-    return {*map(get_state_setting, usage.reachable), *changes, *uses}, changes
+    reads = set(map(get_state_setting, usage.reachable))
+    if is_cheap:
+        uses = map(get_use_setting, [*usage.untrusted, *sorted(usage.suspected)])
+        changes |= dict.fromkeys(uses, UNKNOWN_CHANGE)
+        reads.update(map(get_use_setting, usage.trusted))
+    return reads.union(changes), changes
 
 
 def extend_lineages(

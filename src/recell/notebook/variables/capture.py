@@ -25,6 +25,8 @@ from recell.notebook.variables.value_description import (
     describe_values,
 )
 
+HELD_BY_LIBRARY = "a library holds one of its objects"
+
 _MISSING = object()
 
 
@@ -81,12 +83,13 @@ def capture_variables(
     written_names: set[str],
     external_values: dict[str, Any],
     initial_digests: dict[str, bytes],
-    is_cheap: bool,
+    held_objects: dict[int, object] | None,
 ) -> VariableChanges:
     """Compare the namespace with `variables.state`, after a cell accessed `read_names` and `written_names`.
 
     `external_values` are the external variables that the cell could reach, and `initial_digests` has
-    the digests that they have while they are not part of the state.
+    the digests that they have while they are not part of the state. `held_objects` are those that
+    libraries hold unwatched, by id. It is None for an expensive cell, whose values are saved even so.
     """
     state, namespace = variables.state, variables.namespace.globals
     previous, present = variables.compare_values(read_names | written_names)
@@ -105,8 +108,9 @@ def capture_variables(
         if descriptions[name].variable.error and name not in inherited:
             del descriptions[name]
     _link_native_holders(descriptions, [previous, present, external_values, variables])
-    if is_cheap:
+    if held_objects is not None:
         _link_arrow_values(descriptions, present)
+        _link_held_values(descriptions, present, held_objects)
     changes.objects = {name: description.objects for name, description in descriptions.items()}
 
     def is_modified(name: str) -> bool:
@@ -176,15 +180,36 @@ def _link_native_holders(descriptions: dict[str, ValueDescription], roots: list[
 
 
 def _link_arrow_values(descriptions: dict[str, ValueDescription], values: dict[str, Any]) -> None:
-    """Leave a pyarrow value that uses a variable's array to a replay. Its content remains its identity."""
-    for name, item in descriptions.items():
-        packages = set(map(get_package, item.variable.modules))
-        # Every table with a column of strings holds pyarrow data, which is its own.
-        if "pyarrow" in packages and "pandas" not in packages:
-            candidates = (value for other in descriptions.values() for value in other.objects.values())
-            if arrays := find_borrowed_arrays(values[name], candidates):
-                item.objects |= arrays
-                item.tree, item.variable.error = None, "it uses the memory of a numpy array"
+    """Leave a value with pyarrow data that uses the memory of a variable's array or table to a replay."""
+    arrow_values = {
+        name: values[name]
+        for name, item in descriptions.items()
+        if "pyarrow" in map(get_package, item.variable.modules)
+    }
+    groups = (objects for item in descriptions.values() for objects in (item.objects, item.borrowed))
+    candidates = (value for objects in groups for value in objects.values())
+    for name, arrays in find_borrowed_arrays(arrow_values, candidates):
+        descriptions[name].objects |= arrays
+        _require_replay(descriptions[name], "it uses the memory of a numpy array")
+
+
+def _link_held_values(
+    descriptions: dict[str, ValueDescription], values: dict[str, Any], held_objects: dict[int, object]
+) -> None:
+    """Leave a value to a replay if it is one of `held_objects`, or has an instance among them.
+
+    Containers inside a value do not count: every figure has the lists of its colormaps and fonts.
+    """
+    for name, item in descriptions.items() if held_objects else ():
+        shared = [held_objects[key] for key in item.objects.keys() & held_objects.keys()]
+        if any(value is values[name] or type(value) not in (dict, list, set) for value in shared):
+            _require_replay(item, HELD_BY_LIBRARY)
+
+
+def _require_replay(description: ValueDescription, reason: str) -> None:
+    """Do not save the value of `description`. Its content remains its identity."""
+    if not (variable := description.variable).error:
+        description.tree, variable.error, variable.partial_digest = None, reason, variable.digest
 
 
 def _are_aliases(first: ValueDescription, second: ValueDescription) -> bool:

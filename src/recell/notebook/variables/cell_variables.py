@@ -8,7 +8,7 @@ from recell.notebook.records import CellRecord, IndexLink, Read, ReadKind, get_o
 from recell.notebook.runtime import Runtime
 from recell.notebook.temporary_directories import take_new_directories
 from recell.notebook.variables.access_tracker import AccessTracker
-from recell.notebook.variables.capture import VariableChanges, capture_variables
+from recell.notebook.variables.capture import HELD_BY_LIBRARY, VariableChanges, capture_variables
 from recell.notebook.variables.external_variables import (
     OPEN_FIGURES,
     PYPLOT,
@@ -105,8 +105,12 @@ class CellVariables:
             tracker.writes,
             external_values,
             runtime.modules.initial_digests,
-            is_cheap,
+            self._list_held_objects() if is_cheap else None,
         )
+        if any(
+            item.error == HELD_BY_LIBRARY for group in changes.groups for item in group.variables.values()
+        ):
+            runtime.libraries.internal_writes.retain_names()
         bound_names = sorted(read_names & state.bindings.keys())
         changed_names = changes.values.keys() | tracker.writes | changes.mutated_names
         selectors = tracker.parts.get_selectors(read_names - changed_names)
@@ -124,6 +128,13 @@ class CellVariables:
             [Read(ReadKind.SHARING, " ".join(bound_names))] * (len(bound_names) > 1),
         )
         return changes
+
+    def _list_held_objects(self) -> dict[int, object]:
+        runtime = self._runtime
+        return (
+            runtime.libraries.internal_writes.list_held_objects()
+            | runtime.library_options.list_held_objects()
+        )
 
     def _capture_array_caches(
         self, indexes: dict[IndexLink, Any], changes: VariableChanges

@@ -14,6 +14,7 @@ from typing import Any
 
 from recell.fingerprint.addresses import iterate_ids
 from recell.fingerprint.classes import IMMUTABLE_TYPE_FLAG
+from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state import containers
@@ -23,18 +24,13 @@ from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.owners import get_class_bases, get_class_module, get_class_package
 from recell.tracing.library_state.selection import find_accessor, find_container_accessor
 
-# By attribute name and id, the package and the object of each container whose rows are not watched.
-Tables = dict[str, dict[int, tuple[str, Any]]]
+# By id, the package and the object of each table or cache, whose content is not watched.
+Parts = dict[int, tuple[str, Any]]
 
 # A larger container is a table, such as a colormap, whose rows are constant.
 _MAX_SEARCHED_ITEM_COUNT = 32
 # An audited package uses these for caches, counters and constants.
-_UNAUDITED_ONLY_ACCESSORS = (
-    containers.FUNCTION_CACHE,
-    containers.COUNTER,
-    containers.DIGEST,
-    containers.WEAK_REGISTRY,
-)
+_UNAUDITED_ONLY_ACCESSORS = (containers.COUNTER, containers.DIGEST, containers.WEAK_REGISTRY)
 
 
 class _AccessorsByType(dict[type, Accessor | None]):
@@ -48,13 +44,13 @@ _get_accessor = _AccessorsByType().__getitem__
 
 
 def iterate_audited_children(
-    parents: list[Node], known_objects: Mapping[int, Node], tables: Tables
+    parents: list[Node], known_objects: Mapping[int, Node], parts: dict[str, Parts], caches: Parts
 ) -> Iterator[tuple[int, Any, Accessor, Node, Any]]:
     """Yield the id, value, accessor, parent and key of the items of `parents` to watch.
 
     All of `parents` are of one package, and either all or none are modules. They have tens of thousands of
     items, so Python code runs only for the distinct candidates that are not in `known_objects`.
-    Watched tables and unwatched lists are added to `tables`.
+    Tables and caches are added to `parts` by attribute name, and caches with entries also to `caches`.
     """
     parents = list(filter(_is_searched, parents))
     dictionaries = [parent.items for parent in parents]
@@ -74,8 +70,10 @@ def iterate_audited_children(
             yield item
         if item[2] is not NAMESPACE and type(item[4]) is str:
             node = known_objects.get(item[0])
-            if _is_table(node) if node else type(item[1]) is list and not item[4].endswith("__"):
-                tables.setdefault(item[4], {})[item[0]] = item[3].package, item[1]
+            if _is_table(node) if node else type(item[1]) is not tuple and not item[4].endswith("__"):
+                parts.setdefault(item[4], {})[item[0]] = part = item[3].package, item[1]
+                if not node and (item[2] is containers.MAPPING or item[2] is containers.FUNCTION_CACHE):
+                    caches[item[0]] = part
 
 
 def _is_table(node: Node) -> bool:
@@ -97,6 +95,7 @@ def _is_watched(value: Any, parent: Node, key: Any) -> bool:
     return not (
         (has_attributes and str(key).endswith("__"))
         or key is ATTRIBUTES_KEY
+        or cls is CACHED_FUNCTION_TYPE
         or (cls is tuple and not any(map(_get_accessor, map(type, value))))
         or (cls is dict and "__builtins__" in value)
         or (has_attributes and is_cache(parent.value, key))
@@ -113,6 +112,8 @@ def _find_audited_accessor(cls: Any) -> Accessor | None:
         return NAMESPACE
     if cls is getattr(sys.modules.get("numpy"), "ndarray", None):
         return containers.ARRAY
+    if cls is CACHED_FUNCTION_TYPE:
+        return containers.FUNCTION_CACHE
     is_descriptor = cls is types.MethodType or any("__get__" in vars(base) for base in get_class_bases(cls))
     if (
         is_descriptor

@@ -45,18 +45,33 @@ def is_exempt_class(cls: type) -> bool:
 
 def is_cache(owner: object, name: str) -> bool:
     """Return whether the attribute `name` of an audited module, class or instance `owner` is no state."""
-    return name in _list_owner_entries(owner)
+    return name in list_cache_names(owner)
+
+
+def list_cache_names(owner: object) -> frozenset[str]:
+    """Return the attributes that are no state if the audited module, class or instance `owner` has them."""
+    if issubclass(cls := type(owner), types.ModuleType):
+        return _list_package_entries(find_defining_package(owner))
+    return _list_class_entries(owner if issubclass(cls, type) else cls)
+
+
+def list_caching_packages(name: str) -> list[str]:
+    """Return the packages in which an attribute `name` may be a cache."""
+    return _index_cache_names().get(name, [])
+
+
+@functools.cache
+def _index_cache_names() -> dict[str, list[str]]:
+    packages_by_name: dict[str, list[str]] = {}
+    for package in KNOWN_CACHES:
+        for name in {entry.rpartition(".")[2] for entry in _list_package_entries(package) if entry[0] != "."}:
+            packages_by_name.setdefault(name, []).append(package)
+    return packages_by_name
 
 
 def is_lazy_registry(owner: object, name: object) -> bool:
     """Return whether audited packages add to the attribute `name` of `owner` as they are used."""
-    return type(name) is str and f"{name}+" in _list_owner_entries(owner)
-
-
-def _list_owner_entries(owner: object) -> frozenset[str]:
-    if issubclass(cls := type(owner), types.ModuleType):
-        return _list_package_entries(find_defining_package(owner))
-    return _list_class_entries(owner if issubclass(cls, type) else cls)
+    return type(name) is str and f"{name}+" in list_cache_names(owner)
 
 
 @functools.cache

@@ -86,7 +86,7 @@ def has_unreadable_state(value: Any, holding_package: str) -> bool:
         return not is_method and get_package(value.__module__ or holding_package) == holding_package
     if cls is types.GeneratorType:
         return value.gi_frame is not None
-    if cls is io.TextIOWrapper or cls is io.BufferedReader:
+    if cls in (io.TextIOWrapper, io.BufferedReader, io.BufferedRandom, io.FileIO):
         is_standard_input = value in (sys.__stdin__, getattr(sys.__stdin__, "buffer", None))
         return not is_standard_input and not value.closed and value.readable()
     package = get_class_package(cls)

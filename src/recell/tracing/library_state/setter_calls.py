@@ -17,6 +17,7 @@ from recell.libraries.setters import SETTERS
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.owners import is_unaudited_code
+from recell.tracing.library_state.plugins import ANY_HOST, record_plugins
 
 # These call a setter on behalf of their caller.
 _FORWARDING_MODULES = ("logging.config", "recell.tracing.hooks.patching", "recell.tracing.hooks.signals")
@@ -83,6 +84,9 @@ def _call_setter(module_name: str, original: Function, /, *arguments: Any, **key
     if is_method and (is_library_import() or (module_name == "abc" and is_user_class(arguments[0]))):
         return result
     call_counts[module_name] += 1
+    if not is_method:
+        package = get_package(module_name)
+        record_plugins(ANY_HOST if package in sys.stdlib_module_names else package, arguments)
     if module_name == "logging" and original.__name__ != "captureWarnings":
         _configured_loggers.add(arguments[0] if is_method else logging.root)
     else:

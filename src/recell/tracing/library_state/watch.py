@@ -18,7 +18,7 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
-from recell.tracing.library_state.audited_selection import Tables, iterate_audited_children
+from recell.tracing.library_state.audited_selection import Parts, iterate_audited_children
 from recell.tracing.library_state.containers import (
     FUNCTION_CACHE,
     NAMESPACE,
@@ -27,7 +27,12 @@ from recell.tracing.library_state.containers import (
     Items,
     get_attribute_dict,
 )
-from recell.tracing.library_state.exemptions import TRACKED_ELSEWHERE
+from recell.tracing.library_state.exemptions import (
+    TRACKED_ELSEWHERE,
+    is_cache,
+    is_exempt_module,
+    list_caching_packages,
+)
 from recell.tracing.library_state.native_settings import create_settings_accessor
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_defining_package
@@ -54,6 +59,7 @@ class LibraryWatch:
 
     `nodes` has the objects by id, `array_nodes` the arrays by the id of their memory's owner, and
     `native_nodes` the native settings by module. `registry_nodes` are dictionaries with weak values.
+    `parts` has the tables and caches of audited packages by attribute name, and `caches` those with entries.
     """
 
     def __init__(self, packages: Iterable[str] = ()) -> None:
@@ -61,7 +67,10 @@ class LibraryWatch:
         self.array_nodes: dict[int, Node] = {}
         self.registry_nodes: list[Node] = []
         self.native_nodes: dict[str, Node] = {}
-        self.tables: Tables = {}
+        self.parts: dict[str, Parts] = {}
+        self.caches: Parts = {}
+        self._exempt_modules: list[Node] = []
+        self._cache_owners: dict[str, dict[str, list[object]]] = {}
         self._sections: dict[str, list[Section]] = {}
         self._references: dict[str, set[str]] = {}
         self._opaque_packages: set[str] = set()
@@ -128,6 +137,23 @@ class LibraryWatch:
         """Return the packages whose modules, definitions or data the unaudited `package` holds."""
         return set(filter(sys.modules.__contains__, self._references.get(package, ())))
 
+    def find_cache_owners(self, name: str) -> dict[str, list[object]]:
+        """Return, by package, the modules, classes and instances whose attribute `name` is not watched."""
+        if (owners := self._cache_owners.get(name)) is None:
+            nodes = [node for node in self._exempt_modules if name in node.items]
+            nodes += (
+                node
+                for section in self.list_sections(list_caching_packages(name))
+                for node in section.nodes
+                if node.accessor is NAMESPACE
+                and (node.parent or name in node.items)
+                and is_cache(node.value, name)
+            )
+            owners = self._cache_owners[name] = {}
+            for node in nodes:
+                owners.setdefault(node.package, []).append(node.value)
+        return owners
+
     def is_tracked_elsewhere(self, value: object) -> bool:
         return value is not None and id(value) in self._ignored
 
@@ -168,6 +194,9 @@ class LibraryWatch:
         if own_name != name and sys.modules.get(str(own_name)) is module:
             return []
         self.nodes[id(module)] = node
+        self._cache_owners = {}
+        if is_exempt_module(name):
+            self._exempt_modules.append(node)
         if str(node.items.get("__file__")).endswith(tuple(EXTENSION_SUFFIXES)):
             self._opaque_packages.add(package)
         if (accessor := create_settings_accessor(name)) is None:
@@ -189,7 +218,7 @@ class LibraryWatch:
             return [child for parent in parents for child in self._create_unaudited_children(parent, epoch)]
         children = []
         for object_id, value, accessor, parent, key in iterate_audited_children(
-            parents, self.nodes, self.tables
+            parents, self.nodes, self.parts, self.caches
         ):
             if object_id not in self._ignored:
                 children.append(node := Node(value, accessor, package, parent, key, epoch))

@@ -1,0 +1,49 @@
+"""The attributes that code can access, on whatever object."""
+
+import dis
+import functools
+from dataclasses import dataclass, field
+from types import CodeType
+
+from recell.fingerprint.code_analysis import iterate_code
+
+# With these, code can access an attribute whose name it computes.
+_REFLECTIVE_NAMES = frozenset(
+    {"__dict__", "__getattribute__", "attrgetter", "getattr", "getmembers", "setattr", "vars"}
+)
+
+
+@dataclass
+class AttributeNames:
+    """`accessed` includes `stored`, which are assigned or deleted on another object than `self`."""
+
+    accessed: set[str] = field(default_factory=set)
+    stored: set[str] = field(default_factory=set)
+
+    def add_names(self, other: "AttributeNames") -> None:
+        self.accessed |= other.accessed
+        self.stored |= other.stored
+
+    def is_reflective(self) -> bool:
+        return not _REFLECTIVE_NAMES.isdisjoint(self.accessed)
+
+
+@functools.lru_cache(maxsize=1024)
+def find_attribute_names(code: CodeType) -> AttributeNames:
+    """Analyze `code` and the code nested in it. The result is cached and must not be modified."""
+    names = AttributeNames()
+    for nested in iterate_code(code):
+        previous_argument: object = None
+        for instruction in dis.get_instructions(nested):
+            operation, argument = instruction.opname, instruction.argval
+            if operation in ("STORE_ATTR", "DELETE_ATTR"):
+                # Python 3.13 loads two locals with one instruction.
+                owner = previous_argument[-1] if type(previous_argument) is tuple else previous_argument
+                names.stored.update([argument] * (owner != "self"))
+            elif operation in ("LOAD_ATTR", "LOAD_METHOD", "IMPORT_FROM"):
+                names.accessed.add(argument)
+            previous_argument = argument
+        if reflective_names := _REFLECTIVE_NAMES.intersection(nested.co_names):
+            names.accessed |= reflective_names | {item for item in nested.co_consts if type(item) is str}
+    names.accessed |= names.stored
+    return names

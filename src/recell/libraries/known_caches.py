@@ -50,11 +50,6 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         """,
     "attr": "_CountingAttr.cls_counter _IS_GENERATOR_RESULTS repr_context",
     "base64": "_a85chars _a85chars2 _b32rev _b32tab2 _b85chars _b85chars2 _b85dec",
-    "bokeh": """
-        .io.browser .io.webdriver .server .util.compiler Object._instance_type Settings._secret_key_bytes
-        State._document Theme._by_class_cache _ALL_SRI_HASHES _STATE _default_resolver _empty_dict _simple_id
-        extension_dirs root_logger
-        """,
     "botocore": "HISTORY_RECORDER _xform_cache",
     "builtins": "_ exit get_ipython input quit",
     "cartopy": """
@@ -115,7 +110,6 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "hvplot": "Interactive._fig _METHOD_DOCS",
     "imageio": ".plugins",
     "inspect": "_filesbymodname modulesbyfile",
-    "intake": "DictSerialiseMixin._DictSerialiseMixin__tok_cache DriverSouces._entrypoints builtin classes",
     "ipaddress": "_BaseV4._netmask_cache _BaseV6._netmask_cache _address_fmt_re",
     "jinja2": "BaseLoader.* Environment.* LRUCache.* Template.* _lexer_cache",
     "joblib": ".externals BACKENDS+ JOBLIB_MMAPS _backend _executor_args",
@@ -195,11 +189,6 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "plotly": """
         RenderersConfig._to_activate TemplatesConfig._templates TemplatesConfig._validator _KALEIDO_AVAILABLE
         """,
-    "polars": """
-        BUILT_PROVIDERS_LRU_CACHE LRUCache.* _BYTECODE_PARSER_CACHE_ _DEFAULT_CAST_OPTIONS_ICEBERG
-        _INSTRUCTIONS_CACHE_ _NUMPY_TYPE_TO_CONSTRUCTOR _TABLE_PATTERNS_CACHE _XL_DEFAULT_DTYPE_FORMATS_
-        _global_metadata_file_cache _resolved_sequence_handlers
-        """,
     "posixpath": "_varprog _varprogb",
     "pyarrow": """
         _dataset_pq _logical_type_map _numpy_logical_type_map _orc_fileformat _orc_imported
@@ -223,7 +212,6 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         _timedelta_cache _ttinfo_cache _tzinfo_cache
         """,
     "random": "_sha512",
-    "rasterio": "_ERROR_STACK _have_registered_drivers",
     "re": "_cache _cache2",
     "regex": "_locale_sensitive _named_args",
     "regionmask": "OPTIONS _OneRegion._bounds _OneRegion._centroid _OneRegion._coords",
@@ -269,7 +257,6 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         _CDLLCache._controller_cache _CDLLCache._method_result_cache _CDLL_CACHE _ControllingThreadOwnership.*
         _SHARED_STATE.controlling_thread
         """,
-    "tifffile": "OmeXml._schema",
     "tqdm": "TqdmDefaultWriteLock.mp_lock tqdm._lock tqdm.monitor",
     "unittest": "IsolatedAsyncioTestCase _Sentinel._sentinels file_spec open_spec",
     "urllib": """

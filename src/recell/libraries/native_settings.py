@@ -16,11 +16,6 @@ def _read_hdf5_settings(h5py: Any) -> Settings:
     return {name: getattr(h5py.get_config(), name) for name in ("bool_names", "complex_names", "track_order")}
 
 
-def _read_bokeh_output(module: Any) -> Settings:
-    """Return what `output_file` and `output_notebook` set. The state object is created on first use."""
-    return {name: repr(getattr(module._STATE, name, None) or None) for name in ("_file", "_notebook_type")}
-
-
 def _read_plot_defaults(holoviews: Any) -> Settings:
     """Return what `opts.defaults`, `output` and `config` set."""
     items = {"output": repr(holoviews.Store.output_settings.options), "config": repr(holoviews.config)}
@@ -32,7 +27,6 @@ def _read_plot_defaults(holoviews: Any) -> Settings:
 
 # By module, the function that takes the module and returns its settings.
 SETTINGS_READERS: dict[str, Callable[[Any], Settings]] = {
-    "bokeh.io.state": _read_bokeh_output,
     "csv": _call_getters("field_size_limit"),
     "h5py": _read_hdf5_settings,
     "holoviews": _read_plot_defaults,
@@ -44,7 +38,6 @@ SETTINGS_READERS: dict[str, Callable[[Any], Settings]] = {
     },
     "numpy": _call_getters("getbufsize", "geterrcall"),
     "plotly.io": lambda io: {"templates": tuple(io.templates), "template": str(io.templates.default)},
-    "polars.config": lambda config: config.Config.state(if_set=True),
     "pyproj.network": _call_getters("is_network_enabled"),
     "scipy.special": lambda special: special.geterr(),
     "socket": _call_getters("getdefaulttimeout"),

@@ -34,13 +34,13 @@ SELF_CONTAINED_PACKAGES = (
 )
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
-    _plotly_utils _polars_runtime_32 aiobotocore aiohttp astropy bokeh botocore cartopy cf_units cf_xarray
-    cffi cmocean colorcet cramjam datashader eofs erfa esmpy fastparquet flox frozenlist geopandas geoviews
-    gsw holoviews hvplot imageio intake intake_esm ipywidgets jsonschema lazy_loader llvmlite lxml metpy
-    mpmath multidict nbformat nc_time_axis networkx numba numbagg numpy_groupies openpyxl orjson panel param
-    patsy pint pint_xarray plotly polars pooch propcache pydantic pydantic_core pykdtree pyogrio pyproj
-    pyresample pyviz_comms rasterio regex regionmask requests rich rioxarray rpds s3fs seaborn shapely skimage
-    sparse statsmodels sympy tifffile tqdm urllib3 wrapt xclim xesmf xskillscore yarl
+    _plotly_utils aiobotocore aiohttp astropy botocore cartopy cf_units cf_xarray cffi cmocean colorcet
+    cramjam datashader eofs erfa esmpy fastparquet flox frozenlist geopandas geoviews gsw holoviews hvplot
+    imageio ipywidgets jsonschema lazy_loader llvmlite lxml metpy mpmath multidict nbformat nc_time_axis
+    networkx numba numbagg numpy_groupies openpyxl orjson panel param patsy pint pint_xarray plotly pooch
+    propcache pydantic pydantic_core pykdtree pyogrio pyproj pyresample pyviz_comms regex regionmask requests
+    rich rioxarray rpds s3fs seaborn shapely skimage sparse statsmodels sympy tqdm urllib3 wrapt xclim xesmf
+    xskillscore yarl
     """.split()
 )
 

@@ -20,14 +20,12 @@ SETTERS = {
     "numba.extending": "overload overload_attribute overload_method register_jitable",
     "numpy.random": "set_bit_generator",
     "os": "nice putenv unsetenv",
-    "polars": "set_random_seed",
     "pyarrow": "register_extension_type set_timezone_db_path unregister_extension_type",
     "pyarrow.compute": """
         register_aggregate_function register_scalar_function register_tabular_function
         register_vector_function
         """,
     "pyogrio": "set_gdal_config_options",
-    "rasterio.env": "set_gdal_config set_proj_data_search_path",
     "resource": "setrlimit",
     "scipy.fft": "register_backend set_global_backend",
     "signal": "alarm setitimer signal",

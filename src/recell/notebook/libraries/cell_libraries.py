@@ -39,6 +39,9 @@ from recell.tracing.environment.library_inputs import LibraryInputs
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.options import monitor
 
+# A task runs elsewhere, and an enumeration only provides constants.
+_INERT_TYPE_NAMES = ("recell.Task", "enum.EnumType")
+
 
 class CellLibraries:
     """Adds those dependencies to `reads`.
@@ -189,7 +192,7 @@ class CellLibraries:
         ]
         return tracker.used_packages.union(
             find_accessor_modules(tracker.attributes),
-            *(variable.modules for variable in variables if variable.type_name != "recell.Task"),
+            *(variable.modules for variable in variables if variable.type_name not in _INERT_TYPE_NAMES),
         )
 
     def _read_warning_settings(self, source: str, messages: list[Message], uses_numpy: bool) -> None:

@@ -31,11 +31,7 @@ from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.plugins import ANY_HOST, install_plugin_hooks, plugins_by_host
 from recell.tracing.library_state.sections import Change
-from recell.tracing.library_state.setter_calls import (
-    install_setter_hooks,
-    read_standard_library_settings,
-    record_generator_use,
-)
+from recell.tracing.library_state.setter_calls import install_setter_hooks, read_standard_library_settings
 from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch
 from recell.tracing.scope import suspend_tracing
 
@@ -190,7 +186,6 @@ class LibraryTracker:
         self._listener, self._used_packages, self._module_count = None, set(), len(sys.modules)
         if commits_changes and packages and listener is not None:
             self._recent_packages = packages - ENGINE_PACKAGES
-            record_generator_use(packages)
             is_confined = packages <= SELF_CONTAINED_PACKAGES and packages.isdisjoint(_REFLECTIVE_PACKAGES)
             with suspend_tracing():
                 listener.commit_changes(
@@ -206,7 +201,6 @@ class LibraryTracker:
         try:
             yield
         finally:
-            record_generator_use(self._used_packages)
             self._commit_changes()
             self._listener, self._module_count = previous, len(sys.modules)
 

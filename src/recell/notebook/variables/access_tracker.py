@@ -5,6 +5,7 @@ then counts every global that the cell's code names as read, and lets the namesp
 Observation resumes when code inspects a frame or executes new code.
 """
 
+import enum
 import sys
 from collections.abc import Iterable
 from types import CodeType
@@ -83,7 +84,8 @@ class AccessTracker:
                 self._load_variables([name])
             if not _is_read_by_serializer():
                 self.used_names.add(name)
-                self.used_packages.add(find_defining_package(self._namespace.get(name)))
+                if type(value := self._namespace.get(name)) is not enum.EnumType:
+                    self.used_packages.add(find_defining_package(value))
             return
         self._budget -= 1
         if self._budget < 0:

@@ -65,12 +65,6 @@ def read_standard_library_settings() -> Items:
     }
 
 
-def record_generator_use(packages: set[str]) -> None:
-    """Count the use of `packages` as a change if one has a native random generator that was seeded."""
-    if "polars" in packages and call_counts["polars"]:
-        call_descriptions["polars"].append(_UNKNOWN_SETTING)
-
-
 def _call_setter(module_name: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
     frame: Any = sys._getframe(2)
     while frame.f_back and dict.get(frame.f_globals, "__name__") in _FORWARDING_MODULES:

@@ -30,3 +30,29 @@ for FACTOR in (1, 2):
 def test_compilation_is_shared_only_between_equal_processes(cluster, tmp_path):
     pytest.importorskip("numba")
     assert run_script(Project(tmp_path), SCRIPT) == "3 3 3 100 True True\n5 5 5 200 True True\n"
+
+
+OBJECT_MODE_SCRIPT = """
+import numba, recell
+from numba import objmode as interpreter
+
+calls = []
+def record_call(): calls.append(0)
+
+@numba.njit
+def run_model():
+    with interpreter():
+        record_call()
+
+@recell.task
+def count_calls(index):
+    run_model()
+    return len(calls)
+
+print(*count_calls.map(range(6)).result())
+"""
+
+
+def test_compilation_with_an_object_mode_block_is_not_shared(cluster, tmp_path):
+    pytest.importorskip("numba")
+    assert run_script(Project(tmp_path), OBJECT_MODE_SCRIPT) == "1 1 1 1 1 1\n"

@@ -10,12 +10,16 @@ import itertools
 import os
 import pickle
 import sys
+import weakref
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.scope import state, suspend_tracing
+
+# The compiled `with objmode` blocks. They run in the interpreter, with the globals of their own function.
+object_mode_blocks = weakref.WeakSet[object]()
 
 # Returns whether this process has changed the data of a library. None disables the cache.
 _has_changed_libraries: Callable[[], bool] | None = None
@@ -41,7 +45,7 @@ def load_or_compile(key: bytes, target_context: Any, compile_function: Callable[
         result_class = sys.modules["numba.core.compiler"].CompileResult
         return result_class._rebuild(target_context, *pickle.loads(path.read_bytes()))._replace(metadata={})
     result = compile_function()
-    if not (result.objectmode or result.lifted or result.library.has_dynamic_globals):
+    if not (object_mode_blocks or result.objectmode or result.lifted or result.library.has_dynamic_globals):
         # The disk may be full, and a constant of the function may be unpicklable.
         with suspend_tracing(), contextlib.suppress(Exception):
             _save_compilation(result, path)

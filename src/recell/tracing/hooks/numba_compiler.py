@@ -7,7 +7,7 @@ from typing import Any
 from recell.fingerprint.modules import is_user_module
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
-from recell.tracing.hooks.numba_cache import load_or_compile
+from recell.tracing.hooks.numba_cache import load_or_compile, object_mode_blocks
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.scope import state, suspend_tracing
 
@@ -19,6 +19,7 @@ _loops: dict[int, dict[object, Any]] = {}
 
 
 def install_numba_hooks() -> None:
+    wrap_permanently("numba.core.dispatcher", "ObjModeLiftedWith.__init__", _create_object_mode_block)
     wrap_permanently("numba.core.compiler", "compile_extra", _compile_function)
     wrap_permanently("numba.core.base", "BaseContext.remove_user_function", _remove_function)
     wrap_permanently("numba.np.ufunc.ufuncbuilder", "_build_element_wise_ufunc_wrapper", _build_ufunc_loop)
@@ -48,7 +49,11 @@ def _compile_function(
             _compilations[key].metadata.pop("timers", None)  # A dispatcher refuses to record them twice.
             return _compilations[key]
         result = compile_or_load(function)
-        if digest and not result.objectmode and len(_compilations) < MAX_SHARED_COMPILATIONS:
+        if (
+            digest
+            and not (result.objectmode or object_mode_blocks)
+            and len(_compilations) < MAX_SHARED_COMPILATIONS
+        ):
             _compilations[key], _loops[id(result)] = result, {}
         return result
 
@@ -56,16 +61,21 @@ def _compile_function(
 
 
 def _hash_shareable_function(function: types.FunctionType, *settings: object) -> bytes:
-    """Return b"" outside tasks, and for code that reads its globals when it runs."""
+    """Return b"" outside tasks, and once compiled code may read its globals when it runs."""
     from recell.fingerprint.values import hash_value
 
-    if not state.staging_directory or "objmode" in function.__code__.co_names:
+    if not state.staging_directory or object_mode_blocks:
         return b""
     try:
         with suspend_tracing():
             return hash_value((function, *settings))
     except SerializationError:
         return b""
+
+
+def _create_object_mode_block(original: Function, block: object, *args: Any, **kwargs: Any) -> None:
+    object_mode_blocks.add(block)
+    original(block, *args, **kwargs)
 
 
 def _remove_function(original: Function, context: object, entry_point: object) -> None:

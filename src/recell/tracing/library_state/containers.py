@@ -4,6 +4,7 @@ import collections
 import contextvars
 import functools
 import gc
+import operator
 import pickle
 import types
 from collections.abc import Callable
@@ -104,6 +105,11 @@ def _read_generator(generator: Any) -> Items:
     return {"state": pickle.dumps(getattr(generator, "bit_generator", generator).__getstate__())}
 
 
+def _read_iterator(iterator: Any) -> Items:
+    """The position of a built-in iterator is either its remaining length or that of an inner iterator."""
+    return {"length": operator.length_hint(iterator), **dict(enumerate(gc.get_referents(iterator)))}
+
+
 def _read_function_cache(function: Any) -> Items:
     """A key that is hashed by identity, as `self` usually is, would match no restored object."""
     return {entry[:2]: entry[2] for entry in list_stateful_entries(function) if not is_mutable(entry[:2])}
@@ -129,6 +135,7 @@ SEQUENCE = Accessor(_read_sequence, is_positional=True)
 DIGEST = Accessor(_read_digest, is_computed=True)
 ARRAY = Accessor(_read_array, is_computed=True)
 GENERATOR = Accessor(_read_generator, is_computed=True)
+ITERATOR = Accessor(_read_iterator, is_computed=True)
 FUNCTION_CACHE = Accessor(_read_function_cache, is_computed=True)
 WEAK_REGISTRY = Accessor(lambda registry: dict(registry.data), is_computed=True)
 COUNTER = Accessor(lambda counter: {"text": repr(counter)}, is_computed=True)

@@ -18,6 +18,7 @@ from recell.libraries.packages import is_audited
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import NAMESPACE, Accessor
 from recell.tracing.library_state.exemptions import BOOKKEEPING_NAMES
+from recell.tracing.library_state.foreign_functions import is_foreign_object
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_defining_package, get_class_bases, get_class_package
 from recell.tracing.library_state.unit_registries import UNIT_REGISTRY
@@ -41,6 +42,7 @@ _AUDITED_ACCESSORS = {
         containers.DIGEST,
     ),
     **dict.fromkeys(("numpy.Generator", "numpy.RandomState", "random.Random"), containers.GENERATOR),
+    **dict.fromkeys(("builtins.tuple_iterator", "itertools.chain", "itertools.repeat"), containers.ITERATOR),
     "random.SystemRandom": containers.FIELDS,
     "_contextvars.ContextVar": containers.CONTEXT_VARIABLE,
     "_thread._local": containers.THREAD_LOCAL,
@@ -90,9 +92,8 @@ def has_unreadable_state(value: Any, holding_package: str) -> bool:
         is_standard_input = value in (sys.__stdin__, getattr(sys.__stdin__, "buffer", None))
         return not is_standard_input and not value.closed and value.readable()
     package = get_class_package(cls)
-    return package in ("sqlite3", "mmap") or (
-        package in ("builtins", "itertools") and "__next__" in vars(cls)
-    )
+    is_iterator = package in ("builtins", "itertools") and "__next__" in vars(cls)
+    return is_iterator or package in ("sqlite3", "mmap") or is_foreign_object(value)
 
 
 @functools.cache

@@ -33,6 +33,10 @@ from recell.tracing.library_state.exemptions import (
     is_exempt_module,
     list_caching_packages,
 )
+from recell.tracing.library_state.foreign_functions import (
+    foreign_function_callers,
+    install_foreign_function_hook,
+)
 from recell.tracing.library_state.native_settings import create_settings_accessor
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_defining_package
@@ -51,7 +55,7 @@ _STATELESS_TYPES = ATOM_TYPES | {
     types.MethodDescriptorType,
     types.WrapperDescriptorType,
 }
-_FOREIGN_FUNCTION_PACKAGES = frozenset({"ctypes", "_ctypes", "cffi", "_cffi_backend"})
+_FOREIGN_FUNCTION_PACKAGES = frozenset({"cffi", "_cffi_backend"})
 
 
 class LibraryWatch:
@@ -78,6 +82,7 @@ class LibraryWatch:
         self._ignored: dict[int, object] = {}
         self._seen_names: set[str] = set()
         self._unwatched_names: dict[str, list[str]] = {}
+        install_foreign_function_hook()
         self.add_packages(packages)
 
     def list_packages(self) -> list[str]:
@@ -165,6 +170,7 @@ class LibraryWatch:
         """Return whether the watched `package` may have state that cannot be read, as in native code."""
         return not is_audited(package) and (
             package in self._opaque_packages
+            or package in foreign_function_callers
             or not _FOREIGN_FUNCTION_PACKAGES.isdisjoint(self.find_referenced_packages(package))
         )
 

@@ -77,6 +77,7 @@ def test_layout_and_comments_are_not_identity():
         "k = VALUE\ngenerator = (x for x in 'a')\ndef run(): return eval('k')",
         "k = VALUE\ndef run(): return globals()['k']",
         "import pandas\nk = VALUE\ndef run(): return len(pandas.DataFrame({'x': [0, 1]}).query('x < @k'))",
+        "import builtins\ndef abs(x): return VALUE\ndef run(): return builtins.eval('abs(0)')",
         "def run(*, k=VALUE): return k",
         "def run(): return run.k\nrun.k = VALUE",
         "class A:\n def f(self): return VALUE\nclass B(A):\n def f(self): return super().f()\nrun = B().f",

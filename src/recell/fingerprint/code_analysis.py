@@ -39,6 +39,7 @@ class CodeReferences(msgspec.Struct):
     rebound_cells: set[str] = set()
     attribute_paths: dict[str, set[AttributePath]] = {}
     attribute_names: set[str] = set()
+    constants: list[object] = []
     imports: list[Import] = []
     reads_all_globals: bool = False
     writes_outer_state: bool = False
@@ -93,6 +94,8 @@ def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> N
         elif operation in ("STORE_DEREF", "DELETE_DEREF"):
             references.rebound_cells.add(name)
             references.writes_outer_state |= name in code.co_freevars
+        elif operation == "LOAD_CONST":
+            references.constants.append(name)
         elif operation == "IMPORT_NAME":
             level, imported_names = instructions[index - 2].argval, instructions[index - 1].argval
             references.imports.append(Import(name, imported_names or (), level))

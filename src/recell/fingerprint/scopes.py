@@ -78,9 +78,8 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
             encoder.defer_statement((id(scope), name, locator), assignment)
         else:
             _capture_global(scope, name, references.attribute_paths.get(name, [()]), encoder)
-    if references.has_query():
-        for name in sorted(_find_query_names(function)):
-            _capture_global(scope, name, [()], encoder)
+    for name in sorted(_find_quoted_names(function)):
+        _capture_global(scope, name, [()], encoder)
     if references.reads_all_globals:
         _capture_all_globals(scope, encoder)
     for statement in references.imports:
@@ -90,15 +89,24 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         encoder.defer_statement((register_colormap, name), make_call(register_colormap, name, colormap))
 
 
-def _find_query_names(function: types.FunctionType) -> set[str]:
-    """Return each `@name` in the strings, or containers of strings, that `function` holds or reads."""
-    values = [function.__globals__.get(name) for name in analyze_code(function.__code__).global_names]
+def _find_quoted_names(function: types.FunctionType) -> set[str]:
+    """Return the globals named by the strings, or containers of strings, that `function` holds or reads.
+
+    Any library may evaluate such a string in the caller's frame. A missing variable then raises an error, but
+    a missing function can be replaced silently by the library's own of that name, as `scale` is in a formula.
+    """
+    scope, references = function.__globals__, analyze_code(function.__code__)
+    values = [scope.get(name) for name in references.global_names]
+    values += references.constants
     values += [*(function.__defaults__ or ()), function.__kwdefaults__]
     values += gc.get_referents(*function.__closure__ or ())
     for value in values.copy():
         if type(value) in (dict, list, tuple):
             values += gc.get_referents(value)
-    return set(re.findall(r"@(\w+)", " ".join(text for text in values if type(text) is str)))
+    text = " ".join(item for item in values if type(item) is str and ("(" in item or "@" in item))
+    callees = {name: scope.get(name) for name in re.findall(r"(?<![\w.])(\w+)\(", text)}
+    names = {name for name, item in callees.items() if type(item) is types.FunctionType}
+    return names.union(re.findall(r"@(\w+)", text) if references.has_query() else ())
 
 
 class _Scope(msgspec.Struct):

@@ -27,9 +27,10 @@ from recell.notebook.replay.lineage import get_state_setting, get_use_setting
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.environment.import_contexts import observe_imports
 from recell.tracing.environment.library_graph import find_usage
+from recell.tracing.hooks.entry_points import observe_entry_points
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.nodes import Node
-from recell.tracing.library_state.plugins import ANY_HOST, install_plugin_hooks, plugins_by_host
+from recell.tracing.library_state.plugins import ANY_HOST, plugins_by_host, record_plugins
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import install_setter_hooks, read_standard_library_settings
 from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch
@@ -99,7 +100,7 @@ class LibraryTracker:
         set_object_directory(self.objects)
         observe_imports(self._time_import)
         install_setter_hooks()
-        install_plugin_hooks()
+        observe_entry_points(record_plugins)
         for name in _DESCRIPTOR_WRITERS:
             wrap_function("os", name, self._write_descriptor)
         self.watch.add_probe("IPython", read_standard_library_settings)

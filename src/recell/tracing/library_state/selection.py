@@ -15,10 +15,10 @@ from recell.fingerprint.classes import IMMUTABLE_TYPE_FLAG
 from recell.fingerprint.instance_state import find_native_base
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
+from recell.tracing.hooks.foreign_functions import is_foreign_object
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import NAMESPACE, Accessor
 from recell.tracing.library_state.exemptions import BOOKKEEPING_NAMES
-from recell.tracing.library_state.foreign_functions import is_foreign_object
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_defining_package, get_class_bases, get_class_package
 from recell.tracing.library_state.unit_registries import UNIT_REGISTRY

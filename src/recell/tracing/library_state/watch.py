@@ -18,6 +18,10 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
+from recell.tracing.hooks.foreign_functions import (
+    foreign_function_callers,
+    install_foreign_function_hook,
+)
 from recell.tracing.library_state.audited_selection import Parts, iterate_audited_children
 from recell.tracing.library_state.containers import (
     FUNCTION_CACHE,
@@ -32,10 +36,6 @@ from recell.tracing.library_state.exemptions import (
     is_cache,
     is_exempt_module,
     list_caching_packages,
-)
-from recell.tracing.library_state.foreign_functions import (
-    foreign_function_callers,
-    install_foreign_function_hook,
 )
 from recell.tracing.library_state.native_settings import create_settings_accessor
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node

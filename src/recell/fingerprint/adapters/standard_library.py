@@ -27,6 +27,7 @@ from recell.fingerprint.registry import (
     reduce_unchecked,
     register_reducer,
 )
+from recell.fingerprint.shell_streams import STREAM_NAMES, get_shell_stream
 
 register_reducer(
     complex,
@@ -250,22 +251,20 @@ def _reduce_forward_reference(value: typing.ForwardRef, encoder: Encoder) -> Red
 @register_reducer("_io._IOBase", subclasses=True)
 def _reduce_stream(stream: Any, encoder: Encoder) -> Reduction | Reference:
     """A closed file is restored without touching the file system. An open one is refused."""
-    # A file or buffer with which a cell has replaced a standard stream remains the notebook's own object.
-    is_replacement = (
-        encoder.context.namespace is not None
-        and type(stream).__module__ in sys.stdlib_module_names | {"__main__"}
-        and stream not in (sys.__stdout__, sys.__stderr__, sys.__stdin__)
-    )
-    names = () if is_replacement else ("stdout", "stderr", "stdin")
-    if reference := _find_singleton(stream, (Reference("sys", name) for name in names)):
-        return reference
+    for name in STREAM_NAMES:
+        if encoder.context.namespace is None and stream is getattr(sys, name):
+            return Reference("sys", name)
+        if stream is get_shell_stream(name):
+            return make_call(get_shell_stream, name)
     if type(stream).__module__ in sys.stdlib_module_names and stream.closed:
         is_text = isinstance(stream, io.TextIOBase)
-        name = reduce_path(getattr(stream, "name", None))
-        return make_call(create_closed_file, name, getattr(stream, "mode", None), is_text)
-    return (
-        reduce_by_protocol(stream) if has_trusted_pickle(type(stream)) else reduce_unchecked(stream, encoder)
-    )
+        path = reduce_path(getattr(stream, "name", None))
+        return make_call(create_closed_file, path, getattr(stream, "mode", None), is_text)
+    if not has_trusted_pickle(type(stream)):
+        return reduce_unchecked(stream, encoder)
+    if encoder.context.namespace is not None:
+        vars(stream)  # The pickle of a buffer distinguishes an empty dictionary from one not yet created.
+    return reduce_by_protocol(stream)
 
 
 def create_closed_file(name: object, mode: object, is_text: bool) -> io.IOBase:

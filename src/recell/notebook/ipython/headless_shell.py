@@ -14,6 +14,7 @@ from IPython.core.displayhook import DisplayHook
 from IPython.core.displaypub import DisplayPublisher
 from traitlets.config import Config
 
+from recell.fingerprint.shell_streams import shell_streams
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.outputs import convert_to_json
 
@@ -38,6 +39,7 @@ class HeadlessShell(TrackedShell):
 
     def __init__(self, **options: Any) -> None:
         self._streams = [_CapturedStream(self, "stdout", 1), _CapturedStream(self, "stderr", 2)]
+        shell_streams.update((stream.name, stream) for stream in self._streams)
         super().__init__(**options)
 
     @contextlib.contextmanager

@@ -27,6 +27,7 @@ from typing import Any, NamedTuple
 from recell.fingerprint.addresses import iterate_ids
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, is_mutable, list_cache_entries
 from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.shell_streams import STREAM_NAMES, get_shell_stream, shell_streams
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES
 from recell.libraries.packages import ENGINE_PACKAGES
@@ -70,7 +71,7 @@ class InternalWrites:
         self._watch = watch
         self.changed_packages: set[str] = set()
         self.suspected_packages: set[str] = set()
-        self._original_streams = [*_list_streams(), sys.__stdin__, sys.__stdout__, sys.__stderr__]
+        shell_streams.update({name: get_shell_stream(name) for name in STREAM_NAMES})
         self._replaced_streams: list[object] = []
         # The names that any cell may access, and those that the running one may.
         self._persistent_names, self._names = AttributeNames(), AttributeNames()
@@ -146,12 +147,14 @@ class InternalWrites:
 
     def end_cell(self) -> None:
         """Is called before the cell's variables are saved, which changes caches too."""
-        original_ids = set(map(id, self._original_streams))
+        original_ids = set(map(id, [*shell_streams.values(), sys.__stdin__, sys.__stdout__, sys.__stderr__]))
         self._replaced_streams = [
             stream
             for stream in _list_streams()
             if id(stream) not in original_ids and _holds_data[type(stream)]
         ]
+        for stream in self._replaced_streams:
+            _remove_shell_attributes(stream)
         self.changed_packages = self._compare_snapshots(is_certain=True)
         self.suspected_packages = self._compare_snapshots(is_certain=False)
         if self._has_assigned_modules():
@@ -205,7 +208,15 @@ def _is_imported(name: str, modules: dict[str, Any]) -> bool:
 
 
 def _list_streams() -> list[Any]:
-    return [sys.stdin, sys.stdout, sys.stderr]
+    return [getattr(sys, name) for name in STREAM_NAMES]
+
+
+def _remove_shell_attributes(stream: Any) -> None:
+    """IPython leaves these on a standard stream after a cell, but not after a replay."""
+    with contextlib.suppress(AttributeError):
+        (attributes := get_attribute_dict(stream)).pop("softspace", None)
+        if attributes.get("write") == type(stream).write.__get__(stream):
+            del attributes["write"]
 
 
 def _read_function(function: FunctionType) -> list[Any]:

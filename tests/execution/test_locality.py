@@ -5,6 +5,7 @@ import random
 import pytest
 
 from recell.execution import protocol
+from recell.execution.queue.workers import MAX_PENDING_HOLDER_COUNT
 from recell.formats.arguments import Composite
 from recell.formats.content import make_stored_content
 from tests.execution.test_task_queue import ENTRY, QueueDriver, create_key
@@ -68,6 +69,46 @@ def test_reservation_ends_once_the_wait_exceeds_the_transfer():
     driver.read_outbox()
     assert driver.wakes == ["busy", "idle"]
     assert pull_all(driver, "idle") == [0]
+
+
+def test_small_transfer_leaves_the_holder_time_to_answer():
+    contents = [create_content(0, protocol.MIN_CACHED_SIZE)]
+    driver = create_driver(holder=contents, idle=[])
+    submit_consumers(driver, contents)
+    driver.queue.advance_time(0.1)
+    assert [pull_all(driver, worker) for worker in ("idle", "holder")] == [[], [0]]
+
+
+def test_task_of_a_busy_holder_moves_to_an_idle_holder():
+    contents = [create_content(0, 10**12)]
+    driver = create_driver(first=contents, second=contents, empty=[])
+    submit_consumers(driver, contents)
+    driver.queue.advance_time(0.2)
+    driver.read_outbox()
+    assert sorted(driver.wakes) == ["first", "second"]
+    assert [pull_all(driver, worker) for worker in ("empty", driver.wakes[1])] == [[], [0]]
+
+
+def test_holders_are_woken_as_earlier_ones_answer():
+    contents = list(map(create_content, range(3 * MAX_PENDING_HOLDER_COUNT)))
+    driver = create_driver(**{f"worker-{index}": [content] for index, content in enumerate(contents)})
+    submit_consumers(driver, contents)
+    for answered_count, worker in enumerate(driver.wakes):
+        assert len(driver.wakes) <= answered_count + MAX_PENDING_HOLDER_COUNT
+        assert driver.pull_tasks(worker)
+    assert len(driver.wakes) == len(contents)
+
+
+def test_holder_takes_an_unrouted_task_only_if_no_other_worker_answers():
+    driver = create_driver(empty=[])
+    driver.queue.add_worker("holder", protocol.WorkerInfo("holder", 1, {}))
+    driver.queue.update_cache("holder", protocol.CacheUpdate([create_content(0)], []))
+    driver.submit_calls("alice", [1])
+    assert pull_all(driver, "holder") == []
+    driver.queue.dispatcher.decline_wake("empty")
+    driver.read_outbox()
+    assert driver.wakes == ["empty", "holder"]
+    assert pull_all(driver, "holder") == [1]
 
 
 def test_tasks_that_cost_more_than_their_transfer_spread_at_once():

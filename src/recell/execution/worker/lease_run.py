@@ -153,7 +153,7 @@ class LeaseRun:
                 self._has_large_download = max(absent_sizes, default=0) >= MIN_CACHED_SIZE
                 if self._has_large_download:
                     self._resources.processes.preload_group(self._group.id, self._group.definition)
-                attached = _load_attached_inputs(self._lease, contents)
+                attached = load_attached_inputs(self._lease, contents)
                 remaining = [*self._list_shared_contents(), *contents.difference(attached)]
                 return attached | await inputs.get_contents(remaining)
             self._release_last(len(calls) // 2)
@@ -286,7 +286,7 @@ class LeaseRun:
         return task_ids
 
 
-def _load_attached_inputs(lease: Lease, contents: set[Content]) -> dict[Content, Input]:
+def load_attached_inputs(lease: Lease, contents: set[Content]) -> dict[Content, Input]:
     """Return those of `contents` for which `lease` carries an intact blob."""
     blobs = {blob.digest: blob for blob in lease.blobs if not blob.children}
     inputs: dict[Content, Input] = {}

@@ -131,6 +131,7 @@ class Worker:
             "slots": self._options.slot_count,
             "busy_slots": self._resources.slots.running_count,
             "claimed_tasks": len(self._links.claims.task_ids),
+            "preloaded_modules": len(self._resources.processes.preloaded_modules),
             "cache_bytes": self._disk.size,
         }
         metrics = {f"worker_{name}": float(value) for name, value in (gauges | self._counters).items()}

@@ -103,7 +103,6 @@ class Dispatcher:
 
     def advance_time(self, elapsed: float) -> None:
         """End the reservations that have lasted too long, and replace unanswered wake-ups."""
-        self._workers.expire_wakes()
         for lane in self._lanes:
             self._update_reservations(lane, elapsed)
             self._wake_workers(lane, self._count_leases(lane, lane.open_count))

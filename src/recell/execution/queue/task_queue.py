@@ -288,6 +288,7 @@ class TaskQueue:
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
                 self._outbox.expired_workers.append(worker.peer)
+        self.workers.expire_wakes()
         self._expire_proxied_tasks(elapsed)
         for lane in self.lanes:
             self._reroute_tasks(lane, elapsed)

@@ -294,5 +294,5 @@ def load_attached_inputs(lease: Lease, contents: set[Content]) -> dict[Content, 
         if blob := blobs.get(get_digest(content)):
             with contextlib.suppress(CorruptDataError):
                 frames = read_single_blob(memoryview(decode_blob(blob).body))
-                inputs[content] = channel.LocalContent(list(map(memoryview, frames)))
+                inputs[content] = channel.LocalContent([memoryview(frame) for frame in frames])
     return inputs

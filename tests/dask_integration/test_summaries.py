@@ -97,3 +97,21 @@ numbers = da.arange(3, chunks=1).map_blocks(read_number, meta=np.zeros(0))
     project.check(cells, executed=[])
     project.write_file("1.txt", "10")
     project.check(cells, executed=[3])
+
+
+def test_block_computed_from_a_summary_depends_on_the_tasks_behind_that(project):
+    definition = """
+def read_number(block):
+    return np.array([float(open(f"{block[0]}.txt").read())])
+numbers = da.arange(3, chunks=1).map_blocks(read_number, meta=np.zeros(0))
+"""
+    for index in range(3):
+        project.write_file(f"{index}.txt", str(index))
+    cells = [
+        *(IMPORTS, definition, "total = numbers.sum().compute()"),
+        "doubled = numbers.map_blocks(lambda block: np.unique(2 * block), meta=np.zeros(0))",
+        "print(doubled.compute())",
+    ]
+    project.check(cells, executed=[1, 2, 3, 4, 5])
+    project.write_file("1.txt", "10")
+    project.check(cells, executed=[3, 5])

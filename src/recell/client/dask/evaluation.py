@@ -25,7 +25,7 @@ from recell.client.dask.persisted_blocks import persisted_blocks
 from recell.client.dask.submission import Submission
 from recell.client.dask.summaries.index import load_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks, withdraw_batches
-from recell.client.refs import Ref, RefList
+from recell.client.refs import Ref
 from recell.client.session import get_session
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
@@ -108,10 +108,10 @@ def _evaluate_graph(
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
     source.grids |= saved_blocks.grids
     while True:
-        submission = Submission(summaries, shared)
+        submission = Submission(saved_blocks, shared)
         try:
             if graph := _translate_confirmed(source, keys, saved_blocks, submission):
-                if not (should_find_blocks and _has_lost_blocks(graph)):
+                if not (should_find_blocks and _has_lost_blocks(saved_blocks)):
                     try:
                         return evaluate(graph, submission)
                     finally:
@@ -132,19 +132,17 @@ def _translate_confirmed(
     source: GraphSource, keys: Sequence[DaskKey], saved_blocks: SavedBlocks, submission: Submission
 ) -> Graph | None:
     """Return the graph, with its first tasks started, or None if it stopped at a block that is outdated."""
-    confirmations = []
 
     def submit_window(window: Graph) -> bool:
-        confirmations.append(saved_blocks.confirm_nodes(window))
-        return confirmations[-1] and submission.submit_window(window)
+        return saved_blocks.confirm_nodes(window) and submission.submit_window(window)
 
     with pause_cyclic_gc():
         graph = translate_source(source, keys, submit_window)
-        return graph if saved_blocks.confirm_nodes(graph) and all(confirmations) else None
+        return graph if saved_blocks.confirm_nodes(graph) else None
 
 
-def _has_lost_blocks(graph: Graph) -> bool:
-    contents = RefList(graph.saved_results.values()).get_contents()
+def _has_lost_blocks(saved_blocks: SavedBlocks) -> bool:
+    contents = list(saved_blocks.results.values())
     return bool(contents and get_session().store.find_missing(contents))
 
 

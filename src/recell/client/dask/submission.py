@@ -3,7 +3,7 @@
 import dataclasses
 import importlib
 from collections import defaultdict
-from collections.abc import Container, Sequence
+from collections.abc import Container
 from typing import Any
 
 from dask.utils import key_split
@@ -33,7 +33,8 @@ from recell.client.dask.planning.tiles import group_small_results
 from recell.client.dask.program import CallOptions, ProgramRunner, ResultMode
 from recell.client.dask.sample_counts import sample_counts
 from recell.client.dask.summaries.extension import extend_summaries
-from recell.client.dask.summaries.index import Summary, retain_summaries
+from recell.client.dask.summaries.index import retain_summaries
+from recell.client.dask.summaries.reuse import SavedBlocks
 from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
@@ -42,7 +43,7 @@ from recell.formats.digest import Digest
 
 
 class Submission:
-    """Plans a graph and runs its tasks. The blocks that they save are added to `summaries`.
+    """Plans a graph and runs its tasks. The blocks that they save extend the summaries of `saved_blocks`.
 
     With `shared`, the calls behave as under Dask's threaded scheduler. `mutated_blocks` are then the
     persisted blocks that they modify in place.
@@ -50,9 +51,9 @@ class Submission:
 
     _graph: Graph
 
-    def __init__(self, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
+    def __init__(self, saved_blocks: SavedBlocks, shared: SharedProcess | None) -> None:
         self.mutated_blocks: list[Node] = []
-        self._summaries = summaries
+        self._saved_blocks = saved_blocks
         self._shared = shared
         self._constants = ConstantTable()
         self._builder = StageBuilder(self._constants.captured, forbids_mutation=shared is not None)
@@ -111,8 +112,8 @@ class Submission:
             RefList(results.values()).get_contents()
         self._count_samples(should_wait)
         if should_wait:
-            extend_summaries(self._summaries, self._builder.sources, self._refs, graph.grids)
-        retain_summaries(self._summaries)
+            extend_summaries(self._saved_blocks, self._builder.sources, self._refs, graph.grids)
+        retain_summaries(self._saved_blocks.summaries)
         if should_wait:
             get_session().print_task_output(can_raise=True)
         return results

@@ -1,8 +1,12 @@
-"""Adds the blocks that a computation saved to the summaries of their segments."""
+"""Adds the blocks that a computation saved to the summaries of their segments.
+
+A table has every task behind its blocks. If the graph stopped at an earlier summary, the rows behind those
+inputs are copied, because a change to what any of them read makes the new blocks outdated too.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from typing import cast
+from typing import TypeAlias, cast
 
 from recell.client.batch import Batch
 from recell.client.dask.graph.costs import Kind
@@ -10,7 +14,8 @@ from recell.client.dask.graph.nodes import Grid, Node
 from recell.client.dask.planning.stages import Part, Source, Stage
 from recell.client.dask.summaries.index import Summary, publish_summaries
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
-from recell.client.dask.summaries.reuse import split_key
+from recell.client.dask.summaries.reuse import SavedBlocks, split_key
+from recell.client.dask.summaries.tables import SavedTask
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref
 from recell.client.session import get_session
@@ -25,10 +30,12 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_records
 from recell.formats.trace import Observation
 
+_Task: TypeAlias = Stage | SavedTask
+
 
 @pause_cyclic_gc()
 def extend_summaries(
-    summaries: Sequence[Summary],
+    saved_blocks: SavedBlocks,
     sources: Mapping[Node, Source],
     refs: Mapping[Source, Ref],
     grids: Mapping[str, Grid],
@@ -41,7 +48,7 @@ def extend_summaries(
             if {int}.issuperset(map(type, indices)):
                 layers[name].append((node, source))
     new_blocks = {}
-    for summary in summaries if layers else ():
+    for summary in saved_blocks.summaries if layers else ():
         if isinstance(summary.segment.binding, CheckpointInputs):
             continue  # It uses the summary that its checkpoint used, whatever the present settings.
         records = summary.segment.index.list_loaded_records()
@@ -50,51 +57,46 @@ def extend_summaries(
     if not new_blocks:
         return
     stages = [stage for blocks in new_blocks.values() for pairs in blocks.values() for _, stage in pairs]
+    saved_tasks = {source: task for node, source in sources.items() if (task := saved_blocks.find_task(node))}
     try:
-        builder = _TableBuilder(stages, refs, grids)
+        builder = _TableBuilder(stages, refs, saved_tasks, grids)
     except ContentMissingError:
         return
     if extended := [summary for summary, blocks in new_blocks.items() if builder.add_table(summary, blocks)]:
         publish_summaries(extended, builder.trees)
 
 
-def _iterate_inputs(stage: Stage) -> Iterator[Stage]:
-    for source in stage.inputs:
-        if isinstance(source, Stage | Part):
-            yield source if isinstance(source, Stage) else source.stage
-
-
-def _number_stages(outputs: Sequence[Stage]) -> dict[Stage, int]:
-    """Number `outputs` and the stages behind them in postorder, which keeps a block's tasks in one page."""
-    numbers: dict[Stage, int] = {}
-    stack: list[tuple[Stage | None, Iterator[Stage]]] = [(None, iter(outputs))]
-    while stack:
-        if following := next((item for item in stack[-1][1] if item not in numbers), None):
-            stack.append((following, _iterate_inputs(following)))
-        elif stage := stack.pop()[0]:
-            numbers[stage] = len(numbers)
-    return numbers
-
-
 class _TableBuilder:
     """Builds tables for some of `outputs`. `trees` collects their blobs."""
 
     def __init__(
-        self, outputs: Sequence[Stage], refs: Mapping[Source, Ref], grids: Mapping[str, Grid]
+        self,
+        outputs: Sequence[Stage],
+        refs: Mapping[Source, Ref],
+        saved_tasks: Mapping[Source, SavedTask],
+        grids: Mapping[str, Grid],
     ) -> None:
         session = get_session()
-        self._grids = grids
+        self._saved_tasks, self._grids = saved_tasks, grids
         self.trees: list[ContentTree] = []
+        numbers = self._number_tasks(outputs)
         self._calls = {
-            stage: (cast(Batch, refs[stage].column), refs[stage].index) for stage in _number_stages(outputs)
+            task: (cast(Batch, refs[task].column), refs[task].index)
+            for task in numbers
+            if type(task) is Stage
         }
+        pages = {task.reader.get_page(task.number) for task in numbers if type(task) is SavedTask}
+        self._first_depth = max((group.depth + 1 for page in pages for group in page.groups), default=0)
         tasks = [(batch.fingerprints[index], batch.variants[index]) for batch, index in self._calls.values()]
         entries = session.store.run(look_up_tasks(session.store.client, tasks, session.namespace))
         # Only the stages that a later graph would reuse: a random or volatile one, and all after it, may not.
         self._entries: dict[Stage, Entry] = {}
         for (stage, (batch, index)), entry in zip(self._calls.items(), entries, strict=True):
             is_repeatable = index not in batch.volatile_reasons and index not in batch.withdrawn_indices
-            has_inputs = all(map(self._entries.__contains__, _iterate_inputs(stage)))
+            has_inputs = all(
+                task in self._entries if isinstance(task, Stage) else not task.reader.checkpoint
+                for task in self._iterate_inputs(stage)
+            )
             if (
                 entry
                 and not entry.flags
@@ -110,7 +112,7 @@ class _TableBuilder:
 
     def add_table(self, summary: Summary, layers: dict[Digest, list[tuple[Node, Stage]]]) -> bool:
         """Add the reusable blocks of `layers` to `summary`. Return whether there are any."""
-        numbers = _number_stages(
+        numbers = self._number_tasks(
             [stage for pairs in layers.values() for _, stage in pairs if stage in self._entries]
         )
         if not numbers:
@@ -123,7 +125,7 @@ class _TableBuilder:
             }
             for digest, pairs in layers.items()
         }
-        pages = [self._build_page(stages, numbers) for stages in split_by_length(list(numbers), PAGE_LENGTH)]
+        pages = [self._build_page(tasks, numbers) for tasks in split_by_length(list(numbers), PAGE_LENGTH)]
         names = {digest: split_key(pairs[0][0].key)[0] for digest, pairs in layers.items()}
         grids = {digest: self._grids[name] for digest, name in names.items() if name in self._grids}
         table = Table(blocks, [self._add_record(page, []) for page in pages], grids)
@@ -137,27 +139,57 @@ class _TableBuilder:
         summary.tables[self._add_record(table, table.pages)] = table
         return True
 
-    def _build_page(self, stages: list[Stage], numbers: dict[Stage, int]) -> Page:
-        batches: dict[Batch, int] = {}
+    def _iterate_inputs(self, task: _Task) -> Iterator[_Task]:
+        if isinstance(task, SavedTask):
+            yield from task.list_inputs()
+            return
+        for source in task.inputs:
+            if isinstance(source, Stage | Part):
+                yield source if isinstance(source, Stage) else source.stage
+            elif source in self._saved_tasks:
+                yield self._saved_tasks[source]
+
+    def _number_tasks(self, outputs: Sequence[Stage]) -> dict[_Task, int]:
+        """Number `outputs` and the tasks behind them in postorder, which keeps a block's in one page."""
+        numbers: dict[_Task, int] = {}
+        stack: list[tuple[_Task | None, Iterator[_Task]]] = [(None, iter(outputs))]
+        while stack:
+            if following := next((item for item in stack[-1][1] if item not in numbers), None):
+                stack.append((following, self._iterate_inputs(following)))
+            elif task := stack.pop()[0]:
+                numbers[task] = len(numbers)
+        return numbers
+
+    def _describe_task(self, task: _Task) -> tuple[Digest, bytes, Digest, RowGroup, Sequence[Observation]]:
+        """Return the fingerprint, variant, result digest, group and observations of `task`."""
+        if isinstance(task, SavedTask):
+            row, page = task.reader.rows[task.number], task.reader.get_page(task.number)
+            items = [page.observations[index] for index in row.observations]
+            return row.fingerprint, row.variant, row.result_digest, page.groups[row.group], items
+        (batch, index), entry = self._calls[task], self._entries[task]
+        if batch not in self._groups:
+            environment = tuple(batch.definition.group.environment.items())
+            self._groups[batch] = RowGroup(self._first_depth + task.depth, batch.name, environment)
+        items = self._observations.get(entry.observations, [])
+        return batch.fingerprints[index], entry.variant, get_digest(entry.result), self._groups[batch], items
+
+    def _build_page(self, tasks: list[_Task], numbers: dict[_Task, int]) -> Page:
+        groups: dict[RowGroup, int] = {}
         observations: dict[Observation, int] = {}
         rows = []
-        for stage in stages:
-            (batch, index), entry = self._calls[stage], self._entries[stage]
-            if batch not in self._groups:
-                environment = tuple(batch.definition.group.environment.items())
-                self._groups[batch] = RowGroup(stage.depth, batch.name, environment)
-            items = self._observations.get(entry.observations, ())
+        for task in tasks:
+            fingerprint, variant, result_digest, group, items = self._describe_task(task)
             rows.append(
                 TaskRow(
-                    batch.fingerprints[index],
-                    entry.variant,
-                    get_digest(entry.result),
-                    tuple(map(numbers.__getitem__, _iterate_inputs(stage))),
-                    batches.setdefault(batch, len(batches)),
+                    fingerprint,
+                    variant,
+                    result_digest,
+                    tuple(map(numbers.__getitem__, self._iterate_inputs(task))),
+                    groups.setdefault(group, len(groups)),
                     tuple([observations.setdefault(item, len(observations)) for item in items]),
                 )
             )
-        return Page(rows, list(map(self._groups.__getitem__, batches)), list(observations))
+        return Page(rows, list(groups), list(observations))
 
     def _add_record(self, record: object, references: list[Content]) -> Content:
         self.trees.append(build_tree(encode_record(record, references)))

@@ -36,7 +36,7 @@ class TaskRow(msgspec.Struct, array_like=True, gc=False):
     observations: tuple[int, ...]
 
 
-class RowGroup(msgspec.Struct, array_like=True, frozen=True, order=True):
+class RowGroup(msgspec.Struct, array_like=True, frozen=True, order=True, cache_hash=True):
     """What the tasks of one batch share. `environment` has the versions of their distributions."""
 
     depth: int

@@ -1,10 +1,9 @@
 """Replaces the saved blocks of a graph by the results that summaries name, once those are confirmed."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Any
-
-import msgspec
 
 from recell.client.batch import Batch, TaskDefinition
 from recell.client.dask.graph.costs import Kind, Profile
@@ -13,76 +12,49 @@ from recell.client.dask.local.fallback import explain_process_use
 from recell.client.dask.local.mutation import OperandReport, read_report
 from recell.client.dask.local.process_use import SharedProcess
 from recell.client.dask.summaries.index import Summary
-from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
+from recell.client.dask.summaries.records import Block, RowGroup
+from recell.client.dask.summaries.tables import (
+    RowSet,
+    SavedTask,
+    TableReader,
+    add_dependent_tasks,
+    find_invalid_tasks,
+    list_column,
+)
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
-from recell.client.task_entries import look_up_tasks
 from recell.execution.messages import TaskGroup
-from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
-from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_records
-from recell.formats.trace import Effects, Observation, observe_versions
+from recell.formats.trace import Effects, Observation
 
 _LOAD_RESULT = Operation(b"", (), Profile(Kind.PERSISTED), is_data=False)
-_NO_ENTRY = Entry(b"", NO_CONTENT)
-
-
-class _Task(msgspec.Struct, eq=False, gc=False):
-    """A row that a graph needs. `entry` is its entry in the index, once that is confirmed."""
-
-    row: TaskRow
-    page: Page
-    inputs: "list[_Task]"
-    checkpoint: CheckpointInputs | None
-    entry: Entry = _NO_ENTRY
-
-
-class _TableReader:
-    """`used_rows` has the row of each node that stands for a block of `table`."""
-
-    def __init__(self, table: Table, checkpoint: CheckpointInputs | None) -> None:
-        self.used_rows: dict[Node, int] = {}
-        self._table, self._checkpoint = table, checkpoint
-        self._pages: dict[int, Page] = {}
-
-    def load_tasks(self) -> dict[int, _Task]:
-        """Return the used rows and the rows behind them, by number. A row follows its inputs."""
-        pages, numbers = self._pages, set[int]()
-        pending = set(self.used_rows.values())
-        while pending:
-            if missing := list({number // PAGE_LENGTH for number in pending} - pages.keys()):
-                contents = [self._table.pages[index] for index in missing]
-                pages.update(zip(missing, load_records(get_session().store, contents, Page), strict=True))
-            numbers |= pending
-            rows = [pages[number // PAGE_LENGTH].rows[number % PAGE_LENGTH] for number in pending]
-            pending = {number for row in rows for number in row.inputs} - numbers
-        tasks: dict[int, _Task] = {}
-        for number in sorted(numbers):
-            page = pages[number // PAGE_LENGTH]
-            row = page.rows[number % PAGE_LENGTH]
-            tasks[number] = _Task(row, page, [tasks[item] for item in row.inputs], self._checkpoint)
-        return tasks
 
 
 class SavedBlocks:
     """The blocks of `summaries`. Translation asks for their nodes, and `confirm_nodes` then checks those.
 
-    `layers` has the tables of each layer by name, newest first. `batches` stand for the confirmed tasks.
+    `layers` has the tables of each layer by name, newest first. `batches` stand for the confirmed tasks,
+    and `results` has the confirmed blocks by key.
     """
 
     def __init__(self, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
-        self.layers: dict[str, list[tuple[_TableReader, dict[tuple[int, ...], Block]]]] = {}
+        self.summaries = summaries
+        self.layers: dict[str, list[tuple[TableReader, dict[tuple[int, ...], Block]]]] = {}
         self.grids: dict[str, Grid] = {}
         self.batches: list[Batch] = []
+        self.results: dict[Any, Content] = {}
         self._shared = shared
-        self._readers: list[_TableReader] = []
-        self._results: dict[Node, Ref] = {}
+        # The row of each key that awaits confirmation, and the result of each confirmed row.
+        self._used_rows: defaultdict[TableReader, dict[Any, int]] = defaultdict(dict)
+        self._row_results: defaultdict[TableReader, dict[int, Content]] = defaultdict(dict)
         self._recorded_fingerprints: set[Digest] = set()
         self._unchanged: set[Observation] = set()
         self._rejected_keys: set[Any] = set()
+        self._is_outdated = False
         for summary in summaries:
             self._add_summary(summary)
 
@@ -94,8 +66,7 @@ class SavedBlocks:
         for record in index.records if is_listed else index.all_records.values():
             names[record.digest].append(record.name)
         for table in reversed(summary.tables.values()):
-            reader = _TableReader(table, binding if isinstance(binding, CheckpointInputs) else None)
-            self._readers.append(reader)
+            reader = TableReader(table, binding if isinstance(binding, CheckpointInputs) else None)
             for digest, blocks in table.blocks.items():
                 for name in names[digest]:
                     self.layers.setdefault(name, []).append((reader, blocks))
@@ -104,7 +75,7 @@ class SavedBlocks:
     def __contains__(self, key: Any) -> bool:
         return self._find_block(key) is not None
 
-    def _find_block(self, key: Any) -> tuple[_TableReader, Block] | None:
+    def _find_block(self, key: Any) -> tuple[TableReader, Block] | None:
         name, indices = split_key(key)
         for reader, blocks in self.layers.get(name, ()):
             if block := blocks.get(indices):
@@ -118,59 +89,62 @@ class SavedBlocks:
         if (found := self._find_block(key)) is None or key in self._rejected_keys:
             return None
         reader, block = found
-        node = Node(key, _LOAD_RESULT, (), Kind.PERSISTED, block.size, block.is_block, level=block.level)
-        reader.used_rows[node] = block.row
-        return node
+        self._used_rows[reader][key] = block.row
+        return Node(key, _LOAD_RESULT, (), Kind.PERSISTED, block.size, block.is_block, level=block.level)
+
+    def find_task(self, node: Node) -> SavedTask | None:
+        """Return the task of `node`, if that stands for a block of a summary."""
+        found = self._find_block(node.key) if node.operation is _LOAD_RESULT else None
+        return found and SavedTask(found[0], found[1].row)
 
     def find_results(self, keys: Iterable[Any]) -> dict[Any, Ref]:
         """Return the confirmed results among `keys`, without replaying the effects of their tasks."""
         for key in keys:
             self.create_node(key)
         results: dict[Any, Content] = {}
-        for reader in self._readers:
-            tasks = reader.load_tasks()
-            if not _find_invalid_tasks(list(tasks.values()), self._unchanged):
-                results |= {node.key: tasks[row].entry.result for node, row in reader.used_rows.items()}
-            reader.used_rows.clear()
+        while self._used_rows:
+            reader, rows = self._used_rows.popitem()
+            row_sets = list(reader.load_rows(rows.values(), self._row_results[reader]))
+            if not find_invalid_tasks(row_sets, self._unchanged):
+                results |= self._collect_results({reader: rows}, row_sets)
         return dict(zip(results, RefList.from_contents(list(results.values())), strict=True))
 
     def confirm_nodes(self, graph: Graph) -> bool:
         """Fill in `graph.saved_results`. Return False if the graph must be translated again instead."""
-        readers = [reader for reader in self._readers if reader.used_rows]
-        nodes = [node for reader in readers for node in reader.used_rows]
+        used_rows, self._used_rows = self._used_rows, defaultdict(dict)
         try:
-            rejected = self._confirm_tasks(graph, readers) if readers else []
+            rejected = self._confirm_tasks(graph, used_rows) if used_rows else []
         except ContentMissingError:
-            rejected = nodes
-        self._rejected_keys.update(node.key for node in rejected)
-        for reader in readers:
-            reader.used_rows.clear()
-        graph.saved_results = (
-            dict(self._results)
-            if graph.outputs
-            else {node: self._results[node] for node in nodes if not rejected}
-        )
-        return not rejected
+            rejected = list(itertools.chain(*used_rows.values()))
+        self._rejected_keys.update(rejected)
+        self._is_outdated |= bool(rejected)
+        if self.results and not self._is_outdated:
+            nodes = [node for node in graph.nodes if node.operation is _LOAD_RESULT]
+            refs = RefList.from_contents([self.results[node.key] for node in nodes])
+            graph.saved_results = dict(zip(nodes, refs, strict=True))
+        return not self._is_outdated
 
     def forget_nodes(self) -> None:
         """Prepare for another translation. The tasks that were recorded for this one count as withdrawn."""
         withdraw_batches(self.batches)
-        self.batches, self._results, self._recorded_fingerprints = [], {}, set()
+        self.batches, self.results, self._recorded_fingerprints = [], {}, set()
+        self._row_results.clear()
+        self._is_outdated = False
 
-    def _confirm_tasks(self, graph: Graph, readers: list[_TableReader]) -> list[Node]:
-        """Return the nodes that cannot be used. If there are none, record the tasks as reused."""
-        tasks: list[_Task] = []
-        node_tasks: dict[Node, _Task] = {}
-        for reader in readers:
-            loaded = reader.load_tasks()
-            tasks += loaded.values()
-            node_tasks.update((node, loaded[number]) for node, number in reader.used_rows.items())
-        if self._shared and (watched := _list_watched_operands(graph, node_tasks)):
+    def _confirm_tasks(self, graph: Graph, used_rows: dict[TableReader, dict[Any, int]]) -> list[Any]:
+        """Return the keys that cannot be used. If there are none, record the tasks as reused."""
+        row_sets = [
+            item
+            for reader, rows in used_rows.items()
+            for item in reader.load_rows(rows.values(), self._row_results[reader])
+        ]
+        if self._shared and (watched := _list_watched_keys(graph)):
             return watched
-        invalid = _find_invalid_tasks(tasks, self._unchanged)
-        contents = list({task.entry.effects for task in tasks} - {NO_CONTENT})
+        invalid = find_invalid_tasks(row_sets, self._unchanged)
+        entries = itertools.chain(*list_column(row_sets, "entries"))
+        contents = list(set(list_column(entries, "effects")) - {NO_CONTENT})
         effects = dict(zip(contents, load_records(get_session().store, contents, Effects), strict=True))
-        if shared := self._shared:
+        if effects and (shared := self._shared):
             needs_process = {
                 content for content, item in effects.items() if explain_process_use(item.stderr, shared)
             }
@@ -181,48 +155,56 @@ class SavedBlocks:
                 if (read_report(item.stderr) or OperandReport()).mutated
             }
             reads_inputs = any(node.kind in (Kind.READ, Kind.OPAQUE) for node in graph.nodes)
-            needs_process |= (
-                mutations
-                if reads_inputs or len({split_key(node.key)[0] for node in node_tasks}) > 1
-                else set()
-            )
-            invalid.update(task for task in tasks if task.entry.effects in needs_process)
+            names = {split_key(key)[0] for rows in used_rows.values() for key in rows}
+            needs_process |= mutations if reads_inputs or len(names) > 1 else set()
+            for item in row_sets:
+                invalid.update(item.select_tasks(entry.effects in needs_process for entry in item.entries))
         if invalid:
-            for task in tasks:
-                if not invalid.isdisjoint(task.inputs):
-                    invalid.add(task)
-            return [node for node, task in node_tasks.items() if task in invalid]
-        new_tasks = {
-            task.row.fingerprint: task
-            for task in tasks
-            if task.row.fingerprint not in self._recorded_fingerprints
-        }
-        self._record_tasks(new_tasks.values(), effects)
-        self._recorded_fingerprints.update(new_tasks)
-        refs = RefList.from_contents([task.entry.result for task in node_tasks.values()])
-        self._results.update(zip(node_tasks, refs, strict=True))
+            add_dependent_tasks(invalid, row_sets)
+            return [
+                key for reader, rows in used_rows.items() for key in rows if (reader, rows[key]) in invalid
+            ]
+        self._record_tasks(row_sets, effects)
+        self.results |= self._collect_results(used_rows, row_sets)
         return []
 
-    def _record_tasks(self, tasks: Iterable[_Task], effects: dict[Content, Effects]) -> None:
-        """Do for `tasks` what a hit does: log them with their inputs, and replay their files and output."""
+    def _collect_results(
+        self, used_rows: dict[TableReader, dict[Any, int]], row_sets: list[RowSet]
+    ) -> dict[Any, Content]:
+        """Remember that `row_sets` are confirmed, and return the result of each key of `used_rows`."""
+        for item in row_sets:
+            self._row_results[item.reader].update(
+                zip(item.numbers, list_column(item.entries, "result"), strict=True)
+            )
+        results: dict[Any, Content] = {}
+        for reader, rows in used_rows.items():
+            results.update(zip(rows, map(self._row_results[reader].__getitem__, rows.values()), strict=True))
+        return results
+
+    def _record_tasks(self, row_sets: list[RowSet], effects: dict[Content, Effects]) -> None:
+        """Do for each task what a hit does: log it with its inputs, and replay its files and output."""
         session = get_session()
         view = session.get_view()
-        groups: defaultdict[RowGroup, list[_Task]] = defaultdict(list)
-        for members in _group_tasks(tasks):
-            groups[members[0].page.groups[members[0].row.group]] += members
+        groups: defaultdict[RowGroup, list[RowSet]] = defaultdict(list)
+        for row_set in row_sets:
+            groups[row_set.group].append(row_set)
         batches = []
         for group, members in sorted(groups.items()):
+            fingerprints = list_column(itertools.chain(*list_column(members, "rows")), "fingerprint")
+            entries = dict(zip(fingerprints, itertools.chain(*list_column(members, "entries")), strict=True))
+            for fingerprint in self._recorded_fingerprints.intersection(entries):
+                del entries[fingerprint]
+            if not entries:
+                continue
+            self._recorded_fingerprints.update(entries)
             task_group = TaskGroup(group.name, NO_CONTENT, view, dict(group.environment), [])
-            batch = Batch(TaskDefinition(b"", task_group, {}), len(members), [], {}, [], session.namespace)
-            batch.fingerprints = [task.row.fingerprint for task in members]
-            batch.variants = [task.row.variant for task in members]
-            batch.set_results(range(len(members)), [task.entry.result for task in members])
-            batch.observations = {
-                task.page.observations[index] for task in members for index in task.row.observations
-            }
-            batch.effects = {
-                index: effects[task.entry.effects] for index, task in enumerate(members) if task.entry.effects
-            }
+            batch = Batch(TaskDefinition(b"", task_group, {}), len(entries), [], {}, [], session.namespace)
+            batch.fingerprints, batch.variants = list(entries), list_column(entries.values(), "variant")
+            batch.set_results(range(len(entries)), list_column(entries.values(), "result"))
+            batch.observations.update(*map(RowSet.iterate_observations, members))
+            if effects:
+                contents = list_column(entries.values(), "effects")
+                batch.effects = {index: effects[content] for index, content in enumerate(contents) if content}
             batches.append(batch)
         if files := [file for batch in batches for item in batch.effects.values() for file in item.files]:
             session.install_effects(files)
@@ -249,59 +231,8 @@ def split_key(key: Any) -> tuple[Any, tuple[Any, ...]]:
     return (key[0], key[1:]) if type(key) is tuple and key else (key, (-1,))
 
 
-def _list_watched_operands(graph: Graph, nodes: dict[Node, _Task]) -> list[Node]:
-    """Return the `nodes` whose mutation by a call would be traced back to the tasks behind them."""
-    calls = (node for node in graph.nodes if node.kind is Kind.OPAQUE)
-    return [
-        operand for call in calls for operand in call.operands if not operand.is_block and operand in nodes
-    ]
-
-
-def _group_tasks(tasks: Iterable[_Task]) -> Iterable[list[_Task]]:
-    """Return the `tasks` of each group of each page."""
-    groups = defaultdict(list)
-    for task in tasks:
-        groups[task.page, task.row.group].append(task)
-    return groups.values()
-
-
-def _find_invalid_tasks(tasks: list[_Task], unchanged: set[Observation]) -> set[_Task]:
-    """Set the entry of each of `tasks`. Return those that have none, or whose inputs have changed.
-
-    The variable of a checkpoint uses exactly the tasks of that checkpoint, whatever has changed since.
-    `unchanged` collects the observations that hold, which are not checked again.
-    """
-    session = get_session()
-    names = [(task.row.fingerprint, task.row.variant) for task in tasks]
-    namespaces = {task.checkpoint.namespace for task in tasks if task.checkpoint}
-    entries = session.store.run(look_up_tasks(session.store.client, names, *namespaces, session.namespace))
-    invalid = set()
-    for task, entry in zip(tasks, entries, strict=True):
-        row, checkpoint = task.row, task.checkpoint
-        if (
-            entry
-            and get_digest(entry.result) == row.result_digest
-            and (
-                not checkpoint or checkpoint.task_results.get((row.fingerprint, row.variant)) == entry.result
-            )
-        ):
-            task.entry = entry
-        else:
-            invalid.add(task)
-    groups = [members for members in _group_tasks(tasks) if members[0].checkpoint is None]
-    environments = {members[0].page.groups[members[0].row.group].environment for members in groups}
-    versions = {environment: observe_versions(environment) for environment in environments}
-    observations = {item for items in versions.values() for item in items}
-    for members in groups:
-        indices = {index for task in members for index in task.row.observations}
-        observations.update(map(members[0].page.observations.__getitem__, indices))
-    changed = set(session.create_validator().find_changes(observations - unchanged))
-    unchanged |= observations - changed
-    for members in groups if changed else ():
-        page = members[0].page
-        indices = {index for index, item in enumerate(page.observations) if item in changed}
-        is_outdated = not changed.isdisjoint(versions[page.groups[members[0].row.group].environment])
-        invalid.update(
-            task for task in members if is_outdated or not indices.isdisjoint(task.row.observations)
-        )
-    return invalid
+def _list_watched_keys(graph: Graph) -> list[Any]:
+    """Return the saved values whose mutation by a call would be traced back to the tasks behind them."""
+    opaque_kind = Kind.OPAQUE
+    operands = (operand for node in graph.nodes if node.kind is opaque_kind for operand in node.operands)
+    return [operand.key for operand in operands if not operand.is_block and operand.operation is _LOAD_RESULT]

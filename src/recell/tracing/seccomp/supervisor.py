@@ -10,11 +10,8 @@ import weakref
 
 import msgspec
 
-<<<<<<< Updated upstream
-from recell.tracing.effect_gate import has_effect
-=======
 from recell.formats.frame_stack import call_with_large_stack
->>>>>>> Stashed changes
+from recell.tracing.effect_gate import has_effect
 from recell.tracing.outputs.staging_area import remove_staging_root
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, PausedWork

@@ -34,6 +34,7 @@ class NoteKind(enum.IntEnum):
     END_REPLACEMENT = 22
     SANDBOX = 40  # `detail` is a command of sandbox/protocol.py
     TREE_REMOVAL = 23  # the entries below the path are about to be removed by untraced calls
+    KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 
 class Note(msgspec.Struct, array_like=True, frozen=True):

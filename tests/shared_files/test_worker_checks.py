@@ -207,6 +207,27 @@ def test_requests_share_only_a_check_that_began_after_their_run():
     assert asyncio.run(send_requests()) == ([b"first", b"first", b"second", b"second"], 0)
 
 
+def test_worker_that_has_stalled_is_asked_last():
+    def create_worker(node_id):
+        async def call_worker(method, body, timeout):
+            asked_ids.extend([node_id] if body else [])
+            await asyncio.sleep(600 if node_id == asked_ids[0] else 0)
+            return b"stamps"
+
+        info = types.SimpleNamespace(node_id=node_id, owner=None)
+        return types.SimpleNamespace(info=info, peer=types.SimpleNamespace(call=call_worker))
+
+    async def send_requests():
+        client = types.SimpleNamespace(identity=types.SimpleNamespace(user="user"))
+        return [await handlers[ROUTE_FILE_REQUEST](FileRequest(b"paths", 0, 0.1), client) for _ in range(3)]
+
+    asked_ids, handlers = [], {}
+    router = FileRequestRouter(list(map(create_worker, "abc")), Counter())
+    router.register(types.SimpleNamespace(register=handlers.__setitem__))
+    assert asyncio.run(send_requests()) == [b"stamps"] * 3
+    assert list(Counter(asked_ids).values()) == [1, 3]
+
+
 RESTRICTIONS = {
     "file mode": "chmod 600 3/3.nc",
     "directory mode": "chmod 700 3",

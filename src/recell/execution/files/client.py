@@ -95,6 +95,8 @@ class ClusterFileWorkers:
         async def call_store(address: str, items: list[FileRequest]) -> list[bytes | None]:
             return [await client.connections.call(address, ROUTE_FILE_REQUEST, request, timeout=None)]
 
+        # A repeated shard has another index, and so avoids a store node that may be what delays the first.
+        key = request.compute_key()
         with contextlib.suppress(ProtocolError):  # A store node of an earlier release lacks the method.
-            return (await client.route_items([hash_parts(request.body)], [request], call_store))[0]
+            return (await client.route_items([key], [request], call_store))[0]
         return None

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from recell.formats.digest import Digest, hash_parts
 from recell.rpc.method import Method
 
 
@@ -19,6 +20,10 @@ class FileRequest(msgspec.Struct, array_like=True):
     node_id: str = ""
     group: bytes = b""
     index: int = 0
+
+    def compute_key(self) -> Digest:
+        """Return the digest that requests share if they may be merged."""
+        return hash_parts(self.body, b"%d" % self.index)
 
 
 ROUTE_FILE_REQUEST: Method[FileRequest, bytes | None] = Method("files.route", FileRequest, bytes | None)

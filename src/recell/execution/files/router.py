@@ -24,6 +24,8 @@ from recell.rpc.handlers import HandlerTable
 MAX_ATTEMPT_COUNT = 3
 PING_INTERVAL = 0.25
 PING_TIMEOUT = 1.0
+# An idle worker that is paused or cut off stays registered. It is passed over for this many seconds.
+STALL_MEMORY_DURATION = 60.0
 MAX_KEPT_RESPONSE_BYTES = 64 * 2**20
 _RESPONSE_OVERHEAD_BYTES = 1024
 
@@ -42,13 +44,14 @@ class FileRequestRouter:
         self._executions: dict[Digest, _Execution] = {}
         self._kept_sizes = OrderedDict[Digest, int]()
         self._kept_size = 0
+        self._stall_times: dict[str, float] = {}
 
     def register(self, server: HandlerTable) -> None:
         server.register(ROUTE_FILE_REQUEST, self._route_request)
 
     async def _route_request(self, request: FileRequest, peer: Connection) -> bytes | None:
         """Requests that the running execution is too old for share the next one."""
-        key = hash_parts(request.body, b"%d" % request.index)
+        key = request.compute_key()
         min_start_time = time.monotonic() - request.max_age
         while execution := self._executions.get(key):
             if execution.start_time > min_start_time:
@@ -92,7 +95,10 @@ class FileRequestRouter:
         start = bisect.bisect(ring, request.group or key, key=_hash_node_id) + request.index
         attempt_count = min(MAX_ATTEMPT_COUNT, len(ring))
         offsets = (attempt * len(ring) // attempt_count for attempt in range(attempt_count))
-        return [workers[ring[(start + offset) % len(ring)]] for offset in offsets]
+        min_time = time.monotonic() - STALL_MEMORY_DURATION
+        self._stall_times = {node_id: item for node_id, item in self._stall_times.items() if item > min_time}
+        node_ids = [ring[(start + offset) % len(ring)] for offset in offsets]
+        return [workers[node_id] for node_id in sorted(node_ids, key=self._stall_times.__contains__)]
 
     async def _ask_workers(self, workers: list[WorkerRecord], request: FileRequest) -> bytes | None:
         """Ask each next worker when the previous one has failed, stopped or taken too long."""
@@ -110,6 +116,8 @@ class FileRequestRouter:
                         if (response := finished.result()) is not None:
                             return response
                         calls.remove(finished)
+                if stall.done():
+                    self._stall_times[worker.info.node_id] = time.monotonic()
         return None
 
 

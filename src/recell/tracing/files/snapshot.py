@@ -31,11 +31,11 @@ from recell.tracing.files.checks import (
     group_by_directory,
     is_signature,
 )
-from recell.tracing.files.delegation import MIN_SHARD_LENGTH, check_on_workers
+from recell.tracing.files.delegation import MAX_SHARD_LENGTH, MIN_SHARD_LENGTH, check_on_workers
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
-from recell.tracing.files.signatures import is_verifiable, mark_unverifiable
+from recell.tracing.files.signatures import UNVERIFIABLE_SIGNATURE_SIZE, is_verifiable, mark_unverifiable
 from recell.tracing.files.stamp_cache import StampCache
 from recell.tracing.files.status import StatusReader
 from recell.tracing.locations.paths import is_utf8
@@ -127,7 +127,8 @@ class FileSnapshot:
                 lock = self._check_lock if count > MAX_EARLY_FILE_COUNT else contextlib.nullcontext()
                 with report_activity("checking", count), lock:
                     stamps = self._find_remembered(paths)  # Another thread may have checked the same paths.
-                    stamps |= self._check_paths([path for path in paths if path not in stamps], self._cache)
+                    checked = self._check_paths([path for path in paths if path not in stamps], self._cache)
+                    stamps = stamps | checked if stamps else checked
             return list(map(stamps.__getitem__, paths))
 
     def check_listings(self, listing_paths: list[str]) -> dict[str, bytes]:
@@ -166,6 +167,7 @@ class FileSnapshot:
         local_paths = [path for path in paths if not path.startswith("/")]
         requests: dict[Mount, dict[str, list[str]]] = {}
         aliases: dict[str, str] = {}
+        directories: set[str] = set()
         for directory, names in group_by_directory(paths).items():
             location, mount = locator.locate_directory(directory)
             if mount is None:
@@ -173,6 +175,7 @@ class FileSnapshot:
                 continue
             names += self._list_read_ahead(directory, names, cache) if cache else []
             requests.setdefault(mount, {}).setdefault(location, []).extend(names)
+            directories.update((directory, location))
             if location != directory:
                 aliases.update((f"{directory}/{name}", f"{location}/{name}") for name in names)
         stamps: dict[str, bytes] = {}
@@ -185,13 +188,15 @@ class FileSnapshot:
         stamps |= {alias: stamps[path] for alias, path in aliases.items()}
         if cache and stamps:
             available = stamps
-            if UNAVAILABLE in stamps.values() or not all(map(is_verifiable, stamps.values())):
+            if not {len(UNAVAILABLE), UNVERIFIABLE_SIGNATURE_SIZE}.isdisjoint(map(len, stamps.values())):
                 available = {
                     path: stamp
                     for path, stamp in stamps.items()
                     if stamp != UNAVAILABLE and is_verifiable(stamp)
                 }
-            cache.add_stamps(available, reader.link_components | locator.link_components, generation)
+            cache.add_stamps(
+                available, directories, reader.link_components | locator.link_components, generation
+            )
         local_stamps = check_paths(local_paths, StatusReader(refreshes_fuse_names=True))
         stamps.update(zip(local_paths, local_stamps, strict=True))
         return stamps
@@ -234,7 +239,7 @@ class FileSnapshot:
         """Return the other names of `directory` that are worth checking together with `names`."""
         earlier_count = self._requested_counts[directory]
         count = self._requested_counts[directory] = earlier_count + len(names)
-        if not earlier_count or count < MIN_READ_AHEAD_COUNT:
+        if not earlier_count or count < MIN_READ_AHEAD_COUNT or len(names) > MAX_SHARD_LENGTH:
             return []
         if directory not in self._listings:
             self._listings[directory] = []

@@ -27,8 +27,10 @@ class StampCache:
         self._feed = feed
         self._lock = threading.RLock()
         self._stamps: dict[str, bytes] = {}
-        # Indexing by name is deferred until the first write, because most runs write nothing early.
+        # Paths are indexed by name only once trying each written name in each directory has cost as much.
         self._unindexed_paths: list[str] = []
+        self._unindexed_directories: set[str] = set()
+        self._tried_count = 0
         self._paths_by_name: dict[str, list[str]] = {}
         self._directory_names: set[str] = set()
         self._link_components: set[str] = set()
@@ -47,8 +49,17 @@ class StampCache:
             self._apply_events()
             return self._stamps
 
-    def add_stamps(self, stamps: dict[str, bytes], link_components: Collection[str], generation: int) -> None:
-        """Remember `stamps`, from a check that began in `generation` and followed `link_components`."""
+    def add_stamps(
+        self,
+        stamps: dict[str, bytes],
+        directories: set[str],
+        link_components: Collection[str],
+        generation: int,
+    ) -> None:
+        """Remember `stamps`, from a check that began in `generation` and followed `link_components`.
+
+        `directories` has the parent of each path.
+        """
         with self._lock:
             self._apply_events()
             self._examine_writes()
@@ -59,6 +70,8 @@ class StampCache:
                 stamps = {path: item for path, item in stamps.items() if path.rpartition("/")[2] not in names}
             self._stamps.update(stamps)
             self._unindexed_paths += stamps
+            self._unindexed_directories |= directories
+            self._directory_names.update("/".join(directories).split("/"))
             self._link_components.update(link_components)
 
     def get_last_change_time(self, names: Iterable[str]) -> float:
@@ -82,17 +95,16 @@ class StampCache:
         """Forget every stamp that creating, replacing or removing `changed_paths` may affect."""
         names = {path.rpartition("/")[2] for path in changed_paths}
         with self._lock:
-            self._index_paths()
             if not (names.isdisjoint(self._directory_names) and names.isdisjoint(self._link_components)):
                 self.invalidate_all()
-            self.discard_stamps(path for name in names for path in self._paths_by_name.pop(name, ()))
+            self.discard_stamps(self._take_named_paths(names))
 
     def invalidate_all(self) -> None:
         with self._lock:
             self.generation += 1
             self._invalidation_time = time.monotonic()
             self._stamps, self._unindexed_paths, self._paths_by_name = {}, [], {}
-            self._directory_names, self._link_components = set(), set()
+            self._unindexed_directories, self._directory_names, self._link_components = set(), set(), set()
 
     def reset(self, start_time: float) -> None:
         """As `invalidate_all` at `start_time`, between two cells."""
@@ -135,14 +147,15 @@ class StampCache:
                     self._may_change_any_file = True
                     self.invalidate_all()
 
-    def _index_paths(self) -> None:
-        directories = set()
-        while self._unindexed_paths:
-            path = self._unindexed_paths.pop()
-            directory, _, name = path.rpartition("/")
-            self._paths_by_name.setdefault(name, []).append(path)
-            directories.add(directory)
-        self._directory_names.update(name for directory in directories for name in directory.split("/"))
+    def _take_named_paths(self, names: set[str]) -> list[str]:
+        """Return at least the remembered paths that end in one of `names`."""
+        self._tried_count += len(names) * len(self._unindexed_directories)
+        if self._tried_count > len(self._unindexed_paths):
+            for path in self._unindexed_paths:
+                self._paths_by_name.setdefault(path.rpartition("/")[2], []).append(path)
+            self._unindexed_paths, self._unindexed_directories, self._tried_count = [], set(), 0
+        paths = [f"{directory}/{name}" for directory in self._unindexed_directories for name in names]
+        return paths + [path for name in names for path in self._paths_by_name.pop(name, ())]
 
 
 def _list_open_outputs() -> list[str]:

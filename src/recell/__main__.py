@@ -4,6 +4,7 @@ import os
 import sys
 
 from recell.formats.command_start import record_command_start
+from recell.libraries.thread_spinning import limit_thread_spinning
 
 
 def main() -> None:
@@ -13,8 +14,7 @@ def main() -> None:
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
     if subcommand == "run":
         record_command_start()
-        # By default, each idle thread of OpenBLAS spins for 2**28 cycles (journal/edit-latency.md).
-        os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "22")
+        limit_thread_spinning()
 
     from recell.formats.cyclic_gc import pause_cyclic_gc
     from recell.formats.frame_stack import call_with_large_stack

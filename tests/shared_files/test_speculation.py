@@ -198,6 +198,31 @@ def test_failure_on_outdated_values_is_not_shown(archive, statement):
     assert "Error" not in archive.read_output()
 
 
+def test_long_task_is_repeated_before_it_is_denied_an_effect(archive):
+    definition = (
+        "from recell.execution.task_context import get_task_context\n"
+        "@recell.task\n"
+        "def write_late():\n"
+        "    report('task')\n"
+        "    __import__('time').sleep(600 * get_task_context().view.is_speculative)\n"
+        "    pathlib.Path('effect-late').write_text('x')"
+    )
+    with archive.run_edit(definition, "write_late.submit().result()"):
+        archive.wait_for_report("task")
+    assert archive.read_effects() == {"effect-late": "x"}
+
+
+def test_restored_cell_writes_its_files_only_with_confirmed_values(archive):
+    writer = "pathlib.Path(f'effect-{total}').write_text('x')"
+    with archive.run_edit(writer):
+        pass
+    (archive.project.directory / f"effect-{FILE_COUNT}").unlink()
+    CHANGES["rewritten"][0](archive.data)
+    with archive.run_edit(writer, "print('result')"):
+        wait_until(lambda: "checking" in archive.read_output(), timeout=120)
+    assert archive.read_effects() == {f"effect-{FILE_COUNT + 4}": "x"}
+
+
 def test_standard_input_is_not_consumed(archive):
     with archive.run_edit("line = input(); report('input')", "print('result', line)", input_text="typed\n"):
         archive.wait_for_report("input")

@@ -42,10 +42,14 @@ class BackgroundSaves:
         self._is_enabled = True
 
     def can_defer(self, cell: SavedCell) -> bool:
-        """Return whether `cell` is large, cheap to repeat, and affects later cells only through variables."""
+        """Return whether `cell` is large, cheap to repeat, and affects later cells only through variables.
+
+        While inputs are unconfirmed, nothing can be committed, so a small cell is deferred too.
+        """
+        is_speculative = not (self._engine.session.confirmation.done() or self._engine.required_executions)
         return (
             self._is_enabled
-            and MIN_DEFERRED_SIZE <= _get_unsaved_size(cell) <= MAX_PENDING_SIZE
+            and (0 if is_speculative else MIN_DEFERRED_SIZE) <= _get_unsaved_size(cell) <= MAX_PENDING_SIZE
             and cell.entry.duration <= MAX_DEFERRED_DURATION
             and _changes_only_variables(cell)
         )
@@ -56,6 +60,9 @@ class BackgroundSaves:
         future = self._threads.submit(publication.save_cell, is_background=True)
         self._saves.append(_Save(step, size, publication, future))
         step.origin.wait_until_saved = lambda group: future.exception()
+
+    def are_uploads_finished(self) -> bool:
+        return all(save.future.done() for save in self._saves)
 
     def finish_saves(self, names: Iterable[str] | None = None) -> None:
         """Complete the finished saves, and wait for those of the variables `names`, by default for all.

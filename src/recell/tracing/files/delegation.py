@@ -134,7 +134,7 @@ def _split_into_shards(
     path_count = sum(map(len, names_by_directory.values()))
     shard_length = min(max(-(-path_count // shard_count), MIN_SHARD_LENGTH), MAX_SHARD_LENGTH)
     parts = itertools.chain.from_iterable(
-        zip(itertools.repeat(directory), split_by_length(sorted(set(names)), shard_length))
+        zip(itertools.repeat(directory), split_by_length(sorted(dict.fromkeys(names)), shard_length))
         for directory, names in sorted(names_by_directory.items())
     )
     return map(dict, split_by_size(parts, lambda part: len(part[1]), shard_length))

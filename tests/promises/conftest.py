@@ -36,7 +36,7 @@ class LocalRun:
 
 @pytest.fixture
 def start_run(create_cluster, tmp_path, monkeypatch):
-    def start_local_run(defect: str | None = None, workers: int = 1) -> LocalRun:
+    def start_local_run(defect: str | None = None, workers: int = 1, uses_proxies: bool = False) -> LocalRun:
         patch_directory, history = tmp_path / "patches", History(tmp_path / "history" / "events.jsonl")
         history.path.parent.mkdir()
         patch_directory.mkdir()
@@ -44,6 +44,7 @@ def start_run(create_cluster, tmp_path, monkeypatch):
             (patch_directory / name).symlink_to(Path(__file__).with_name(name))
         (patch_directory / "sitecustomize.py").write_text(
             f"import defects\ndefects.patch_process({defect!r})\n"
+            + "defects.force_proxies()\n" * uses_proxies
         )
         monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
         # Python only prints an error of sitecustomize, such as the absence of a patch's target.

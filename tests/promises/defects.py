@@ -163,6 +163,17 @@ def skip_fsync() -> None:
     os.O_DSYNC = 0
 
 
+def force_proxies() -> None:
+    """Send every call to a proxy queue, as only large clusters do with some calls."""
+    from recell.libraries.import_hooks import call_after_import
+
+    for module_name, replacements in {
+        "recell.execution.queue_client": {"needs_proxy": lambda *_: True},
+        "recell.execution.queue.task_queue": {"MIN_PROXIED_WORKER_COUNT": 0},
+    }.items():
+        call_after_import(module_name, lambda module, items=replacements: vars(module).update(items))
+
+
 def skip_fence() -> None:
     """A backup applies and confirms the writes of a primary whose epoch has ended."""
     from msgspec.structs import replace

@@ -2,6 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.promises.history import read_events
 from tests.promises.operations import group_operations
 from tests.promises.workload import MAIN_SITE, PARTNER_SITE
@@ -66,8 +68,10 @@ def is_workload_covered(successes):
     return has_reclaimed and attach_modes == {False, True} and operations >= REQUIRED_OPERATIONS
 
 
-def test_promises_hold_under_faults(start_run, create_cluster):
-    run, partner = start_run("lose_write_batches", workers=2), create_cluster(stores=2, workers=1)
+@pytest.mark.parametrize("uses_proxies", [False, True])
+def test_promises_hold_under_faults(start_run, create_cluster, uses_proxies):
+    run = start_run("lose_write_batches", workers=2, uses_proxies=uses_proxies)
+    partner = create_cluster(stores=2, workers=1)
     workload = run.workload
     workload.cluster_directories[PARTNER_SITE] = partner.path
     workload.reclaim_duration, workload.topic_interval = float("inf"), 4
@@ -93,8 +97,9 @@ def test_promises_hold_under_faults(start_run, create_cluster):
     assert run.verify_history().find_violations() == []
 
 
-def test_file_promises_hold_under_faults(start_run):
-    run = start_run("lose_write_batches", workers=2)
+@pytest.mark.parametrize("uses_proxies", [False, True])
+def test_file_promises_hold_under_faults(start_run, uses_proxies):
+    run = start_run("lose_write_batches", workers=2, uses_proxies=uses_proxies)
     workload = run.workload
     workload.reclaim_duration, workload.topic_interval = float("inf"), 4
     workload.history.path.touch()

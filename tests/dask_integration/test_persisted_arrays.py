@@ -55,3 +55,19 @@ def test_checkpoint_does_not_give_the_original_of_a_modified_array(project):
     project.run([DEFINITIONS, FIRST, MUTATION])
     program = f"import recell; recell.load_checkpoint({project.name!r})['first']"
     assert "has modified persisted Dask blocks" in project.run_python("-c", program, exit_code=1).stderr
+
+
+@pytest.mark.parametrize("statement", ["part['y'] = part.x + 1", "part.loc[:, 'x'] += 1"])
+@pytest.mark.parametrize("operand", ["first", "first[['x']]", "first[first.x > 2]"])
+def test_modified_partition_stays_in_its_persisted_dataframe(project, operand, statement):
+    pytest.importorskip("dask.dataframe")
+    cells = [
+        "import dask.dataframe as dd, pandas as pd\n"
+        "lazy = dd.from_pandas(pd.DataFrame({'x': range(4), 'z': 1}), 2) * 2",
+        FIRST,
+        SECOND,
+        f"def modify(part):\n    {statement}\n    return part\n"
+        f"print({operand}.map_partitions(modify).compute())",
+    ]
+    for reader in ("print(first.compute(), second.compute())", "print(second.compute(), first.compute())"):
+        project.check([*cells, reader])

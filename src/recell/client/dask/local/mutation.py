@@ -16,6 +16,8 @@ from recell.client.task_records import list_records, write_record
 from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.formats.digest import Digest
 
+_BLOCK_TYPES = ("ndarray", "DataFrame", "Series")
+
 MUTATION_REASON = (
     "a function mutates an argument, a variable or the state of the process "
     "(open a Client() if it may mutate a copy)"
@@ -51,11 +53,11 @@ class OperandReport(msgspec.Struct):
 def call_watched(call: Callable[[], Any], watch: Watch, table: list[Any], operands: list[Any]) -> Any:
     """Return `call()`. Raise MutationError if it changes a captured object, even if it raises.
 
-    Mutations of array blocks are reported too.
+    Mutations of array blocks and dataframe partitions are reported too.
     """
     captured = [table[index] for index in watch.captured_indices]
     indices = [index for index in watch.operand_indices if type(operands[index]) not in ATOM_ENCODERS]
-    indices += [index for index, operand in enumerate(operands) if type(operand).__name__ == "ndarray"]
+    indices += [index for index, operand in enumerate(operands) if type(operand).__name__ in _BLOCK_TYPES]
     inspect_value = ObjectInspector().inspect_value
 
     def inspect_captured() -> tuple[Digest, dict[int, Any]]:

@@ -84,6 +84,18 @@ def test_replay_draws_the_saved_temporary_names(project, statement):
     assert restore_and_execute(project, saved_cells, [reader])[0].text == "True"
 
 
+def test_replay_that_cannot_stay_private_overwrites_no_later_file(project):
+    script = "Path('tool').write_text('#!/bin/sh'); Path('tool').chmod(0o700); subprocess.run('./tool');"
+    cells = [
+        "import subprocess\nfrom pathlib import Path",
+        f"{WRITER}\n{script}",
+        "Path('level.txt').write_text('later');",
+    ]
+    assert "Cell 2 cannot be replayed" in find_refusal(project, cells, ["next(items)"])
+    assert (project.directory / "level.txt").read_text() == "later"
+    project.check([*cells, "print(*items)"])
+
+
 def test_replay_does_not_see_later_files_in_its_temporary_directory(project):
     cells = [
         "import os, tempfile\nscratch = tempfile.TemporaryDirectory()\n"

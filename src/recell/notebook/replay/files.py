@@ -22,7 +22,8 @@ from recell.notebook.state import Origin
 from recell.tracing.locations.paths import format_subject, is_covered
 from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
-from recell.tracing.scope import resume_tracing, suspend_tracing
+from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.scope import add_note, resume_tracing, suspend_tracing
 from recell.tracing.tracer import Tracer
 from recell.tracing.view import capture_view
 
@@ -54,12 +55,9 @@ def isolate_files(
             raise ReplayError(f"it may update {format_subject(item.subject)} in place", [origin])
     # A reused task installs its saved files outside the staging area.
     has_task_outputs = bool(written_paths and origin.record.task_count)
-    if has_task_outputs:
-        later_paths = {path for later in later_steps for path in _list_written_paths(engine, later)}
-        if any(later.cell.record.volatile_reasons for later in later_steps) or any(
-            is_covered(path, later_paths) for path in written_paths
-        ):
-            raise ReplayError("a later cell may have changed the files that its tasks wrote", [origin])
+    may_be_replaced = bool(written_paths) and _may_have_written(engine, later_steps, written_paths)
+    if has_task_outputs and may_be_replaced:
+        raise ReplayError("a later cell may have changed the files that its tasks wrote", [origin])
     can_stage = tracer.transport is not None
     needs_staging = written_paths or origin.record.temporary_directories
     if needs_staging and not can_stage:
@@ -72,11 +70,14 @@ def isolate_files(
             writers = [job.description for job in background_work.list_jobs() if job.is_busy()]
             if writers := writers + [f"the program {name}" for name in work.running_programs]:
                 raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
-            if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
+            may_be_replaced |= bool(written_paths) and (work.has_changed_files or has_submitted_tasks)
+            if has_task_outputs and may_be_replaced:
                 raise ReplayError(
                     "the running cell may have changed the files that its tasks wrote", [origin]
                 )
             stack.enter_context(_stage_writes(engine, tracer, origin))
+            if may_be_replaced:  # Otherwise a call that ends staging only writes the same files again.
+                add_note(NoteKind.KEEP_STAGED)
         with engine.session.record_tasks() as tasks:
             yield
         tasks.wait()
@@ -92,6 +93,8 @@ def _stage_writes(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[No
             yield
     finally:
         discard_staged(tracer.log)
+    if tracer.log and tracer.log.has_denied_effect:
+        raise ReplayError("the files that it writes cannot be kept private", [origin])
     # The saved execution found its own temporary directories empty.
     directories = set(origin.record.temporary_directories)
     for item in tracer.log.inputs if tracer.log and directories else ():
@@ -103,6 +106,12 @@ def _has_found_entry(item: Observation, directories: set[str]) -> bool:
     if item.subject in directories:
         return item.kind is ObservationKind.LISTING and bool(os.listdir(item.subject))
     return os.path.lexists(item.subject)
+
+
+def _may_have_written(engine: Engine, steps: list[Step], paths: set[str]) -> bool:
+    written_paths = {path for step in steps for path in _list_written_paths(engine, step)}
+    is_volatile = any(step.cell.record.volatile_reasons for step in steps)
+    return is_volatile or any(is_covered(path, written_paths) for path in paths)
 
 
 def _list_written_paths(engine: Engine, step: Step) -> set[str]:

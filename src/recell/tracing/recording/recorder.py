@@ -67,6 +67,8 @@ class Recorder:
             self.log.notes.add(note)
         elif note.kind == NoteKind.OWN_ACCOUNT:
             self.log.denied_path = self.log.denied_path or note.subject
+        elif note.kind == NoteKind.KEEP_STAGED:
+            self.log.notes.add(note)
         elif self.inputs.ignore_depth:
             return
         elif note.kind == NoteKind.WORKING_DIRECTORY:
@@ -329,6 +331,9 @@ class Recorder:
 
     def _authorize_materialization(self, directory: str) -> None:
         """`directory` is about to be created for real. If it is empty, every staged change is."""
+        if not directory and Note(NoteKind.KEEP_STAGED) in self.log.notes:
+            self.log.has_denied_effect = True
+            raise AccountError(errno.EACCES, os.strerror(errno.EACCES))
         self._authorize_real_change(directory or self.policy.working_directory, is_creation=True)
         if not directory:
             self._pass_gate()

@@ -330,11 +330,9 @@ class NotebookRunner:
             )
         step = executor.append_cell(cell.index, cell.source.text, capture, unsaved)
         self._saves.start_save(step)
-        if not self._engine.session.confirmation.done():
+        if not (confirmation := self._engine.session.confirmation).done():
             with self._shell.capture_streams():
-                executor.import_libraries(
-                    self._sources[cell.index :], step.state, self._saves.are_uploads_finished
-                )
+                executor.import_libraries(self._sources[cell.index :][:1], step.state, confirmation.done)
         return step
 
     def _run_source(self, index: int) -> tuple["RunningCell | None", BaseException | None]:

@@ -61,9 +61,6 @@ class BackgroundSaves:
         self._saves.append(_Save(step, size, publication, future))
         step.origin.wait_until_saved = lambda group: future.exception()
 
-    def are_uploads_finished(self) -> bool:
-        return all(save.future.done() for save in self._saves)
-
     def finish_saves(self, names: Iterable[str] | None = None) -> None:
         """Complete the finished saves, and wait for those of the variables `names`, by default for all.
 

@@ -15,15 +15,25 @@ import signal
 import statistics
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 import psutil
 
 from benchmarks.archive.group_day import draw_zipf_rank
-from benchmarks.harness import check_equal, print_record, summarize_samples
+from benchmarks.harness import (
+    RECELL_COMMAND,
+    check_equal,
+    print_record,
+    run_timed,
+    run_with_empty_cache,
+    summarize_samples,
+    write_notebook,
+)
 from benchmarks.routed_edits import tasks
 from benchmarks.routed_edits.users import load_seasons, occupy_slots, run_edit
 from recell.cluster.config import load_config
@@ -94,7 +104,7 @@ def draw_edits(options: argparse.Namespace) -> list[tuple[float, range]]:
 def inject_fault(
     options: argparse.Namespace, hosts: list[psutil.Process], stack: contextlib.ExitStack
 ) -> None:
-    """Slow the controller, or stop it and a tenth of the workers. A paused process keeps its connections."""
+    """Run GC and exports, slow the controller, or stop it and a tenth of the workers."""
 
     def throttle_store() -> None:
         while not is_finished.wait(0.025):
@@ -102,16 +112,34 @@ def inject_fault(
             time.sleep(0.075)
             store.resume()
 
+    def run_maintenance(*arguments: str) -> None:
+        while not is_finished.is_set():
+            with tempfile.TemporaryDirectory() as directory:
+                seconds, _ = run_timed([*RECELL_COMMAND, *arguments], {}, Path(directory))
+            print_record(arguments[0], wall_s=round(seconds, 1))
+
     statuses, is_finished = fetch_statuses(options.cluster_file), threading.Event()
     store = psutil.Process(next(item.pid for item in statuses if item.metrics["store_is_controller"]))
+    stack.callback(is_finished.set)
     if options.fault == "slow":
         threading.Thread(target=throttle_store).start()
-        stack.callback(is_finished.set)
+        return
+    if options.fault == "maintenance":
+        for arguments in (["gc", "--keep-unused", "0s"], ["export", "seasons", "bundle"]):
+            threading.Thread(target=run_maintenance, args=arguments).start()
         return
     for process in (store, *hosts[::HOST_COUNT]):
         process.send_signal(signal.SIGSTOP if options.fault == "pause" else signal.SIGKILL)
     if options.fault == "pause":
         stack.callback(store.resume)
+
+
+def commit_checkpoint(member_count: int) -> None:
+    source = f"seasons = tasks.create_season.map(range({member_count * tasks.YEAR_COUNT}))"
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "seasons.ipynb")
+        write_notebook(path, ["from benchmarks.routed_edits import tasks", source])
+        run_with_empty_cache(path, sys.executable, {"PYTHONPATH": Path.cwd()})
 
 
 def main(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
@@ -120,6 +148,8 @@ def main(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
     hosts += start_workers(options, range(options.holders), stack)
     load_seasons(options.members)
     run_edit(range(options.members))
+    if options.fault == "maintenance":
+        commit_checkpoint(options.members)
     with measure_phase("start", cluster_file, hosts):
         hosts += start_workers(options, range(options.holders, options.workers), stack)
     with measure_phase("idle_second", cluster_file, hosts, options.idle_seconds):
@@ -157,7 +187,9 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=float, default=3, help="edits per second")
     parser.add_argument("--load", type=float, default=0.3, help="fraction of the slots that run 1 s tasks")
     parser.add_argument("--idle-seconds", type=float, default=3)
-    parser.add_argument("--fault", choices=("kill", "pause", "slow"), help="in the middle of the last round")
+    parser.add_argument(
+        "--fault", choices=("kill", "pause", "slow", "maintenance"), help="in the middle of the last round"
+    )
     parser.add_argument("--seed", type=int, default=1)
     with contextlib.ExitStack() as exit_stack:
         main(parser.parse_args(), exit_stack)

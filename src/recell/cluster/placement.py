@@ -90,6 +90,19 @@ class RoutingTable(msgspec.Struct, array_like=True, frozen=True):
     """For each unavailable partition, the addresses of the live nodes that may hold its blobs."""
     backups: dict[int, list[str]] = {}
     """For each clean partition, the addresses of its backups."""
+    boot_ids: dict[str, str] = {}
+    """By address. A node that lost power and restarted resets old connections only when they are used."""
+
+    def is_outdated_by(self, other: "RoutingTable") -> bool:
+        """Return whether `other` differs in more than the backups of further partitions."""
+        backups = {index: other.backups.get(index, []) for index in self.backups}
+        return self != msgspec.structs.replace(other, version=self.version, backups=backups)
+
+    def list_restarted_nodes(self, previous: "RoutingTable") -> list[str]:
+        """Return the addresses of the processes that `previous` does not know."""
+        return [
+            address for address, boot_id in self.boot_ids.items() if previous.boot_ids.get(address) != boot_id
+        ]
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -130,7 +143,8 @@ class Placement(msgspec.Struct, frozen=True):
             for index, partition in enumerate(self.partitions)
             if partition.is_clean
         }
-        return RoutingTable(self.version, addresses, primaries, readers, backups)
+        boot_ids = {address: self.members[node_id].boot_id for node_id, address in addresses.items()}
+        return RoutingTable(self.version, addresses, primaries, readers, backups, boot_ids)
 
 
 def create_placement(partition_count: int, replica_count: int) -> Placement:

@@ -74,6 +74,7 @@ class StoreService:
         )
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
         self._routes = RoutingTable()
+        self._examined_version = -1
         self._lookup_count = self._publish_count = self._received_blob_bytes = 0
         self.node_id = node.id
         self.storage = storage
@@ -221,7 +222,13 @@ class StoreService:
         await self._primary.put_blobs(request.blobs, request.gc_epoch)
 
     def _update_routes(self) -> None:
-        self._routes = self.placement.build_routing_table()
+        """Every client and worker receives a new table, so a recovery's progress is published at its end."""
+        routes = self.placement.build_routing_table()
+        # Another node may have published a different table for a version that this one did not see.
+        has_missed_version = routes.version != self._examined_version + 1
+        self._examined_version = routes.version
+        if has_missed_version or self.placement.is_clean or self._routes.is_outdated_by(routes):
+            self._routes = routes
 
     async def _watch_routes(self, request: messages.WatchRequest, peer: Connection) -> RoutingTable | None:
         if self._routes.version <= request.version:

@@ -55,6 +55,7 @@ class QueueLinks:
         generator: random.Random,
     ) -> None:
         self._store = store
+        self._routes = store.routes
         self._node_connections = NodeConnections(pool)
         self._info = info
         self._listener = listener
@@ -180,9 +181,10 @@ class QueueLinks:
         self._listener.on_change()
 
     def _follow_placement(self) -> None:
-        # A node that lost power and restarted resets its old connections only when they carry a message.
-        for connection in self._connections.values():
-            connection.notify(protocol.HEARTBEAT, None)
+        for address in self._store.routes.list_restarted_nodes(self._routes):
+            if connection := self._connections.get(address):
+                connection.notify(protocol.HEARTBEAT, None)
+        self._routes = self._store.routes
         addresses = list(self._store.routes.addresses.values())
         for address in [address for address in self._maintainers if address not in addresses]:
             self._maintainers.pop(address).cancel()

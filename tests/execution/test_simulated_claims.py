@@ -8,7 +8,14 @@ import pytest
 
 from recell.cluster.store_client import StoreClient
 from recell.execution.messages import Call, TaskGroup
-from recell.execution.protocol import CLAIM_TIMEOUT, LEASE_DURATION, TaskResult, VolatileResult, WorkerInfo
+from recell.execution.protocol import (
+    CLAIM_TIMEOUT,
+    HEARTBEAT,
+    LEASE_DURATION,
+    TaskResult,
+    VolatileResult,
+    WorkerInfo,
+)
 from recell.execution.queue_client import QueueClient
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
@@ -237,3 +244,16 @@ async def test_calls_refused_by_a_full_queue_are_submitted_again():
             await workload.submit_tasks("alice", task_count)
         await workload.wait_for_outcomes()
         assert list(workload.execution_counts.values()) == [1] * 30
+
+
+@simulated
+async def test_failover_makes_idle_workers_send_no_heartbeats():
+    workload = Workload(seed=0, store_count=6)
+    async with workload.cluster as cluster:
+        await workload.start_worker("worker")
+        await asyncio.sleep(1)
+        methods = []
+        cluster.network.is_held = lambda sender, method, body: methods.append(method)
+        cluster.nodes["store-0"].crash(is_silent=True)
+        await asyncio.sleep(10)
+        assert methods and HEARTBEAT.encoded_name not in methods

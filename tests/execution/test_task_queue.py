@@ -286,6 +286,17 @@ def test_unanswered_wake_goes_to_another_worker(driver):
     assert sorted(driver.wakes) == ["first", "second"]
 
 
+@pytest.mark.parametrize("has_declined", [False, True])
+def test_worker_that_never_answers_its_wake_is_removed(driver, has_declined):
+    driver.pull_tasks("worker")
+    driver.submit_calls("alice", [1])
+    driver.answer_lookups()
+    if has_declined:
+        driver.queue.dispatcher.decline_wake("worker")
+    driver.queue.advance_time(protocol.CLAIM_TIMEOUT + 1)
+    assert bool(driver.queue.workers.get("worker")) == has_declined
+
+
 def test_new_map_wakes_every_home_worker_and_few_others():
     driver = QueueDriver(is_home=lambda node_id: node_id.startswith("home"))
     home_workers = [f"home-{index}" for index in range(20)]

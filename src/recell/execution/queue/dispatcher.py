@@ -86,6 +86,7 @@ class Dispatcher:
     def decline_wake(self, peer: Hashable) -> None:
         """Wake two workers instead of the busy `peer`, so that the search for an idle one widens."""
         if worker := self._workers.get(peer):
+            worker.silent_time = 0.0
             self._workers.record_answer(worker)
             if (lane := self._lanes.find_lane(worker)) and lane.open_count:
                 self._wake_workers(lane, 2)

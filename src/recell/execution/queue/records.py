@@ -163,8 +163,9 @@ class TaskSet(msgspec.Struct, eq=False):
 
 
 class WorkerRecord(msgspec.Struct, eq=False):
-    """A worker or a proxy. `silent_time` is the time since its last message, while it has claims.
+    """A registered worker, or a proxy that has reserved tasks.
 
+    `silent_time` is the time since its last message, while it has claims or an unanswered wake-up.
     `min_depth` is that of its last pull. It needs none of the first `module_count` SharedModules.
     """
 
@@ -175,6 +176,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     silent_time: float = 0.0
     min_depth: int = 0
     accepts_open_calls: bool = True
+    has_unanswered_wake: bool = False
     is_lost: bool = False
     cached_size: int = 0
     module_count: int = 0

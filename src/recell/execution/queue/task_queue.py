@@ -283,7 +283,7 @@ class TaskQueue:
         self.lanes.advance_time(elapsed)
         for batch in self.table.started_batches:
             self._outbox.get_update(batch)
-        for worker in [worker for worker in self.workers if worker.claims]:
+        for worker in [worker for worker in self.workers if worker.claims or worker.has_unanswered_wake]:
             worker.silent_time += elapsed
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)

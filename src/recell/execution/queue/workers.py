@@ -95,6 +95,7 @@ class WorkerRegistry:
         return any(other.cached_size < worker.cached_size // 4 for other in self.pending_wakes)
 
     def record_answer(self, worker: WorkerRecord) -> None:
+        worker.has_unanswered_wake = False
         self.pending_wakes.discard(worker)
         self._pending_holders.discard(worker)
 
@@ -128,6 +129,7 @@ class WorkerRegistry:
         while self.unwoken_holders and len(self._pending_holders) < MAX_PENDING_HOLDER_COUNT:
             holder, _ = self.unwoken_holders.popitem(last=False)
             self._pending_holders.add(holder)
+            holder.has_unanswered_wake = True
             peers.append(holder.peer)
         return peers
 
@@ -159,6 +161,7 @@ class WorkerRegistry:
         workers = self._choose_workers(parked, lane, count)
         for worker in workers:
             del parked[worker]
+            worker.has_unanswered_wake = True
         self.pending_wakes.update(workers)
         return [worker.peer for worker in workers]
 

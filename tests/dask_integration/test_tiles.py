@@ -1,15 +1,19 @@
-"""Neighbouring saved blocks are reduced in one task, with Dask's own order of operations."""
+"""Saved blocks are reduced in tiles and in repeated subtrees, with Dask's own order of operations."""
 
 import dask
 import dask.array as da
 import numpy as np
 import pytest
 
+from recell.client.dask import submission
 from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
 from recell.client.dask.planning import tiles
 from recell.client.dask.planning.program_task import ProgramTask
+from recell.client.dask.planning.subtrees import SubtreePlanner
 from recell.client.dask.waiting import find_futures
 from recell.fingerprint.variables import serialize_variables
+from recell.formats.entry import EntryKind, make_key
 
 BLOCK_SHAPE = (1, 64, 64)
 BLOCK_SIZE = 4 * 64 * 64
@@ -22,7 +26,8 @@ def blocks(session, monkeypatch, tmp_path):
     monkeypatch.setattr(tiles, "MIN_CACHED_SIZE", BLOCK_SIZE)
     monkeypatch.setattr(costs, "MAX_TILE_SIZE", 16 * BLOCK_SIZE)
     values = np.random.default_rng(list(bytes(tmp_path))).random((GRID[0], GRID[1] * 64, 64), np.float32)
-    return da.from_array(values, BLOCK_SHAPE).map_blocks(np.cbrt)
+    yield da.from_array(values, BLOCK_SHAPE).map_blocks(np.cbrt)
+    tiles.compute_tile_shape.cache_clear()
 
 
 def descend_gradient(array):
@@ -35,6 +40,9 @@ def descend_gradient(array):
 ANALYSES = {
     "count": lambda array: (array > 0.5).sum((0, 1)),
     "unaligned": lambda array: array[1:8, 70:].sum((0, 1)),
+    "masked": lambda array: da.where(array > 0.5, array, 0).mean((0, 1)),
+    "member_weights": lambda array: (array * np.arange(GRID[0])[:, None, None]).sum((0, 1)),
+    "member_differences": lambda array: (array[1:] - array[:-1]).var((0, 1)),
     "one_member": lambda array: array[3].mean(0),
     "reversed_and_strided": lambda array: array[::-2].std(1),
     "wide_tree": lambda array: array.sum(split_every=27),
@@ -84,3 +92,61 @@ def test_graph_that_stops_at_a_summary_has_the_same_tiles(session, blocks):
     with session.record_tasks() as log:
         blocks[1:].sum((0, 1)).compute()
     assert log.get_counts().executed == 0 < log.get_counts().reused
+
+
+@pytest.fixture
+def subtree_roots(blocks, monkeypatch):
+    """Gives `blocks` a summary, and collects the nodes that stand for repeated subtrees of 16 blocks."""
+    monkeypatch.setattr(costs, "MAX_FETCH_COUNT", 16)
+    monkeypatch.setattr(costs, "MIN_REDUCTION_RATIO", 4)
+    serialize_variables({"blocks": blocks}, {"__name__": "__main__"})
+    blocks.compute()
+    roots, create_root = [], SubtreePlanner.create_root
+
+    def record_root(planner, key):
+        if subtree := create_root(planner, key):
+            roots.append(subtree[0])
+        return subtree
+
+    monkeypatch.setattr(SubtreePlanner, "create_root", record_root)
+    return roots
+
+
+@pytest.mark.parametrize("min_cached_size", [BLOCK_SIZE, 2 * BLOCK_SIZE], ids=["tiles", "no_tiles"])
+def test_repeated_subtrees_have_the_tasks_of_a_whole_plan(
+    session, blocks, subtree_roots, monkeypatch, min_cached_size
+):
+    monkeypatch.setattr(tiles, "MIN_CACHED_SIZE", min_cached_size)
+    root_counts = {}
+    for name, analyze in ANALYSES.items():
+        subtree_roots.clear()
+        np.testing.assert_equal(analyze(blocks).compute(), analyze(blocks).compute(scheduler="sync"), name)
+        root_counts[name] = len(subtree_roots)
+        with monkeypatch.context() as patch, session.record_tasks() as log:
+            patch.setattr(SubtreePlanner, "create_root", lambda planner, key: None)
+            analyze(blocks).compute()
+        assert log.get_counts().executed == 0, name
+    assert min(root_counts[name] for name in ("count", "unaligned", "masked")) >= 2
+
+
+def test_subtree_with_a_lost_task_is_computed_again(session, blocks, subtree_roots, monkeypatch):
+    monkeypatch.setattr(costs, "WINDOW_LENGTH", 100)
+    with session.record_tasks() as log:
+        blocks.blocks[5, 5].compute()
+    key = make_key(EntryKind.TASK, log.batches[-1].fingerprints[0])
+    session.store.run(session.store.client.discard([(key, session.store.lookup([key])[0][0])]))
+    total = blocks.sum((0, 1))
+    np.testing.assert_equal(total.compute(), total.compute(scheduler="sync"))
+    assert subtree_roots
+    assert session.store.lookup([key])[0]
+
+
+def test_client_translates_the_subtrees_that_it_must_evaluate(blocks, subtree_roots, monkeypatch):
+    def withdraw_first_root(graph, *arguments):
+        was_task, subtree_roots[0].kind = subtree_roots[0].kind is not Kind.LOCAL, Kind.LOCAL
+        return was_task
+
+    monkeypatch.setattr(submission, "withdraw_tasks", withdraw_first_root)
+    total = blocks.sum((0, 1))
+    np.testing.assert_equal(total.compute(), total.compute(scheduler="sync"))
+    assert subtree_roots[0].kind is Kind.LOCAL

@@ -22,10 +22,11 @@ from recell.client.dask.local.persisted_operands import save_mutated_blocks
 from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.persisted_blocks import persisted_blocks
+from recell.client.dask.planning.subtrees import UntranslatedSubtreeError
 from recell.client.dask.submission import Submission
 from recell.client.dask.summaries.index import load_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks, withdraw_batches
-from recell.client.refs import Ref
+from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
@@ -108,7 +109,7 @@ def _evaluate_graph(
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
     source.grids |= saved_blocks.grids
     while True:
-        submission = Submission(saved_blocks, shared)
+        submission = Submission(source, saved_blocks, shared)
         try:
             if graph := _translate_confirmed(source, keys, saved_blocks, submission):
                 if not (should_find_blocks and _has_lost_blocks(saved_blocks)):
@@ -121,7 +122,9 @@ def _evaluate_graph(
                 source.saved_blocks = None
         except BaseException as error:
             submission.cancel_tasks()
-            if not (isinstance(error, ContentMissingError) and saved_blocks.batches):
+            if not (
+                isinstance(error, ContentMissingError | UntranslatedSubtreeError) and saved_blocks.batches
+            ):
                 raise
             source.saved_blocks = None
         saved_blocks.forget_nodes()
@@ -137,12 +140,12 @@ def _translate_confirmed(
         return saved_blocks.confirm_nodes(window) and submission.submit_window(window)
 
     with pause_cyclic_gc():
-        graph = translate_source(source, keys, submit_window)
+        graph = translate_source(source, keys, submit_window, submission.subtrees.create_root)
         return graph if saved_blocks.confirm_nodes(graph) else None
 
 
 def _has_lost_blocks(saved_blocks: SavedBlocks) -> bool:
-    contents = list(saved_blocks.results.values())
+    contents = RefList(source.argument for source in saved_blocks.sources.values()).get_contents()
     return bool(contents and get_session().store.find_missing(contents))
 
 

@@ -12,6 +12,7 @@ from recell.client.batch import Batch
 from recell.client.dask.futures import wait_for_failure
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node, collect_unsaved_nodes
+from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.hooks.progress import report_progress
 from recell.client.dask.internals import is_finalize_key
 from recell.client.dask.local.fallback import report_local_fallback, withdraw_tasks
@@ -23,12 +24,14 @@ from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.local_blocks import replace_cheap_blocks
 from recell.client.dask.planning.program_task import ProgramTask
 from recell.client.dask.planning.saved_nodes import (
+    can_plan_separately,
     is_tree_level,
     mark_always_saved,
     plan_graph,
     propagate_local_nodes,
 )
 from recell.client.dask.planning.stages import Part, Source, Stage, StageBuilder, identify_functions
+from recell.client.dask.planning.subtrees import SubtreePlanner, UntranslatedSubtreeError
 from recell.client.dask.planning.tiles import group_small_results
 from recell.client.dask.program import CallOptions, ProgramRunner, ResultMode
 from recell.client.dask.sample_counts import sample_counts
@@ -51,12 +54,13 @@ class Submission:
 
     _graph: Graph
 
-    def __init__(self, saved_blocks: SavedBlocks, shared: SharedProcess | None) -> None:
+    def __init__(self, source: GraphSource, saved_blocks: SavedBlocks, shared: SharedProcess | None) -> None:
         self.mutated_blocks: list[Node] = []
         self._saved_blocks = saved_blocks
         self._shared = shared
         self._constants = ConstantTable()
         self._builder = StageBuilder(self._constants.captured, forbids_mutation=shared is not None)
+        self.subtrees = SubtreePlanner(source, saved_blocks, self._constants, self._builder)
         self._submitted_count = 0
         self._refs: dict[Source, Ref] = {}
 
@@ -64,21 +68,14 @@ class Submission:
         return {ref.column for ref in self._refs.values() if isinstance(ref.column, Batch)}
 
     def submit_window(self, window: Graph) -> bool:
-        """Start the tasks of the newest nodes of an unfinished graph. Return False if that could mislead.
-
-        How an opaque call gets its operands, and how a block with many slices is cut, depend on later nodes.
-        """
+        """Start the tasks of the newest nodes of an unfinished graph. Return False if that could mislead."""
         self._add_saved_results(window)
+        self._submit_stages()
         if not any(map(is_tree_level, window.nodes)):
             return True
         nodes = [node for node in window.nodes if not is_finalize_key(node.key)]
         window.nodes = _list_unsubmitted_nodes(nodes, self._builder.sources)
-        sliced = [
-            node.operands[0]
-            for node in window.nodes
-            if node.kind is Kind.SLICE and not node.operands[0].is_saved
-        ]
-        if len(set(sliced)) < len(sliced) or any(node.kind >= Kind.OPAQUE for node in window.nodes):
+        if not can_plan_separately(window):
             return False
         if errors := self._constants.capture_graph(window):
             report_local_fallback(errors[0])
@@ -89,9 +86,9 @@ class Submission:
         return True
 
     def _add_saved_results(self, graph: Graph) -> None:
-        for node, ref in graph.saved_results.items():
+        for node in graph.saved_results:
             if node not in self._builder.sources:
-                self._builder.sources[node] = CapturedConstant(ref)
+                self._builder.sources[node] = self._saved_blocks.sources[node.key]
                 mark_always_saved(node, graph)
 
     def cancel_tasks(self) -> None:
@@ -108,6 +105,8 @@ class Submission:
             report_progress([self._refs[stage] for stage in self._builder.stages])
             graph.loaded_values = load_finished_results(graph, results)
             while self._withdraw_tasks(wait_for_failure(results.values())):
+                if any(root.kind is Kind.LOCAL for root in self.subtrees.roots):
+                    raise UntranslatedSubtreeError
                 results = self._submit_nodes(self._list_local_operands())
             RefList(results.values()).get_contents()
         self._count_samples(should_wait)

@@ -45,6 +45,8 @@ MAX_FETCH_COUNT = 64
 MAX_TILE_SIZE = 32 * 2**20
 # The reductions of a larger graph are submitted while the rest of it is translated.
 WINDOW_LENGTH = 8192
+# The tasks of a subtree with this many saved blocks are repeated for its peers (planning/subtrees.py).
+MIN_SUBTREE_LENGTH = 16
 # A smaller input of an opaque function is saved, because that is cheaper than reading it twice.
 MIN_DIGEST_ONLY_SIZE = FILE_OPEN_COST // SAVE_COST_PER_BYTE
 # A smaller block is always read whole.

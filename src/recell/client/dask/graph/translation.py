@@ -21,13 +21,18 @@ def translate_graph(dask_graph: Any, keys: Sequence[DaskKey]) -> Graph:
 
 @pause_cyclic_gc()
 def translate_source(
-    source: GraphSource, keys: Sequence[DaskKey], on_window: Callable[[Graph], bool]
+    source: GraphSource,
+    keys: Sequence[DaskKey],
+    on_window: Callable[[Graph], bool],
+    create_root: Callable[[DaskKey], tuple[Node, int] | None] | None = None,
 ) -> Graph:
     """Return the part of `source` that `keys` need. It stops at the blocks in `source.saved_blocks`.
 
     `on_window` receives each WINDOW_LENGTH new nodes, without outputs, until it returns False.
+    `create_root` may return one node for a key above saved blocks, with the number of keys that it replaces.
     """
     window_start: int | None = 0
+    window_end = costs.WINDOW_LENGTH
     saved_blocks = source.saved_blocks
     translated: dict[DaskKey, Node] = {}
     nodes: list[Node] = []
@@ -37,8 +42,12 @@ def translate_source(
     while True:
         for operand_key in operand_keys:
             operand = translated.get(operand_key)
-            if operand is None and saved_blocks and (operand := saved_blocks.create_node(operand_key)):
-                nodes.append(translated.setdefault(operand_key, operand))
+            if operand is None and saved_blocks:
+                operand = saved_blocks.create_node(operand_key)
+                if operand is None and create_root and (subtree := create_root(operand_key)):
+                    operand, window_end = subtree[0], window_end - subtree[1]
+                if operand:
+                    nodes.append(translated.setdefault(operand_key, operand))
             if operand is None:
                 stack.append((key, operation, operand_keys, operands))
                 translated[operand_key] = _UNFINISHED
@@ -63,9 +72,10 @@ def translate_source(
             translated[key] = node
             key, operation, operand_keys, operands = stack.pop()
             operands.append(node)
-            if window_start is not None and len(nodes) >= window_start + costs.WINDOW_LENGTH:
+            if window_start is not None and len(nodes) >= window_end:
                 should_continue = on_window(Graph(nodes[window_start:], [], source.is_threaded, source.grids))
                 window_start = len(nodes) if should_continue else None
+                window_end = len(nodes) + costs.WINDOW_LENGTH
 
 
 def list_constants(collection: Any) -> list[Any]:

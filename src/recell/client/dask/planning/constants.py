@@ -1,8 +1,9 @@
 """Serializes each object that a graph embeds once, however many tasks use it."""
 
 import functools
-from dataclasses import dataclass
 from typing import Any
+
+import msgspec
 
 from recell.client.dask.futures import Future, replace_futures
 from recell.client.dask.graph.array_files import hash_file_path
@@ -23,15 +24,14 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.tracing.scope import suspend_tracing
 
 
-@dataclass(slots=True, eq=False)
-class CapturedConstant:
+class CapturedConstant(msgspec.Struct, eq=False):
     """What stands for all the equal constants of a graph.
 
     `argument` arrives in a task as the value. If `is_function`, it is the callable itself, which
     belongs in the task's function snapshot.
     """
 
-    argument: Any
+    argument: Any = None
     packages: frozenset[str] = frozenset()
     is_mutable: bool = False
     is_function: bool = False

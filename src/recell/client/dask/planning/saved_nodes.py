@@ -7,6 +7,7 @@ literals. Editing a threshold therefore leaves the tasks upstream of it unchange
 import math
 import operator
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
@@ -14,7 +15,7 @@ from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.planning.tiles import find_tile, is_reduced
 
 # On Python 3.11, reading a member from its enum class takes 70 ns.
-_READ, _INEXACT = Kind.READ, Kind.INEXACT
+_SLICE, _READ, _INEXACT = Kind.SLICE, Kind.READ, Kind.INEXACT
 
 
 def propagate_local_nodes(graph: Graph) -> None:
@@ -33,8 +34,22 @@ def propagate_local_nodes(graph: Graph) -> None:
             unused_literals.difference_update(node.operands)
 
 
-def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
-    """Set the planning fields of each node. Return the slices that tasks take of each node."""
+def can_plan_separately(part: Graph) -> bool:
+    """How an opaque call gets its operands, and how a block with many slices is cut, depend on all nodes."""
+    sliced = [
+        node.operands[0] for node in part.nodes if node.kind is _SLICE and not node.operands[0].is_saved
+    ]
+    return (
+        len(set(sliced)) == len(sliced) and max((node.kind for node in part.nodes), default=0) < Kind.OPAQUE
+    )
+
+
+def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, list[Node]]:
+    """Set the planning fields of each node. Return the slices that tasks take of each node.
+
+    `combined_nodes` are operands of reducing steps outside of `graph`.
+    """
+    combined = set(combined_nodes)
     slice_kind, persisted_kind, local_kind = Kind.SLICE, Kind.PERSISTED, Kind.LOCAL
     nodes = [node for node in graph.nodes if node.kind and node.kind is not local_kind and not node.is_saved]
     slices: defaultdict[Node, list[Node]] = defaultdict(list)
@@ -45,8 +60,8 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
             slices[node.operands[0]].append(node)
         else:
             whole_operands += node.operands
-            if is_tree_level(node):
-                partial_results.update(node.operands)
+            if node.kind is _INEXACT:
+                (partial_results if is_tree_level(node) else combined).update(node.operands)
     use_counts = Counter(whole_operands)
     for node in nodes:
         if node.kind >= persisted_kind:
@@ -58,7 +73,11 @@ def plan_graph(graph: Graph) -> dict[Node, list[Node]]:
             _plan_step(node, graph)
         if node in partial_results and not is_reduced(node):
             continue
-        if node in partial_results and _reduces_saved_results(node):
+        # The levels of a tree are narrow at its edges, and where an axis has few blocks.
+        is_partial = node in partial_results or (
+            len(node.operands) > 1 and node in combined and is_reduced(node)
+        )
+        if is_partial and _reduces_saved_results(node):
             mark_saved(node)
             continue
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
@@ -75,11 +94,9 @@ def is_tree_level(node: Node) -> bool:
 
 
 def _reduces_saved_results(node: Node) -> bool:
-    """Return whether `node` reads no file, and fetches many bytes or results that are not of one tile."""
-    if node.tile:
-        return False
+    """Return whether `node` reads no file, and fetches many results, or many bytes of no one tile."""
     return node.fetch_count >= costs.MAX_FETCH_COUNT or (
-        node.fetch_count > 0 and node.loaded_size >= costs.MIN_ROUTED_SIZE
+        node.fetch_count > 0 and not node.tile and node.loaded_size >= costs.MIN_ROUTED_SIZE
     )
 
 
@@ -96,7 +113,11 @@ def mark_saved(node: Node) -> None:
 def mark_always_saved(node: Node, graph: Graph) -> None:
     mark_saved(node)
     if not node.pack_tile:
-        node.is_always_saved, node.tile, node.pack_depth = True, find_tile(node, graph.grids), 0
+        node.is_always_saved, node.tile, node.pack_depth = (
+            True,
+            find_tile(node.key, node.size, graph.grids),
+            0,
+        )
 
 
 def estimate_save_cost(size: int) -> int:
@@ -123,7 +144,9 @@ def _assign_tile(node: Node) -> None:
         node.tile = None
         for operand in dict.fromkeys(tiled):
             operand.pack_tile, operand.pack_depth = operand.tile, operand.pack_depth + 1
+            block_count = operand.fetch_count
             mark_saved(operand)
+            operand.fetch_count = block_count or 1  # Subtrees of one size are saved, however tiles cut them.
     elif is_tree_level(node):
         node.tile = None
     else:

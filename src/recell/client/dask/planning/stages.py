@@ -109,15 +109,31 @@ class StageBuilder:
             self.sources[node] = source
         return source
 
+    def copy_stage(self, stage: Stage, inputs: tuple[Source, ...]) -> Stage:
+        """Return a stage that runs the program of `stage`, which makes no opaque call, on `inputs`."""
+        return self._add_pure_stage(
+            stage.root, stage.code, stage.mode, stage.part_count, stage.functions, inputs
+        )
+
     def _build_pure_stage(self, outputs: Sequence[Node], mode: ResultMode) -> Stage:
         program, functions, inputs = self._build_program(outputs, mode, {})
-        code = msgspec.msgpack.encode(program)
+        return self._add_pure_stage(
+            outputs[0], msgspec.msgpack.encode(program), mode, len(outputs), functions, inputs
+        )
+
+    def _add_pure_stage(
+        self,
+        root: Node,
+        code: bytes,
+        mode: ResultMode,
+        part_count: int,
+        functions: tuple[CapturedConstant, ...],
+        inputs: tuple[Source, ...],
+    ) -> Stage:
         identity = (code, functions, inputs)
         if identity not in self._pure_stages:
             digest = _hash_stage(code, identify_functions(functions), inputs)
-            self._pure_stages[identity] = Stage(
-                outputs[0], code, mode, len(outputs), functions, inputs, digest
-            )
+            self._pure_stages[identity] = Stage(root, code, mode, part_count, functions, inputs, digest)
             self.stages.append(self._pure_stages[identity])
         return self._pure_stages[identity]
 

@@ -13,6 +13,7 @@ See journal/block-tiles.md.
 """
 
 import functools
+import itertools
 import operator
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -27,15 +28,20 @@ from recell.client.dask.graph.nodes import Graph, Grid, Node, Operation, Tile
 from recell.execution.protocol import MIN_CACHED_SIZE
 
 
-def find_tile(node: Node, grids: Mapping[Any, Grid]) -> Tile | None:
-    """Return the tile of the saved `node`, if it is a block that workers cache and that is worth grouping."""
-    key = node.key
-    if node.size < MIN_CACHED_SIZE or type(key) is not tuple or not key:
+def find_tile(key: Any, size: int, grids: Mapping[Any, Grid]) -> Tile | None:
+    """Return the tile of the saved block `key`, unless its `size` is too small to cache or large enough."""
+    if size < MIN_CACHED_SIZE or type(key) is not tuple or not key:
         return None
-    shape = compute_tile_shape(grids.get(key[0], ()), node.size)
+    shape = compute_tile_shape(grids.get(key[0], ()), size)
     if not shape or len(key) != len(shape) + 1 or not {int}.issuperset(map(type, indices := key[1:])):
         return None
     return key[0], *map(operator.floordiv, indices, shape)
+
+
+def number_tiles(block_sizes: Mapping[Any, int], grids: Mapping[Any, Grid]) -> Iterator[int]:
+    """Yield for each block, given by key, the position of the first one with its tile."""
+    tiles = map(find_tile, block_sizes, block_sizes.values(), itertools.repeat(grids))
+    return map(dict[Tile | None, int]().setdefault, tiles, itertools.count())
 
 
 @functools.lru_cache(maxsize=256)

@@ -11,6 +11,7 @@ from typing import TypeAlias, cast
 from recell.client.batch import Batch
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Grid, Node
+from recell.client.dask.planning.constants import CapturedConstant
 from recell.client.dask.planning.stages import Part, Source, Stage
 from recell.client.dask.summaries.index import Summary, publish_summaries
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
@@ -57,9 +58,8 @@ def extend_summaries(
     if not new_blocks:
         return
     stages = [stage for blocks in new_blocks.values() for pairs in blocks.values() for _, stage in pairs]
-    saved_tasks = {source: task for node, source in sources.items() if (task := saved_blocks.find_task(node))}
     try:
-        builder = _TableBuilder(stages, refs, saved_tasks, grids)
+        builder = _TableBuilder(stages, refs, saved_blocks.list_tasks(), grids)
     except ContentMissingError:
         return
     if extended := [summary for summary, blocks in new_blocks.items() if builder.add_table(summary, blocks)]:
@@ -73,7 +73,7 @@ class _TableBuilder:
         self,
         outputs: Sequence[Stage],
         refs: Mapping[Source, Ref],
-        saved_tasks: Mapping[Source, SavedTask],
+        saved_tasks: Mapping[CapturedConstant, SavedTask],
         grids: Mapping[str, Grid],
     ) -> None:
         session = get_session()

@@ -11,6 +11,7 @@ from recell.client.dask.graph.nodes import Graph, Grid, Node, Operation
 from recell.client.dask.local.fallback import explain_process_use
 from recell.client.dask.local.mutation import OperandReport, read_report
 from recell.client.dask.local.process_use import SharedProcess
+from recell.client.dask.planning.constants import CapturedConstant
 from recell.client.dask.summaries.index import Summary
 from recell.client.dask.summaries.records import Block, RowGroup
 from recell.client.dask.summaries.tables import (
@@ -38,7 +39,7 @@ class SavedBlocks:
     """The blocks of `summaries`. Translation asks for their nodes, and `confirm_nodes` then checks those.
 
     `layers` has the tables of each layer by name, newest first. `batches` stand for the confirmed tasks,
-    and `results` has the confirmed blocks by key.
+    and `sources` for the blocks, by key. The argument of each is its Ref, once it is confirmed.
     """
 
     def __init__(self, summaries: Sequence[Summary], shared: SharedProcess | None) -> None:
@@ -46,7 +47,7 @@ class SavedBlocks:
         self.layers: dict[str, list[tuple[TableReader, dict[tuple[int, ...], Block]]]] = {}
         self.grids: dict[str, Grid] = {}
         self.batches: list[Batch] = []
-        self.results: dict[Any, Content] = {}
+        self.sources: defaultdict[Any, CapturedConstant] = defaultdict(CapturedConstant)
         self._shared = shared
         # The row of each key that awaits confirmation, and the result of each confirmed row.
         self._used_rows: defaultdict[TableReader, dict[Any, int]] = defaultdict(dict)
@@ -86,28 +87,34 @@ class SavedBlocks:
         """Return a node without operands for `key`, if a summary has that block."""
         if type(key) is tuple and key and key[0] not in self.layers:  # True of most keys of a graph.
             return None
-        if (found := self._find_block(key)) is None or key in self._rejected_keys:
+        if (block := self.use_block(key)) is None:
+            return None
+        return Node(key, _LOAD_RESULT, (), Kind.PERSISTED, block.size, block.is_block, level=block.level)
+
+    def use_block(self, key: Any) -> Block | None:
+        """Return the block for `key`, if a summary has it, and include it in the next confirmation."""
+        if (found := self._find_block(key)) is None or (self._rejected_keys and key in self._rejected_keys):
             return None
         reader, block = found
         self._used_rows[reader][key] = block.row
-        return Node(key, _LOAD_RESULT, (), Kind.PERSISTED, block.size, block.is_block, level=block.level)
+        return block
 
-    def find_task(self, node: Node) -> SavedTask | None:
-        """Return the task of `node`, if that stands for a block of a summary."""
-        found = self._find_block(node.key) if node.operation is _LOAD_RESULT else None
-        return found and SavedTask(found[0], found[1].row)
+    def list_tasks(self) -> dict[CapturedConstant, SavedTask]:
+        """Return the task of each of `sources`."""
+        blocks = {source: self._find_block(key) for key, source in self.sources.items()}
+        return {source: SavedTask(found[0], found[1].row) for source, found in blocks.items() if found}
 
     def find_results(self, keys: Iterable[Any]) -> dict[Any, Ref]:
         """Return the confirmed results among `keys`, without replaying the effects of their tasks."""
         for key in keys:
-            self.create_node(key)
-        results: dict[Any, Content] = {}
+            self.use_block(key)
+        results: dict[Any, Ref] = {}
         while self._used_rows:
             reader, rows = self._used_rows.popitem()
             row_sets = list(reader.load_rows(rows.values(), self._row_results[reader]))
             if not find_invalid_tasks(row_sets, self._unchanged):
-                results |= self._collect_results({reader: rows}, row_sets)
-        return dict(zip(results, RefList.from_contents(list(results.values())), strict=True))
+                results.update(self._collect_results({reader: rows}, row_sets))
+        return results
 
     def confirm_nodes(self, graph: Graph) -> bool:
         """Fill in `graph.saved_results`. Return False if the graph must be translated again instead."""
@@ -118,16 +125,16 @@ class SavedBlocks:
             rejected = list(itertools.chain(*used_rows.values()))
         self._rejected_keys.update(rejected)
         self._is_outdated |= bool(rejected)
-        if self.results and not self._is_outdated:
-            nodes = [node for node in graph.nodes if node.operation is _LOAD_RESULT]
-            refs = RefList.from_contents([self.results[node.key] for node in nodes])
-            graph.saved_results = dict(zip(nodes, refs, strict=True))
+        if self.sources:
+            nodes = (node for node in graph.nodes if node.operation is _LOAD_RESULT)
+            graph.saved_results = {node: self.sources[node.key].argument for node in nodes}
         return not self._is_outdated
 
     def forget_nodes(self) -> None:
         """Prepare for another translation. The tasks that were recorded for this one count as withdrawn."""
         withdraw_batches(self.batches)
-        self.batches, self.results, self._recorded_fingerprints = [], {}, set()
+        self.batches, self._recorded_fingerprints = [], set()
+        self.sources.clear()
         self._row_results.clear()
         self._is_outdated = False
 
@@ -165,21 +172,22 @@ class SavedBlocks:
                 key for reader, rows in used_rows.items() for key in rows if (reader, rows[key]) in invalid
             ]
         self._record_tasks(row_sets, effects)
-        self.results |= self._collect_results(used_rows, row_sets)
+        for key, ref in self._collect_results(used_rows, row_sets):
+            self.sources[key].argument = ref
         return []
 
     def _collect_results(
         self, used_rows: dict[TableReader, dict[Any, int]], row_sets: list[RowSet]
-    ) -> dict[Any, Content]:
+    ) -> Iterable[tuple[Any, Ref]]:
         """Remember that `row_sets` are confirmed, and return the result of each key of `used_rows`."""
         for item in row_sets:
             self._row_results[item.reader].update(
                 zip(item.numbers, list_column(item.entries, "result"), strict=True)
             )
-        results: dict[Any, Content] = {}
+        contents: list[Content] = []
         for reader, rows in used_rows.items():
-            results.update(zip(rows, map(self._row_results[reader].__getitem__, rows.values()), strict=True))
-        return results
+            contents += map(self._row_results[reader].__getitem__, rows.values())
+        return zip(itertools.chain(*used_rows.values()), RefList.from_contents(contents), strict=True)
 
     def _record_tasks(self, row_sets: list[RowSet], effects: dict[Content, Effects]) -> None:
         """Do for each task what a hit does: log it with its inputs, and replay its files and output."""

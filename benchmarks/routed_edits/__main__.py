@@ -40,7 +40,7 @@ from recell.cluster.config import load_config
 from recell.cluster.store_client import StoreClient
 from recell.server.status import LIST_STATUSES, NodeStatus
 
-HOST_COUNT = 10
+HOST_COUNT = 20
 USER_COUNT = 12
 
 
@@ -128,7 +128,7 @@ def inject_fault(
         for arguments in (["gc", "--keep-unused", "0s"], ["export", "seasons", "bundle"]):
             threading.Thread(target=run_maintenance, args=arguments).start()
         return
-    for process in (store, *hosts[::HOST_COUNT]):
+    for process in (store, *hosts[::10]):
         process.send_signal(signal.SIGSTOP if options.fault == "pause" else signal.SIGKILL)
     if options.fault == "pause":
         stack.callback(store.resume)

@@ -1,7 +1,11 @@
 """A run checks each shared input once, and again after anything that it did may have changed that input."""
 
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 import pytest
 
+from tests.support.cluster import wait_until
 from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project
 
@@ -100,3 +104,21 @@ def test_kernel_checks_again_for_each_cell(create_mount, cluster, tmp_path):
             execution = kernel.execute_cell(cell, "cell")
             assert execution.text == text + "\n"
     assert any(" 1 input file" in line["data"]["text/plain"] for line in execution.status_lines)
+
+
+def test_kernel_imports_libraries_during_a_slow_check(create_mount, cluster, tmp_path):
+    mount = create_mount()
+    (mount.source / "input").write_text("2")
+    cells = ["import numpy as np", f"size = int(open('{mount.path}/input').read())"]
+    with start_kernel(tmp_path, {}) as kernel:
+        for cell in cells:
+            kernel.execute_cell(cell)
+    with start_kernel(tmp_path, {}) as kernel, ThreadPoolExecutor(1) as pool:
+        kernel.execute_cell(cells[0])
+        memory_map = Path(f"/proc/{kernel.manager.provisioner.pid}/maps")
+        assert "_multiarray_umath" not in memory_map.read_text()
+        with mount.pause_requests("input"):
+            restoration = pool.submit(kernel.execute_cell, cells[1])
+            wait_until(lambda: "_multiarray_umath" in memory_map.read_text(), background=restoration)
+        restoration.result()
+        assert kernel.execute_cell("print(np.ones(size))").text == "[1. 1.]\n"

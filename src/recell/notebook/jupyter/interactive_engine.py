@@ -19,6 +19,7 @@ from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards, describe_outdated_inputs
+from recell.notebook.jupyter.idle_imports import import_during_checks
 from recell.notebook.jupyter.interrupts import ignore_first_interrupt
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
@@ -92,7 +93,8 @@ class InteractiveEngine:
         request.status_line.start_progress(engine.session.store.loop, lambda: self._notices)
         self._retire_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
-        step = engine.restore_cell(report.index, request.source, is_interactive=True)
+        with import_during_checks(engine, self.executor, request.source):
+            step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
             step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss):

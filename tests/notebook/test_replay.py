@@ -336,3 +336,16 @@ def test_restored_array_can_be_resized_under_any_name(project):
     start = "import numpy as np\nvalues = np.arange(3)"
     for size in (4, 5):
         project.check([start, f"exec('values.res' + 'ize({size})')", "print(values)"])
+
+
+def test_kernel_replays_the_cells_that_wrote_to_a_replaced_stream(project):
+    cells = [
+        "import io, sys\noriginal = sys.stdout",
+        "sys.stdout = log = io.StringIO()",
+        "print('hidden')",
+        "sys.stdout = original",
+    ]
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+    with open_kernel(project) as kernel:
+        assert run_cells(kernel, project, [*cells, "print(log.getvalue().split())"])[-1].text == "['hidden']\n"

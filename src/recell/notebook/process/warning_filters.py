@@ -33,6 +33,8 @@ class WarningFilters:
         self._namespace = namespace
         self._applied = b""
         self._is_reset = self._has_new_calls = False
+        # The ids of the filter lists that were reset. `catch_warnings` installs a temporary one.
+        self._reset_list_ids: set[int] = set()
         # By id, each filter that a cell added, and whether it was appended.
         self._added_filters: dict[int, tuple[Filter, bool]] = {}
         for name in ("filterwarnings", "simplefilter", "resetwarnings"):
@@ -67,6 +69,8 @@ class WarningFilters:
         return changes, set(changes)
 
     def _get_filters(self) -> dict[str, Any]:
+        self._is_reset |= id(warnings.filters) in self._reset_list_ids
+        self._reset_list_ids.clear()
         added = self._added_filters
         filters = [added[id(item)] for item in warnings.filters if id(item) in added]
         return {"filters": filters, "is_reset": self._is_reset} if filters or self._is_reset else {}
@@ -74,7 +78,7 @@ class WarningFilters:
     def _set_filters(self, filters: Any = (), is_reset: bool = False) -> None:
         module: Any = warnings
         self._added_filters.update((id(pair[0]), pair) for pair in filters)
-        self._is_reset = is_reset
+        self._is_reset, self._reset_list_ids = is_reset, set()
         module.filters[:] = [
             *(item for item, is_appended in filters if not is_appended),
             *(item for item in module.filters if not is_reset and id(item) not in self._added_filters),
@@ -95,4 +99,4 @@ class WarningFilters:
                 item = warnings.filters[-1 if is_appended else 0]
                 self._added_filters[id(item)] = item, is_appended
             else:
-                self._is_reset = True
+                self._reset_list_ids.add(id(warnings.filters))

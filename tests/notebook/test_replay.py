@@ -348,4 +348,6 @@ def test_kernel_replays_the_cells_that_wrote_to_a_replaced_stream(project):
     with open_kernel(project) as kernel:
         run_cells(kernel, project, cells)
     with open_kernel(project) as kernel:
-        assert run_cells(kernel, project, [*cells, "print(log.getvalue().split())"])[-1].text == "['hidden']\n"
+        assert (
+            run_cells(kernel, project, [*cells, "print(log.getvalue().split())"])[-1].text == "['hidden']\n"
+        )

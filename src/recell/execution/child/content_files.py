@@ -9,7 +9,6 @@ file, and the task process compares it before and after the task.
 """
 
 import ctypes
-import fcntl
 import mmap
 import os
 import weakref
@@ -40,14 +39,10 @@ def get_signature(file: str | int) -> FileSignature:
 
 
 def write_nodes(path: str, first_index: int, nodes: Iterable[Node]) -> None:
-    staging = mmap.mmap(-1, CHUNK_SIZE, flags=mmap.MAP_PRIVATE)
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
         for index, node in enumerate(nodes, first_index):
-            size = len(node.body)
-            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT if size == CHUNK_SIZE else 0)
-            if size == CHUNK_SIZE:
-                staging[:] = node.body
-            os.pwrite(file.fileno(), staging if size == CHUNK_SIZE else node.body, index * CHUNK_SIZE)
+            file.seek(index * CHUNK_SIZE)
+            file.write(node.body)
         file.flush()
         # Another write then changes the signature, even within the same tick of the file system's clock.
         os.utime(file.fileno(), ns=(0, 0))

@@ -18,7 +18,7 @@ import zstandard
 from recell.formats.digest import Buffer
 from recell.formats.errors import CorruptDataError
 
-MIN_COMPRESSED_SIZE = 2**30
+MIN_COMPRESSED_SIZE = 32 * 1024
 SAMPLE_SIZE = 8 * 1024
 # A chunk is stored raw unless a sample shrinks to this fraction (journal/chunks-and-compression.md).
 MAX_COMPRESSED_FRACTION = 0.75

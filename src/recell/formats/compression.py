@@ -26,7 +26,7 @@ MAX_COMPRESSED_FRACTION = 0.75
 MIN_ZSTD_ADVANTAGE = 1.15
 
 _ELEMENT_SIZES = (2, 4, 8)
-_BLOSC_LEVEL = 1
+_BLOSC_LEVEL = 5
 # Blosc leaves a block unshuffled unless it has a multiple of 8 elements.
 _BLOSC_ALIGNMENT = 8 * max(_ELEMENT_SIZES)
 _BLOSC_MODULE_NAME = "blosc.blosc_extension"
@@ -98,7 +98,7 @@ def decompress_data(codec: Codec, data: Buffer, size: int) -> Buffer:
 def _compress_blosc(data: Buffer, element_size: int) -> bytes:
     view, prefix_size = memoryview(data), len(data) - len(data) % _BLOSC_ALIGNMENT
     frame = _call_blosc(
-        _blosc.compress, view[:prefix_size], element_size, _BLOSC_LEVEL, _blosc.BLOSC_SHUFFLE, "zstd"
+        _blosc.compress, view[:prefix_size], element_size, _BLOSC_LEVEL, _blosc.BLOSC_BITSHUFFLE, "lz4"
     )
     return frame + bytes(view[prefix_size:])
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from recell.formats.blob import Blob
 from recell.formats.digest import Buffer, Digest
 from recell.formats.errors import CorruptDataError
-from recell.formats.pack import parse_record_header
+from recell.formats.pack import parse_record
 from recell.storage.rows import Location
 
 # Records that are at most this far apart are fetched by one read.
@@ -43,7 +43,7 @@ def parse_records(records: Mapping[Digest, Buffer]) -> dict[Digest, Blob]:
     blobs = {}
     for digest, record in records.items():
         try:
-            blob = parse_record_header(record)
+            blob = parse_record(record)
         except CorruptDataError:
             continue
         if blob.digest == digest:

@@ -30,7 +30,7 @@ async def verify_blobs(storage: AsyncStorage, blobs: Sequence[Blob]) -> list[Blo
     """Return `blobs` in any order, with the compressed ones sealed. Raises CorruptDataError."""
     verified = [_verify_blob(blob) for blob in blobs if blob.size < MIN_THREADED_BLOB_SIZE]
     if large_blobs := [blob for blob in blobs if blob.size >= MIN_THREADED_BLOB_SIZE]:
-        verified += large_blobs
+        verified += await storage.run_blocking(lambda: list(map(_verify_blob, large_blobs)))
     return verified
 
 

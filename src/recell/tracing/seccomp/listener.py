@@ -5,7 +5,6 @@ import fcntl
 import os
 import struct
 
-from recell.formats.system_calls import libc
 from recell.tracing.seccomp.kernel import read_process_fields
 from recell.tracing.seccomp.transport import Notification
 
@@ -32,9 +31,7 @@ class Listener:
     def receive_notification(self) -> Notification:
         buffer = bytearray(_NOTIFICATION.size)
         fcntl.ioctl(self.descriptor, _IOCTL_RECEIVE, buffer)
-        notification = _NOTIFICATION.unpack(buffer)
-        self._thread_id = notification[1]
-        return notification
+        return _NOTIFICATION.unpack(buffer)
 
     def send_response(self, notification_id: int, result: int | None) -> None:
         if notification_id == self._answered_id:
@@ -46,14 +43,10 @@ class Listener:
         fcntl.ioctl(self.descriptor, _IOCTL_SEND, response)
 
     def transfer_descriptor(self, notification_id: int, descriptor: int, flags: int) -> int:
-        allowed_cpus, cpu = os.sched_getaffinity(self._thread_id), libc.sched_getcpu()
-        try:
-            for thread_id in (0, self._thread_id):
-                os.sched_setaffinity(thread_id, [cpu])
-            return self._add_descriptor(notification_id, descriptor, flags, None)
-        finally:
-            for thread_id in (self._thread_id, 0):
-                os.sched_setaffinity(thread_id, allowed_cpus)
+        """This also completes the call, which saves an exchange."""
+        number = self._add_descriptor(notification_id, descriptor, flags, None)
+        self._answered_id = notification_id
+        return number
 
     def seek_directory(self, notification_id: int, thread_id: int, descriptor: int, offset: int) -> None:
         """Replace `descriptor` by one at `offset`. Docker denies the pidfd_getfd that would share it."""
@@ -69,7 +62,7 @@ class Listener:
         self._add_descriptor(notification_id, replacement, int(fields["flags"], 8), descriptor)
 
     def _add_descriptor(self, notification_id: int, descriptor: int, flags: int, target: int | None) -> int:
-        options = 0 if target is None else _ADDFD_SETFD
+        options = _ADDFD_SEND if target is None else _ADDFD_SETFD
         request = _ADDFD.pack(notification_id, options, descriptor, target or 0, flags & os.O_CLOEXEC)
         try:
             return int(fcntl.ioctl(self.descriptor, _IOCTL_ADDFD, bytearray(request)))

@@ -71,6 +71,18 @@ def test_one_error_names_every_missing_input(tmp_path):
     driver.check_contents(driver.contents[:4])
 
 
+def test_inputs_share_requests_and_a_lost_chunk_names_only_its_content(tmp_path, monkeypatch):
+    driver = CacheDriver(tmp_path, [2 * CHUNK_SIZE + 9] * 6)
+    lost_content = driver.contents[2]
+    del driver.store[driver.store[get_digest(lost_content)].children[-32:]]
+    monkeypatch.setattr(driver.store, "get_blobs", AsyncMock(wraps=driver.store.get_blobs))
+    with pytest.raises(ContentMissingError) as raised:
+        driver.check_contents(driver.contents)
+    assert raised.value.digests == (get_digest(lost_content),)
+    assert driver.store.get_blobs.call_count == 3
+    driver.check_contents([content for content in driver.contents if content != lost_content])
+
+
 def test_cached_inputs_need_no_store(tmp_path):
     driver = CacheDriver(tmp_path, [999, 200_000, 3 * CHUNK_SIZE])
     driver.check_contents(driver.contents)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.pipeline import map_concurrently
@@ -40,6 +40,12 @@ T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
 # Receives the index of the first chunk, and consecutive nodes whose bodies are not verified.
 NodeWriter = Callable[[int, Iterable[Node]], None]
+
+
+class _Chunk(NamedTuple):
+    content: Content
+    chunk_index: int
+    digest: Digest
 
 
 class BlobStore(Protocol):
@@ -122,20 +128,40 @@ class ContentClient:
         Returns the frame count of each chunked content. Raises one ContentMissingError as `get` does.
         """
         frame_counts: dict[Content, int] = {}
+        chunks: list[_Chunk] = []
         missing: list[Digest] = []
 
-        async def stream_content(content: Content, root: Node | None) -> None:
+        async def add_content(content: Content, root: Node | None) -> None:
             try:
                 root = _require_node(root, get_digest(content))
                 if root.children and isinstance(layout := read_root(root), ChunkedLayout):
                     frame_counts[content] = layout.frame_count
-                    await self._stream_chunks(root, layout, writers[content])
+                    digests = await self._list_chunks(root, layout)
+                    chunks.extend(_Chunk(content, *item) for item in enumerate(digests))
                 else:
                     await asyncio.to_thread(writers[content], 0, [root])
             except ContentMissingError as error:
                 missing.extend(error.digests)
 
-        await run_concurrently(map(stream_content, writers, await self._get_nodes(get_roots(writers))))
+        def write_chunks(batch: list[_Chunk], blobs: list[Blob | None]) -> None:
+            pairs = zip(batch, blobs, strict=True)
+            for content, group in itertools.groupby(pairs, lambda pair: pair[0].content):
+                run = {chunk.chunk_index: blob for chunk, blob in group}
+                if not all(run.values()):
+                    missing.append(get_digest(content))
+                    continue
+                # One at a time, so that a chunk is written while it is in the processor's cache.
+                nodes = (decode_blob(blob, checks_digest=False) for blob in filter(None, run.values()))
+                writers[content](min(run), nodes)
+
+        async def stream_batch(batch: list[_Chunk]) -> None:
+            blobs = await self._get_blobs([chunk.digest for chunk in batch])
+            await asyncio.to_thread(write_chunks, batch, blobs)
+
+        await run_concurrently(map(add_content, writers, await self._get_nodes(get_roots(writers))))
+        batches = split_by_length(chunks, STREAM_CHUNK_COUNT)
+        async for _ in map_concurrently(stream_batch, batches, STREAM_CONCURRENCY):
+            pass
         if missing:
             raise _create_missing_error(missing)
         return frame_counts
@@ -207,22 +233,6 @@ class ContentClient:
             for body in bodies:
                 assembler.add_chunk(body)
         return assembler.frames
-
-    async def _stream_chunks(self, root: Node, layout: ChunkedLayout, write_nodes: NodeWriter) -> None:
-        digests = await self._list_chunks(root, layout)
-
-        def write_blobs(start: int, blobs: list[Blob | None]) -> None:
-            # One at a time, so that a chunk is written while it is in the processor's cache.
-            nodes = (decode_blob(blob, checks_digest=False) if blob else None for blob in blobs)
-            write_nodes(start, (_require_node(node, root.digest) for node in nodes))
-
-        async def stream_batch(start: int) -> None:
-            blobs = await self._get_blobs(digests[start : start + STREAM_CHUNK_COUNT])
-            await asyncio.to_thread(write_blobs, start, blobs)
-
-        starts = range(0, len(digests), STREAM_CHUNK_COUNT)
-        async for _ in map_concurrently(stream_batch, starts, STREAM_CONCURRENCY):
-            pass
 
     async def _list_chunks(self, root: Node, layout: ChunkedLayout) -> list[Digest]:
         digests = split_digests(root.children)

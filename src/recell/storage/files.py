@@ -130,7 +130,7 @@ class PackDirectory:
         results: list[Buffer] = [b""] * len(extents)
         with contextlib.suppress(FileNotFoundError), open(self._get_path(pack), "rb", buffering=0) as file:
             for index, (offset, size) in enumerate(extents):
-                buffer = memoryview(bytearray(size))
+                buffer = memoryview(allocate_uninitialized(size))
                 try:
                     if is_cached_only:
                         results[index] = buffer[: read_page_cache(file.fileno(), buffer, offset)]

@@ -8,7 +8,7 @@ from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from typing import TypeAlias
 
-from recell.cluster.content_client import BATCH_SIZE, ContentClient
+from recell.cluster.content_client import STREAM_CHUNK_COUNT, ContentClient
 from recell.cluster.pipeline import map_concurrently
 from recell.execution.child.channel import LocalContent
 from recell.execution.child.content_files import write_nodes
@@ -19,6 +19,7 @@ from recell.formats.blob import Blob, Node, decode_blob
 from recell.formats.content import Content, get_digest, get_size
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.memory import retain_freed_buffers
+from recell.formats.merkle import CHUNK_SIZE
 
 MEMORY_CACHE_SIZE = 64 * 1024 * 1024
 _ENTRY_OVERHEAD = 512
@@ -116,7 +117,7 @@ class InputCache:
         small = [content for content in contents if get_size(content) < MIN_CACHED_SIZE]
         large = [content for content in contents if get_size(content) >= MIN_CACHED_SIZE]
         try:
-            batches = filter(None, [small, *split_by_size(large, get_size, BATCH_SIZE)])
+            batches = filter(None, [small, *split_by_size(large, _estimate_chunk_count, STREAM_CHUNK_COUNT)])
             async for _ in map_concurrently(fetch_batch, batches):
                 pass
             if errors:
@@ -168,6 +169,10 @@ class InputCache:
         # What the latest request used stays whatever its size: the next lease probably shares it.
         while self._small_size > MEMORY_CACHE_SIZE and len(self._small) > len(used):
             self._small_size -= get_size(self._small.popitem(last=False)[0]) + _ENTRY_OVERHEAD
+
+
+def _estimate_chunk_count(content: Content) -> int:
+    return max(get_size(content) // CHUNK_SIZE, 1)
 
 
 async def _select_intact(files: dict[Content, CacheFile]) -> dict[Content, CacheFile]:

@@ -13,7 +13,6 @@ rejected if data is certainly lost, and is accepted otherwise.
 
 import functools
 from collections.abc import Callable
-from contextvars import ContextVar
 
 import msgspec
 
@@ -26,8 +25,6 @@ from recell.fingerprint.write_guard import deny_writes
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.core import TESTED_VERSIONS, is_core
-
-trusts_native_state = ContextVar("trusts_native_state", default=False)
 
 
 def encode_verified(
@@ -53,8 +50,6 @@ def encode_verified(
         raise failure
     if context.namespace is None:
         mismatches = list(filter(_is_data_loss, mismatches))
-    elif trusts_native_state.get():
-        mismatches = [item for item in mismatches if item.is_certain]
     if mismatches:
         mismatch = max(mismatches, key=lambda item: item.is_certain)
         cls = type(mismatch.owner)

@@ -159,8 +159,6 @@ class CellLibraries:
             for package in libraries.find_packages_outside(used_modules | imported_modules, is_audited)
             if libraries.watch.is_opaque(package) or self._runtime.modules.is_opaque(package)
         }
-        if not record.is_cheap and record.groups:  # It is assumed to have left only its values.
-            opaque_packages = set()
         record.used_libraries = libraries.list_untrusted_libraries(
             used_modules | self._tracker.plugin_packages
         )

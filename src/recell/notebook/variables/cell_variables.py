@@ -4,7 +4,6 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from recell.fingerprint.verification import trusts_native_state
 from recell.notebook.records import CellRecord, IndexLink, Read, ReadKind, get_owner_module
 from recell.notebook.runtime import Runtime
 from recell.notebook.temporary_directories import take_new_directories
@@ -39,7 +38,6 @@ class CellVariables:
     ) -> VariableChanges:
         """Fill in the variables of `record`, for a cell that could use `local_modules`."""
         tracker = self._tracker
-        trusts_native_state.set(not record.is_cheap)
         self._distinguish_new_classes()
         changes = self._capture_variables(local_modules, uses_plots, record.is_cheap)
         if self._rewrite_holders(self._find_definition_holders(changes) | self._find_index_holders(changes)):

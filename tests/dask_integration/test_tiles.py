@@ -43,12 +43,14 @@ ANALYSES = {
     "masked": lambda array: da.where(array > 0.5, array, 0).mean((0, 1)),
     "member_weights": lambda array: (array * np.arange(GRID[0])[:, None, None]).sum((0, 1)),
     "member_differences": lambda array: (array[1:] - array[:-1]).var((0, 1)),
+    "member_means": lambda array: array.mean(1),
     "one_member": lambda array: array[3].mean(0),
     "reversed_and_strided": lambda array: array[::-2].std(1),
     "wide_tree": lambda array: array.sum(split_every=27),
     "weighted": lambda array: (array * da.cos(da.arange(64))).mean((1, 2)),
     "anomaly": lambda array: ((array - array.mean((0, 1))) ** 2).max(1),
     "series": lambda array: array.mean(2),
+    "member_anomaly": lambda array: (array - array.mean(1, keepdims=True)).max(0),
     "argmax": lambda array: array.argmax(1),
     "cumulative": lambda array: array.sum(1).cumsum(0),
     "function_of_partial_results": lambda array: array.sum(1).map_blocks(np.cbrt),
@@ -99,6 +101,7 @@ def subtree_roots(blocks, monkeypatch):
     """Gives `blocks` a summary, and collects the nodes that stand for repeated subtrees of 16 blocks."""
     monkeypatch.setattr(costs, "MAX_FETCH_COUNT", 16)
     monkeypatch.setattr(costs, "MIN_REDUCTION_RATIO", 4)
+    monkeypatch.setattr(costs, "MIN_SUBTREE_LENGTH", 8)
     serialize_variables({"blocks": blocks}, {"__name__": "__main__"})
     blocks.compute()
     roots, create_root = [], SubtreePlanner.create_root
@@ -126,7 +129,7 @@ def test_repeated_subtrees_have_the_tasks_of_a_whole_plan(
             patch.setattr(SubtreePlanner, "create_root", lambda planner, key: None)
             analyze(blocks).compute()
         assert log.get_counts().executed == 0, name
-    assert min(root_counts[name] for name in ("count", "unaligned", "masked")) >= 2
+    assert min(root_counts[name] for name in ("count", "unaligned", "masked", "member_means")) >= 2
 
 
 def test_subtree_with_a_lost_task_is_computed_again(session, blocks, subtree_roots, monkeypatch):

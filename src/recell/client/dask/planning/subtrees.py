@@ -10,8 +10,6 @@ So the tasks are those that planning every node gives, and a first run and an ed
 See journal/saved-block-overhead.md.
 """
 
-import itertools
-from collections import Counter
 from typing import Any, NamedTuple
 
 import msgspec
@@ -21,12 +19,17 @@ from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
-from recell.client.dask.internals import DaskKey
+from recell.client.dask.internals import DaskKey, is_finalize_key
 from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.planning.constants import ConstantTable
-from recell.client.dask.planning.saved_nodes import can_plan_separately, mark_always_saved, plan_graph
+from recell.client.dask.planning.saved_nodes import (
+    can_plan_separately,
+    mark_always_saved,
+    mark_saved,
+    plan_graph,
+)
 from recell.client.dask.planning.stages import Source, Stage, StageBuilder
-from recell.client.dask.planning.tiles import find_tile, is_reduced, number_tiles
+from recell.client.dask.planning.tiles import find_tile, number_tiles
 from recell.client.dask.summaries.reuse import SavedBlocks
 
 
@@ -60,11 +63,14 @@ class SubtreePlanner:
         self._source, self._saved_blocks = source, saved_blocks
         self._constants, self._builder = constants, builder
         self._is_root_layer: dict[Any, bool] = {}
+        self._output_names: set[Any] = set()
         self._templates: dict[tuple[Any, ...], _Template | None] = {}
 
     def create_root(self, key: DaskKey) -> tuple[Node, int] | None:
         """Return a saved node for `key` and the number of keys that it replaces, if its tasks are known."""
         if type(key) is not tuple or not key:
+            if is_finalize_key(key):
+                self._output_names.update(map(get_key_name, self._source.define_key(key)[1]))
             return None
         if key[0] not in self._is_root_layer:
             self._choose_root_layer(key)
@@ -85,15 +91,15 @@ class SubtreePlanner:
 
     def _choose_root_layer(self, key: DaskKey) -> None:
         """Follow the first operands from `key`, and choose the lowest level of a tree that gets a task."""
-        candidates, is_partial_result = [], False
+        candidates, may_be_root = [], get_key_name(key) in self._output_names
         while (name := get_key_name(key)) not in self._is_root_layer:
             self._is_root_layer[name] = False
             if name in self._saved_blocks.layers:
                 break
             operation, operand_keys = self._source.define_key(key)
             is_reduction = operation is not None and operation.profile.kind is Kind.INEXACT
-            candidates += [key] * (is_partial_result and is_reduction and len(operand_keys) > 1)
-            key, is_partial_result = operand_keys[0] if operand_keys else key, is_reduction
+            candidates += [key] * (may_be_root and is_reduction and len(operand_keys) > 1)
+            key, may_be_root = operand_keys[0] if operand_keys else key, is_reduction
         for candidate in reversed(candidates):
             if (subtree := self._walk_subtree(candidate)) is None:
                 return
@@ -151,21 +157,35 @@ class SubtreePlanner:
         if len(root.operands) < 2 or not can_plan_separately(graph) or self._constants.capture_graph(graph):
             return None
         steps = [node for node in graph.nodes if node.kind and not node.is_saved]
-        plan_graph(graph, combined_nodes=[root])
-        if not root.is_saved or self._has_other_consumers(graph, steps):
+        is_output = get_key_name(key) in self._output_names
+        plan_graph(graph, combined_nodes=[] if is_output else [root])
+        if is_output and not root.tile:  # The client fetches it from a task of its own.
+            mark_saved(root)
+        if not root.is_saved or _has_inner_reduction(steps) or self._has_other_consumers(graph, steps):
             return None
         builder.add_tasks([[node] for node in steps if node.is_saved])
         return _Template(root, self._list_sources(subtree), builder.stages)
 
     def _has_other_consumers(self, graph: Graph, steps: list[Node]) -> bool:
-        """Return whether other layers use `steps`, or other subtrees may, as they do a broadcast mean."""
-        use_counts = Counter(itertools.chain.from_iterable(node.operands for node in graph.nodes))
-        if any(use_counts[node] > 1 and (node.is_saved or is_reduced(node)) for node in steps):
-            return True
+        """Return whether layers outside the subtree `graph` use the layers of its `steps`."""
         names = {get_key_name(node.key) for node in steps}
-        inner_names = names - {get_key_name(graph.outputs[0].key)}
+        inner_names = names - ({get_key_name(graph.outputs[0].key)} - self._output_names)
         return any(
-            name not in names and not inner_names.isdisjoint(dependencies)
+            name not in names and not is_finalize_key(name) and not inner_names.isdisjoint(dependencies)
             for item in self._source.high_level_graphs
             for name, dependencies in item.dependencies.items()
         )
+
+
+def _has_inner_reduction(steps: list[Node]) -> bool:
+    """Return whether a tree's result feeds anything but the tree, as a mean that subtrees share does."""
+    combined: set[Node] = set()
+    for node in steps:
+        is_level = node.kind is Kind.INEXACT and len({get_key_name(item.key) for item in node.operands}) == 1
+        if not combined.isdisjoint(node.operands):
+            if not is_level:
+                return True
+            combined.add(node)
+        elif is_level and len(set(node.operands)) > 1:
+            combined.add(node)
+    return False

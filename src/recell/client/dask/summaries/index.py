@@ -21,6 +21,7 @@ from recell.fingerprint.locators import Locator
 from recell.fingerprint.objects import encode_value
 from recell.fingerprint.snapshot import FINGERPRINT_VERSION
 from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError, SerializationError, StorageFullError
@@ -129,6 +130,7 @@ def _list_checkpoint_summaries(
 
 
 @functools.lru_cache(maxsize=4096)
+@pause_cyclic_gc()
 def _load_table(session: Session, content: Content) -> Table:
     return load_record(session.store, content, Table)
 

@@ -71,6 +71,15 @@ A cell that reads one item of a million dataclass instances encodes all of them,
 
 Instances that hold containers or other objects still take the general path.
 
+The whole cell, timed by `python -m benchmarks.large_notebooks --modes objects` in a kernel on an idle machine, three times:
+
+| | Seconds | Against `pickle.dumps` of the same run |
+| --- | --- | --- |
+| `pickle.dumps` | 3.84, 1.72, 1.49 | |
+| `pickle.loads` | 3.36, 1.94, 1.74 | |
+| The cell, with the list in memory | 3.38, 2.05, 2.22 | 0.9, 1.2, 1.5 |
+| The cell after a restore, which also loads the list | 6.55, 3.79, 4.36 | 1.7, 2.2, 2.9; against both calls 0.9, 1.0, 1.3 |
+
 ## A large argument that many tasks share
 
 Each task loaded its own copy of a dictionary of 100,000 entries. A task now gets the previous task's object if the version tags

@@ -109,7 +109,20 @@ Under threads, `block += 1` in a function changes the persisted array that the b
 
 The call may receive a view, so the kernel evaluates one block of each distinct chain of steps and tests whether it shares memory.
 `(persisted + 1)` thus stays on workers. The cell is volatile, because a key follows the files' times while its variable's digest
-does not. Two arrays persisted from equal graphs have equal keys, and cannot be told apart.
+does not.
+
+Two arrays persisted from equal graphs have equal keys, so at first they changed together. Each now has a label in its Futures.
+
+| The label | Outcome |
+| --- | --- |
+| Random, or from the cell's source | Not built: any edit of that cell would rerun every cell that reads the array. |
+| The same, but outside the variable's digest | Not built: a restored `array + 1` would keep an earlier label, and miss the change. |
+| The digest of the blocks, and the first number that no earlier equal array has | Chosen. A cell depends only on earlier persists of equal contents. |
+
+In Jupyter, running the cell again would take the next number and rerun all later cells. The kernel therefore frees a cell's labels
+before it runs again. A persisted dataframe never changed at all, because tasks hashed only arrays. They now hash partitions too, twice
+per call, at 6 ms for a million rows of four floats and 76 ms for a million Python strings. A persisted view of a persisted array is
+still a copy.
 
 ## Samples of subprocesses and unfinished graphs
 

@@ -84,4 +84,4 @@ executed cells had run before with equal inputs. Nine were still running when th
 | Jupyter refuses a replay that gives other values or library changes | 11 |
 | `load_checkpoint` refuses a variable that a library also holds | 2 |
 
-So 22 of the 120 notebooks that used the kernel met a refusal within 20 edits. None of these is fixed.
+So 22 of the 120 notebooks that used the kernel met a refusal within 20 edits. [Later work](refused-replays.md) removed those refusals.

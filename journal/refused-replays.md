@@ -1,0 +1,59 @@
+# Replays that a kernel refused
+
+## Problem
+
+When a replay fails, `recell run` executes the cell in a new process. A Jupyter kernel can only raise an error. In the campaign of
+[the review](replay-review.md), 22 of 120 notebooks met such an error within 20 edits, although all of their cells were
+deterministic. Two more could not load a variable with `load_checkpoint`. The errors had three texts, but more causes.
+
+| Cause | Seed | Rule now |
+| --- | --- | --- |
+| Staging did not nest, and the replay began in the middle of a cell | 30884 | The supervisor keeps a stack of observations. |
+| `tempfile` drew another name | 30719 | The record has the names, and the replay draws them again. |
+| Dask's keys cover a lambda's file name, which has the kernel's process id | 30489 | After a mismatch, graphs are compared with their keys numbered in order of use. |
+| A modified array cache is encoded differently after loading | 30779 | After a mismatch, loaded copies of both values are compared. |
+| An expensive cell was replayed after a later cell had changed its library | 31034 | It is replayed before the change. |
+| An import patched a library before an earlier user was replayed | 30749 | Users are replayed first, and a second import does not overtake a replayed one. |
+| A later cell changed a library of which a variable holds an object | 30900 | That cell's record lists the objects that it changed, with their content. |
+
+## Options
+
+None of the rejected options was built.
+
+| Question | Rejected | Why |
+| --- | --- | --- |
+| Whose writes a nested replay stages | Only the calling thread's | Zarr writes from a long-lived thread, so the replay would change real files. All threads are staged instead, and the replay is refused while another one is busy. |
+| Temporary names | Ignoring a difference in such a name | A generator or connection could hold the new name while a variable has the old one. |
+| Dask's keys | Recording the tokens, like temporary names | `open_mfdataset` draws several for each file, and a cache could shift the sequence and give two tasks one key. |
+| Dask's keys | Erasing tokens from the pickle | A token can be data, and sets of keys are sorted by their text. |
+| A library that has moved on | Writing its earlier state back for the replay | That is the model of a process which [the policy](replay-policy.md) removed. |
+| A library that has moved on | Replaying every earlier user before each use | A five-hour loop with a progress bar would run again for the next progress bar. |
+| A library's object in `load_checkpoint` | Saving its holders again, as for a class | Adding `from library import CONFIG` to the first cell would rerun an expensive cell that changes the library. |
+
+A kernel cannot know whether a new cell will change a library. It therefore replays, in advance, the users that took under 10 s,
+which is about what a restart costs a person. That figure is a judgement, and the fuzzer's expensive cells take 1 s, so the fuzzer
+does not exercise longer ones. For those, a saved change is known in advance, and only a new one leads to the error. After a restart
+that change is a saved one, so the error does not recur.
+
+## Wrong answers found on the way
+
+- A kernel replayed a cell after its library had changed, and accepted the result if the values with content were equal. A generator
+  could then hold numbers from the later state. That replay is now refused.
+- A replay that ran a script which it had written ended staging, and published its files over those of later cells. Such a call now
+  fails if a later cell may have written those files.
+- `load_checkpoint` inside a kernel gave that kernel's own object of a library, not the saved one.
+
+## Wrong guesses
+
+- That the five notebooks which printed their result and then failed had lost a race. Their last cell had been restored, and the
+  replay began while the kernel prepared for the next one.
+- That the replay of an expensive cell after its library had changed was rare. A defect hid it: the search through an unsaved
+  object reached `builtins`, where a kernel has two functions of the debugger. Every use of a generator or connection thus counted as
+  a use of an opaque library, and all such cells were replayed in order, expensive or not.
+- That a staged write leaves the real file alone. The overlay opened it to get the right error, and the interrupted cell took that
+  for another process's write.
+
+## Left
+
+A replay is still refused if the cell keeps a temporary path and `TMPDIR` differs, or if an unsaved object holds one of the cell's Dask
+graphs and the keys differ. After a failed replay, a kernel that tries again repeats the library changes of the cells before it.

@@ -7,7 +7,7 @@ from typing import Any
 
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.libraries.import_hooks import call_after_import
-from recell.libraries.patching import patch_function
+from recell.libraries.patching import patch_function, replace_function
 
 # With older releases a task's changes to its arguments would be lost, so Dask's own schedulers stay in use.
 MIN_DASK_VERSION = (2025, 5)
@@ -38,6 +38,8 @@ def _configure_dask(dask: Any) -> None:
     dask.config.update_defaults({"scheduler": dask_get, "dataframe": {"shuffle": {"method": "tasks"}}})
     patch_function("dask._task_spec", "GraphNode._verify_values", _verify_values, is_optional=True)
     patch_function("dask.base", "simple_get", _repack_results, is_optional=True)
+    # A large tree has enough lists to start several collections of the whole heap.
+    replace_function("dask.array._reductions_generic", "partial_reduce", pause_cyclic_gc(), is_optional=True)
     if _get_version(dask) < (2027, 1):
         dask.persist = dask.base.persist = _delegate_persist(dask.base, dask_get)
 

@@ -43,8 +43,10 @@ MIN_ROUTED_SIZE = 2**20
 MAX_FETCH_COUNT = 64
 # Neighbouring saved blocks of up to this total size are reduced together (planning/tiles.py).
 MAX_TILE_SIZE = 32 * 2**20
-# The reductions of a larger graph are submitted while the rest of it is translated.
+# The reductions of a larger graph are submitted while the rest of it is translated. Each window of nodes
+# waits twice for the slowest store node, so their length doubles.
 WINDOW_LENGTH = 8192
+MAX_WINDOW_LENGTH = 8 * WINDOW_LENGTH
 # The tasks of a subtree with this many saved blocks are repeated for its peers (planning/subtrees.py).
 MIN_SUBTREE_LENGTH = 16
 # A smaller input of an opaque function is saved, because that is cheaper than reading it twice.

@@ -28,11 +28,11 @@ def translate_source(
 ) -> Graph:
     """Return the part of `source` that `keys` need. It stops at the blocks in `source.saved_blocks`.
 
-    `on_window` receives each WINDOW_LENGTH new nodes, without outputs, until it returns False.
+    `on_window` receives each window of new nodes, without outputs, until it returns False.
     `create_root` may return one node for a key above saved blocks, with the number of keys that it replaces.
     """
     window_start: int | None = 0
-    window_end = costs.WINDOW_LENGTH
+    window_end = window_length = costs.WINDOW_LENGTH
     saved_blocks = source.saved_blocks
     translated: dict[DaskKey, Node] = {}
     nodes: list[Node] = []
@@ -75,7 +75,8 @@ def translate_source(
             if window_start is not None and len(nodes) >= window_end:
                 should_continue = on_window(Graph(nodes[window_start:], [], source.is_threaded, source.grids))
                 window_start = len(nodes) if should_continue else None
-                window_end = len(nodes) + costs.WINDOW_LENGTH
+                window_length = min(2 * window_length, costs.MAX_WINDOW_LENGTH)
+                window_end = len(nodes) + window_length
 
 
 def list_constants(collection: Any) -> list[Any]:

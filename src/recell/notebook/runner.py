@@ -20,7 +20,7 @@ from recell.formats.digest import Buffer, Digest
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.idle_work import use_idle_work
-from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
+from recell.notebook.cell_index import LOST_RESULTS, Miss, SavedCell, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
@@ -190,6 +190,8 @@ class NotebookRunner:
         while True:
             step_count = len(steps)
             is_last = has_failed or step_count == self._last_index
+            if not is_last:
+                self._import_for_next_cell()
             self._saves.finish_saves(None if is_last else self._sources[step_count].predict_names()[0])
             if is_last and len(steps) == step_count:
                 return
@@ -217,6 +219,7 @@ class NotebookRunner:
             with use_idle_work(self._import_for_new_cells):
                 step = self._engine.restore_cell(index, source)
         if isinstance(step, Miss) and step.rebase_candidate:
+            self._engine.session.wait_for_confirmation()  # Rebasing publishes a record.
             executor = self._executor
             with self._shell.capture_streams():
                 step = executor.rebase_cell(index, source, step)
@@ -267,6 +270,15 @@ class NotebookRunner:
     @functools.cached_property
     def _is_first_speculation(self) -> bool:
         return claim_speculation(self.report.name, [source.digest for source in self._sources])
+
+    def _import_for_next_cell(self) -> None:
+        """After a speculative execution, which is being saved, the next cell will probably execute too."""
+        engine, is_confirmed = self._engine, self._engine.session.confirmation.done
+        if not is_confirmed() and engine.steps and engine.steps[-1].reason:
+            with self._shell.capture_streams():
+                self._executor.import_libraries(
+                    [self._sources[len(engine.steps)]], engine.state, is_confirmed
+                )
 
     def _import_for_new_cells(self, is_finished: Callable[[], bool]) -> None:
         """The first cell that has never executed will execute, and probably those below it."""
@@ -323,17 +335,33 @@ class NotebookRunner:
     def _save_cell(self, cell: "RunningCell", capture: "CellCapture") -> Step:
         executor = self._executor
         unsaved = executor.build_cell(capture, cell)
-        self._speculation.verify_execution()
+        if not self._engine.session.confirmation.done() and (
+            step := self._defer_publication(cell, capture, unsaved)
+        ):
+            return step
         if not self._saves.can_defer(unsaved):
             return executor.append_cell(
                 cell.index, cell.source.text, capture, self._engine.store_cell(unsaved)
             )
         step = executor.append_cell(cell.index, cell.source.text, capture, unsaved)
         self._saves.start_save(step)
-        if not (confirmation := self._engine.session.confirmation).done():
-            with self._shell.capture_streams():
-                executor.import_libraries(self._sources[cell.index :][:1], step.state, confirmation.done)
         return step
+
+    def _defer_publication(
+        self, cell: "RunningCell", capture: "CellCapture", unsaved: SavedCell
+    ) -> Step | None:
+        """Append `unsaved`, which is published when the check ends. Return None if that has just ended."""
+        publication = self._engine.prepare_save(unsaved)
+        publication.upload_contents()  # Later cells may change the memory of its values.
+
+        def publish_cell() -> bool:
+            winner = publication.save_cell(is_background=True)
+            unsaved.index_entries, unsaved.unsaved_trees = winner.index_entries, winner.unsaved_trees
+            return winner.entry == unsaved.entry
+
+        if not self._speculation.defer_publication(publish_cell):
+            return None
+        return self._executor.append_cell(cell.index, cell.source.text, capture, unsaved)
 
     def _run_source(self, index: int) -> tuple["RunningCell | None", BaseException | None]:
         from recell.notebook.ipython.headless_cells import run_cell
@@ -418,6 +446,8 @@ class NotebookRunner:
             self._observer.handle_message(Message(message_type, content))
 
     def _commit_steps(self, is_final: bool = False) -> None:
+        if not self._engine.session.confirmation.done():  # Some steps have no index entries yet.
+            return
         self._commit_time = time.monotonic()
         if (steps := self._engine.list_saved_steps()) or is_final:
             commit = self._writer.commit_steps(steps, self._file_name, self._notebook)

@@ -9,9 +9,12 @@ check confirms that, nothing may leave the process:
 - The supervisor holds every system call that has an effect (tracing/effect_gate.py), and workers deny them to
   tasks (client/speculative_tasks.py).
 - Standard input is replaced, because what a cell has read from it cannot be put back.
+- A cell waits before it starts a thread, which could outlive it or time out while another one is held. A
+  timeout for tasks begins at the confirmation.
 
-Results are saved as usual. They are keyed by the content of what they used, so they are as valid as if a file
-had changed just after its check.
+A cell's record is published only after the check, because a replay or a reopened handle may have given it a
+file's new content under the old identity of a variable. Tasks count by the content that they receive, so
+their results are saved as usual.
 
 If a file has changed, the process replaces itself with one that checks first. That also ends a cell that
 would loop forever on outdated values. Nothing has to be undone, because speculation begins only before the
@@ -21,6 +24,7 @@ first cell executes. journal/speculative-edits.md has the measurements and the r
 import concurrent.futures
 import contextlib
 import copy
+import functools
 import os
 import threading
 import time
@@ -30,15 +34,18 @@ from typing import Any
 
 from recell.client.session import Session
 from recell.cluster.embedded import get_home_directory
+from recell.fingerprint.write_guard import WRITE_EVENTS, is_write_event
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.system_calls import create_anonymous_file
 from recell.notebook.replay.restart import ProcessRestarter, RunProgress
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.effect_gate import HEARTBEAT_INTERVAL, EffectGate, GateStatus
+from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.hooks.audit_events import set_audit_handler
+from recell.tracing.hooks.patching import Function, wrap_permanently
 
 # A child would keep the replaced standard input, and some of these calls keep the GIL.
-_PROCESS_EVENTS = ("os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen")
+_PROCESS_EVENTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen"})
 
 
 class DeferredCalls:
@@ -90,6 +97,7 @@ class Speculation:
         """Proceed as if `is_unchanged()`. Otherwise restart from `progress`, after `shown_count` cells."""
         with self._lock:
             self._checks.append(self._check_thread.submit(is_unchanged))
+            self._file_check_count = len(self._checks)
             if len(self._checks) > 1:
                 return
             self._progress = copy.deepcopy(progress)
@@ -110,17 +118,29 @@ class Speculation:
             self._gate = gate
             if gate and self._checks:
                 gate.close()
-        for event in _PROCESS_EVENTS:
-            set_audit_handler(event, self._wait_on_main_thread)
         if gate is None:
             self._session.wait_for_confirmation()
+        elif get_mount_table().has_shared_mounts:
+            self._install_hooks()
 
-    def verify_execution(self) -> None:
-        """Call this before saving a cell. It never returns if a normal execution might have differed."""
+    def defer_publication(self, publish_cell: Callable[[], bool]) -> bool:
+        """Call `publish_cell` once the files are confirmed, and restart if it loses a race and returns False.
+
+        If their check is already over, wait for the confirmation and return False instead.
+        """
+
+        def publish_if_valid() -> bool:
+            with self._lock:
+                is_valid = not (self._has_failed or self._is_disturbed())
+            return is_valid and all(check.result() for check in file_checks) and publish_cell()
+
         with self._lock:
-            has_failed = self._has_failed or (bool(self._checks) and self._is_disturbed())
-        if has_failed:
-            self._session.confirmation.result()
+            if self._checks and not self._checks[self._file_check_count - 1].done():
+                file_checks = self._checks[: self._file_check_count]
+                self._checks.append(self._check_thread.submit(publish_if_valid))
+                return True
+        self._session.confirmation.result()
+        return False
 
     def __enter__(self) -> None:
         """Checks may be added only in this context."""
@@ -135,8 +155,27 @@ class Speculation:
                 self._progress.is_interrupted = True
                 self._session.confirmation.result()
 
+    def _install_hooks(self) -> None:
+        from recell.client.callbacks import CALLBACK_THREAD_NAME
+
+        def handle_write(event: str, *arguments: Any) -> None:
+            """No interrupt could end the wait in the supervisor."""
+            if self._checks and is_write_event(event, arguments) and "__pycache__" not in str(arguments[0]):
+                self._wait_on_main_thread()
+
+        def start_thread(original: Function, thread: threading.Thread) -> None:
+            if thread.name == CALLBACK_THREAD_NAME or not thread.name.startswith("recell-"):
+                self._wait_on_main_thread()
+            original(thread)
+
+        for event in ("open", "os.mkdir", *WRITE_EVENTS):
+            set_audit_handler(event, functools.partial(handle_write, event), __name__)
+        for event in _PROCESS_EVENTS:
+            set_audit_handler(event, self._wait_on_main_thread, __name__)
+        wrap_permanently("threading", "Thread.start", start_thread)
+
     def _wait_on_main_thread(self, *arguments: object) -> None:
-        if threading.current_thread() is threading.main_thread():
+        if self._checks and threading.current_thread() is threading.main_thread():
             self._session.wait_for_confirmation()
 
     def _monitor_checks(self) -> None:

@@ -26,7 +26,7 @@ GATE_SIZE = 3
 HEARTBEAT_INTERVAL = 0.02
 HEARTBEAT_TIMEOUT = 0.5
 # The held thread may own a lock that the check of the inputs needs.
-MAX_HOLD_DURATION = 20.0
+MAX_HOLD_DURATION = 120.0
 
 _POLL_INTERVAL = 0.002
 # The process writes the first two bytes of the shared memory, and the supervisor the third.

@@ -42,14 +42,10 @@ class BackgroundSaves:
         self._is_enabled = True
 
     def can_defer(self, cell: SavedCell) -> bool:
-        """Return whether `cell` is large, cheap to repeat, and affects later cells only through variables.
-
-        While inputs are unconfirmed, nothing can be committed, so a small cell is deferred too.
-        """
-        is_speculative = not (self._engine.session.confirmation.done() or self._engine.required_executions)
+        """Return whether `cell` is large, cheap to repeat, and affects later cells only through variables."""
         return (
             self._is_enabled
-            and (0 if is_speculative else MIN_DEFERRED_SIZE) <= _get_unsaved_size(cell) <= MAX_PENDING_SIZE
+            and MIN_DEFERRED_SIZE <= _get_unsaved_size(cell) <= MAX_PENDING_SIZE
             and cell.entry.duration <= MAX_DEFERRED_DURATION
             and _changes_only_variables(cell)
         )

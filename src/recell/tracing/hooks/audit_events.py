@@ -4,16 +4,20 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-_handlers: dict[str, Callable[..., None]] = {}
+_handlers: dict[str, dict[str, Callable[..., None]]] = {}
 
 
-def set_audit_handler(event: str, handler: Callable[..., None]) -> None:
-    """Call `handler` with the arguments of each `event`. The frame that raised it is at depth 2."""
+def set_audit_handler(event: str, handler: Callable[..., None], owner: str = "") -> None:
+    """Call `handler` with the arguments of each `event`. The frame that raised it is at depth 2.
+
+    It replaces the previous handler of the same `owner`.
+    """
     if not _handlers:
         sys.addaudithook(_dispatch_event)
-    _handlers[event] = handler
+    _handlers[event] = _handlers.get(event, {}) | {owner: handler}
 
 
 def _dispatch_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event in _handlers:
-        _handlers[event](*arguments)
+        for handler in _handlers[event].values():
+            handler(*arguments)

@@ -20,15 +20,20 @@ _UNRETRIED_FUNCTIONS = (
     *("stat", "lstat", "listdir", "scandir", "readlink", "getcwd", "chdir"),
     *("mkdir", "rmdir", "unlink", "remove", "rename", "replace", "link", "chmod", "utime"),
 )
+# These reach other processes, or last beyond an `exec`, without an intercepted system call.
+_GATED_FUNCTIONS = (
+    *(("os", "kill"), ("os", "killpg"), ("signal", "alarm"), ("signal", "setitimer")),
+    *(("resource", "setrlimit"), ("resource", "prlimit")),
+)
 
 
 def install_signal_hooks() -> None:
     wrap_function("signal", "signal", _set_handler)
-    for name in ("kill", "killpg"):
-        wrap_function("os", name, _send_signal)
+    for module_name, name in _GATED_FUNCTIONS:
+        wrap_function(module_name, name, _call_after_gate)
 
 
-def _send_signal(original: Function, /, *args: Any) -> Any:
+def _call_after_gate(original: Function, /, *args: Any) -> Any:
     pass_effect_gate()
     return original(*args)
 

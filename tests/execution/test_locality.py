@@ -53,6 +53,16 @@ def test_calls_with_one_affinity_go_to_one_worker_in_every_queue():
         assert [pull_all(driver, worker) for worker in ("second", "first")] == [[1, 3], [0, 2]]
 
 
+@pytest.mark.parametrize(("wait_time", "expected"), [(1.0, [1, 0]), (3.0, [0, 1])])
+def test_own_calls_precede_those_of_another_holder_until_it_is_overdue(wait_time, expected):
+    driver = create_driver(first=[], second=[])
+    driver.submit_calls("alice", [1], group_id=b"earlier", affinities={1: (1, LARGE_SIZE)})
+    driver.submit_calls("alice", [0], group_id=b"later", affinities={0: (0, LARGE_SIZE)})
+    driver.answer_lookups()
+    driver.queue.advance_time(wait_time)
+    assert pull_all(driver, "second") == expected
+
+
 def test_task_goes_to_the_holder_of_most_bytes():
     contents = [create_content(number, size * 10**7) for number, size in enumerate([3, 2, 2])]
     driver = create_driver(first=contents[:1], second=contents[1:])

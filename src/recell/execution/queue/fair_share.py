@@ -6,11 +6,30 @@ from collections.abc import Iterator, Sequence
 from recell.execution.protocol import EncodedGroup, GroupId
 from recell.execution.queue.records import Lane, WorkerRecord
 
+# After this many seconds without a lease by their holder, calls no longer yield to the user's other lanes.
+MAX_HOLDER_WAIT = 2.0
+
 
 class _UserShare:
     def __init__(self) -> None:
         self.lanes: OrderedDict[tuple[GroupId, int, bool], Lane] = OrderedDict()
         self.lease_count = 0.0
+
+    def iterate_lanes(self, worker: WorkerRecord) -> Iterator[Lane]:
+        """Yield the lanes with calls for `worker` in rotation, and last those with only other holders' calls.
+
+        The later stages of a pipeline have short lanes, whose reservations end at once. If those had their
+        turn regardless, busy workers would take each other's calls and transfer the inputs for no gain.
+        """
+        foreign_lanes = []
+        for lane in self.lanes.values():
+            if (backlog := lane.find_backlog(worker)) is None:
+                continue
+            if backlog.holder and backlog.holder is not worker and backlog.wait_time < MAX_HOLDER_WAIT:
+                foreign_lanes.append(lane)
+            else:
+                yield lane
+        yield from foreign_lanes
 
 
 class FairShare:
@@ -54,18 +73,17 @@ class FairShare:
         best_lane, best_count = None, float("inf")
         for share in self._shares.values():
             if share.lease_count < best_count:
-                for lane in share.lanes.values():
-                    if lane.find_backlog(worker):
-                        count = share.lease_count + min(lane.queued_count, self.MAX_CREDIT)
-                        is_deferred = (
-                            bool(preferred_groups)
-                            and lane.queued_count > self.MAX_CREDIT
-                            and lane.group.id not in preferred_groups
-                        )
-                        if (count := count + is_deferred * self.DEFERRAL_PENALTY) < best_count:
-                            best_lane, best_count = lane, count
-                        if not is_deferred:
-                            break
+                for lane in share.iterate_lanes(worker):
+                    count = share.lease_count + min(lane.queued_count, self.MAX_CREDIT)
+                    is_deferred = (
+                        bool(preferred_groups)
+                        and lane.queued_count > self.MAX_CREDIT
+                        and lane.group.id not in preferred_groups
+                    )
+                    if (count := count + is_deferred * self.DEFERRAL_PENALTY) < best_count:
+                        best_lane, best_count = lane, count
+                    if not is_deferred:
+                        break
         return best_lane
 
     def record_lease(self, lane: Lane) -> None:

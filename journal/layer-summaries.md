@@ -30,10 +30,21 @@ Over a variable of 40,000 saved blocks, a computation takes 0.08 s for 40 of the
 | When inputs are checked | After translation, for the blocks used | Before it: a plot of one point would check 40,000 files. |
 | Which blocks | Those that any graph saves | Every saved block. A function's input is identified by a digest or by a saved result, so its calls would rerun depending on what had been computed before. |
 
+## A stale answer
+
+Take `a` from files, computed in one cell, and `b = a.map_blocks(g)`, computed in a later one. The second graph stops at the summary of `a`,
+so its calls of `g` received plain results, and the table of `b` had rows for those calls only. After a file changed, the cell executed
+again as it should, confirmed `g` alone, and printed `[0. 2. 4.]` for `[0. 20. 4.]`. No test had two summaries in a chain; I found it
+by reading the code.
+
+A table now copies the rows behind such inputs. Referring to the earlier table would save that space, but a row's inputs would then
+span tables that are replaced independently.
+
 ## Tasks of the reduction
 
 Dask's first level joins 16 blocks, of which a worker caches at most a few. Each saved block of 1 MiB or more now gets its own task,
 and a partial result is saved once it has 64 inputs or 1 MiB of them. The gain depends on the network, and was not measured by itself.
+[Tiles](block-tiles.md) later replaced the task per block.
 
 ## Starting early
 

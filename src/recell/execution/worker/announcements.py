@@ -1,16 +1,18 @@
 """Tells every queue what a worker's disk cache holds.
 
-A consumer may follow a new result at once, so results are announced to all queues immediately. Downloads and
-evictions are not urgent. If each worker sent them to each queue every second, 1,000 workers would occupy a
-fifth of every store node. They accumulate instead, and the queues receive them in rotation.
+A consumer may follow a new result at once, so results are announced to all queues immediately. Small downloads
+and evictions are not urgent. Sent to each queue every second, they would cost every store node a message per
+worker and second. They accumulate instead, and the queues receive them in rotation.
 """
 
 from recell.execution.protocol import UPDATE_CACHE, CacheUpdate
 from recell.formats.batches import split_by_length
-from recell.formats.content import Content
+from recell.formats.content import Content, get_size
 from recell.rpc.connection import Connection
 
 CONTENTS_PER_MESSAGE = 4096
+# A second download of this many bytes would cost more than a message to every queue.
+MIN_URGENT_SIZE = 8 * 2**20
 
 
 class CacheAnnouncer:
@@ -30,6 +32,8 @@ class CacheAnnouncer:
         changes = dict.fromkeys(update.removed, False) | dict.fromkeys(update.added, True)
         for unsent in self._unsent.values():
             unsent |= changes
+        if sum(map(get_size, update.added)) >= MIN_URGENT_SIZE:
+            max_queue_count = None
         for connection in [item for item, unsent in self._unsent.items() if unsent][:max_queue_count]:
             self._update_queue(connection)
 

@@ -30,7 +30,7 @@ UNAVAILABLE = b"unavailable"
 LISTING_SEPARATOR = "\0"
 # Fewer names of one MooseFS directory are looked up singly, because the directory may be very large.
 MIN_LISTED_NAMES = 24
-MIN_NAMES_PER_LISTING = 2000
+NAMES_PER_LISTING = 2000
 MAX_LISTINGS_PER_DIRECTORY = 8
 
 
@@ -125,7 +125,8 @@ def check_shared_directories(
     items: list[tuple[str, Sequence[str]]] = []
     for directory, names in names_by_directory.items():
         if mount.is_moosefs and len(names) >= MIN_LISTED_NAMES:
-            part_length = max(MIN_NAMES_PER_LISTING, -(-len(names) // MAX_LISTINGS_PER_DIRECTORY))
+            listing_count = min(-(-len(names) // NAMES_PER_LISTING), MAX_LISTINGS_PER_DIRECTORY)
+            part_length = -(-len(names) // listing_count)
             items += [(directory, part) for part in split_by_length(names, part_length)]
         else:
             items += [(directory, [name]) for name in names]

@@ -25,7 +25,7 @@ MIN_SHARD_LENGTH = 200
 MAX_SHARD_LENGTH = 10_000
 SHARD_COUNT = 64
 # Each shard of a MooseFS directory fetches the whole listing from the one metadata server.
-MOOSEFS_SHARD_COUNT = 16
+MOOSEFS_SHARD_COUNT = 32
 MIN_LARGE_FILE_SIZE = 16 * 2**20
 MIN_LOCAL_BATCH_SIZE = 2**30
 

@@ -1,6 +1,6 @@
 """Tells every queue what a worker's disk cache holds.
 
-A consumer may follow a new result at once, so results are announced to all queues immediately. Small downloads
+A consumer may follow a new result immediately, so all queues learn of results at once. Small downloads
 and evictions are not urgent. Sent to each queue every second, they would cost every store node a message per
 worker and second. They accumulate instead, and the queues receive them in rotation.
 """

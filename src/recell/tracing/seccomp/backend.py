@@ -4,7 +4,6 @@ import _signal
 import contextlib
 import gc
 import os
-import posix
 import select
 import signal
 import socket
@@ -25,7 +24,6 @@ from recell.tracing.scope import ThreadModes
 from recell.tracing.seccomp import kernel
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.seccomp.protocol import (
-    COLLECT_DESCRIPTOR,
     NOTE_PREFIX,
     SHARED_MEMORY_SIZE,
     SUCCESS,
@@ -152,8 +150,7 @@ class SeccompBackend:
         # KeyboardInterrupt between a request and its reply would desynchronize the channel.
         with _defer_interrupt():
             try:
-                if self.ptrace_reason or not _send_as_notification(request):
-                    self._channel.send_message(msgspec.msgpack.encode(request))
+                self._channel.send_message(msgspec.msgpack.encode(request))
                 while (reply := self._channel.receive_message()) == TOUCHED:
                     pass
             except ConnectionError as error:
@@ -162,13 +159,6 @@ class SeccompBackend:
                     "cannot open files. Restart it; saved results are not affected."
                 ) from error
         return reply
-
-
-def _send_as_notification(request: Request) -> bool:
-    """Return False if `request` needs a message, as it does from a thread that is not filtered."""
-    if not isinstance(request, Collect) or request.notes or not 0 < request.observation_number < 2**31:
-        return False
-    return posix.access("collect", request.observation_number, dir_fd=COLLECT_DESCRIPTOR)
 
 
 def _open_channel(supervisor: Supervisor, gate: UpdateGate | None) -> Channel:

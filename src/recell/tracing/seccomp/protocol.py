@@ -19,9 +19,6 @@ from recell.tracing.seccomp.transport import TransportKind
 # A probe of this prefix, followed by a hex-encoded Note, delivers the note in order with the other
 # system calls, from forked children too.
 NOTE_PREFIX = "/proc/recell-note/"
-# `faccessat` with this directory descriptor stands for a Collect, whose observation number is its mode.
-# Unlike a message, a notification keeps both processes on one core (journal/publishing-outputs.md).
-COLLECT_DESCRIPTOR = 0x7FFFFFF2
 TOUCHED = b"touched"
 SUCCESS = b"success"
 

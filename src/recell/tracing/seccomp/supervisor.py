@@ -22,11 +22,9 @@ from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.listener import Listener
 from recell.tracing.seccomp.protocol import (
-    COLLECT_DESCRIPTOR,
     SUCCESS,
     TOUCHED,
     Attach,
-    Collect,
     Configure,
     Pause,
     Request,
@@ -59,7 +57,6 @@ class _Tracee:
         self._ptrace = ptrace
         self._staging_root = staging_root
         self._handler: SyscallHandler | None = None
-        self._collected_number: int | None = None
         self._handler_number = 0
         self._is_speculative = False
         # A notebook's sandbox serves every later call, also between observations. A task has its own.
@@ -69,10 +66,6 @@ class _Tracee:
 
     def observe_call(self, notification: Notification) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
-        if notification[4] == COLLECT_DESCRIPTOR:
-            self._send_log(Collect(notification[6], []))
-            self._collected_number = notification[6]
-            return 0
         if (mode := self.channel.thread_modes[notification[1]]) > Mode.SUSPENDED:
             if is_write(Call(notification, mode)) and notification not in self._untracked_calls:
                 self.channel.thread_modes[notification[1]] = Mode.WRITE_DENIED
@@ -115,11 +108,6 @@ class _Tracee:
                 self._sandbox = self._sandbox or self._create_sandbox(f"{self._staging_root}/sandbox")
             self.channel.send_message(SUCCESS)
             return
-        self._send_log(request)
-
-    def _send_log(self, request: Collect) -> None:
-        if request.observation_number == self._collected_number:
-            return  # Some kernels let a signal interrupt a notification that has just been answered.
         handler = self._get_handler(request.observation_number)
         recorder = handler.recorder
         self._handler = None

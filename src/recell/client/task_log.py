@@ -1,7 +1,7 @@
 """The tasks that one cell, or one task with nested submits, used."""
 
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import msgspec
 
@@ -169,5 +169,6 @@ def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
             (table.variants, batch.variants),
             (table.results, batch.results),
         ):
-            target += [item or b"" for index, item in enumerate(column) if index not in unsaved]
+            saved = [item for index, item in enumerate(column) if index not in unsaved] if unsaved else column
+            target += cast(list[bytes], saved)  # Every task has finished.
     return table

@@ -37,6 +37,10 @@ def merge_observations(
         return subject if subject != path and (root or trace.knows_location) else None
 
     members = list(nested)
+    if not (trace.knows_location or trace.derived_paths):  # Files, which may be many, then stay as they are.
+        file_kind = ObservationKind.FILE
+        observations.update([item for item in members if item.kind is file_kind])
+        members = [item for item in members if item.kind is not file_kind]
     libraries = LibraryInputs(view)
     for item in members:
         if item.kind is ObservationKind.LIBRARIES:

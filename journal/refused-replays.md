@@ -16,6 +16,8 @@ deterministic. Two more could not load a variable with `load_checkpoint`. The er
 | An import patched a library before an earlier user was replayed | 30749 | Users are replayed first, and a second import does not overtake a replayed one. |
 | A later cell changed a library of which a variable holds an object | 30900 | That cell's record lists the objects that it changed, with their content. |
 
+Afterwards, a campaign at 5b8a27d ran 4,140 edits in 207 new notebooks, 26 of them in the kernel, with no failure of any kind.
+
 ## Options
 
 None of the rejected options was built.
@@ -41,6 +43,11 @@ that change is a saved one, so the error does not recur.
   could then hold numbers from the later state. That replay is now refused.
 - A replay that ran a script which it had written ended staging, and published its files over those of later cells. Such a call now
   fails if a later cell may have written those files.
+- A replay in the middle of a cell ran inside that cell's `with` blocks, so it computed under `decimal.localcontext`,
+  `pd.option_context` or `mock.patch`, and printed into `redirect_stdout`. It now gets the context variables and output targets with which
+  the cell began, and its own options. It is refused after a patch. The fuzzer has no such blocks, and a reviewer found this.
+- A library that a cell reached through `import_module`, `__import__` or `sys.modules` was not replayed. The first is now observed. The
+  other two count as a use of every library that the notebook imported, except `sys.modules` in an earlier cell's function.
 - `load_checkpoint` inside a kernel gave that kernel's own object of a library, not the saved one.
 
 ## Wrong guesses

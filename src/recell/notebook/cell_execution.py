@@ -19,6 +19,7 @@ from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import is_secret
 from recell.notebook.records import CellRecord, Message, Read
+from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import take_drawn_names
@@ -73,6 +74,7 @@ class CellExecution:
         self.tracker = AccessTracker(runtime.variables)
         self._duration = 0.0
         self._changes = LibraryChanges(runtime.libraries.objects, runtime.shell.namespace.globals)
+        runtime.running_cell = None if source.is_empty else InterruptedCell(runtime.shell, self._changes)
         self._imports = CellImports(state, runtime.libraries, self._changes)
         runtime.on_assignment = self._imports.record_assignment
         runtime.libraries.start_listening(self._changes)
@@ -98,6 +100,7 @@ class CellExecution:
         self._duration = math.inf if has_pending_tasks else preparation_time.read_clock() - self._start_time
 
     def stop_observing(self) -> None:
+        self._runtime.running_cell = None
         self._runtime.shell.namespace.remove_traps()
         self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
         if "get_ipython" in self.tracker.reads:

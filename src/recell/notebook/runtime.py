@@ -34,6 +34,7 @@ from recell.notebook.process.random_state import create_random_states
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.process.warning_filters import WarningFilters
 from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.isolation import execute_in_isolation
 from recell.notebook.replay.lineage import get_use_setting
 from recell.notebook.replay.replayer import Replayer
@@ -42,6 +43,7 @@ from recell.notebook.replay.temporary_names import install_name_hooks
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.bytecode import find_code_names
 from recell.notebook.variables.lazy_arrays import LazyArrayMonitor, fill_cache
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 from recell.notebook.variables.value_description import search_references
@@ -54,7 +56,13 @@ from recell.tracing.library_state.owners import find_defining_package
 from recell.tracing.scope import is_recording, mark_volatile, suspend_tracing
 
 _FORWARDING_MODULES = frozenset(
-    {__name__, "os", "recell.libraries.patching", "recell.tracing.library_state.setter_calls"}
+    {
+        __name__,
+        ModuleState.__module__,
+        "os",
+        "recell.libraries.patching",
+        "recell.tracing.library_state.setter_calls",
+    }
 )
 # These modules execute code only in namespaces of their own.
 _CODE_GENERATORS = frozenset({"importlib._bootstrap", "_frozen_importlib", "collections", "dataclasses"})
@@ -92,6 +100,7 @@ class Runtime:
         self.shell = shell
         self.process_settings = process_settings
         self.store = store
+        self.running_cell: InterruptedCell | None = None
         self.imports = DeferredImports()
         self.variables = self.create_variables()
         self.replayer = Replayer(self.variables, functools.partial(execute_in_isolation, self, isolate_files))
@@ -202,6 +211,33 @@ class Runtime:
             tracker.used_packages.add(get_package(module_name))
             self.prepare_use(self.variables.state, [], {module_name})
 
+    def _import_by_name(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+        module, tracker = original(*arguments, **keywords), self.shell.namespace.listener
+        if type(tracker) is AccessTracker and is_recording() and is_user_call(_FORWARDING_MODULES):
+            self._use_libraries(tracker, [getattr(module, "__name__", "sys")])
+        return module
+
+    def _prepare_module_lookups(self, tracker: AccessTracker, code: CodeType) -> None:
+        """Count `code` as using all of the notebook's libraries if it can look one up unobserved."""
+        names, state = find_code_names(code), self.variables.state
+        global_names = state.find_global_closure(names.accessed)
+        variables = filter(None, map(state.get_variable, global_names))
+        if "__import__" in global_names or (
+            "modules" in names.attributes
+            and any("sys" in item for item in (tracker.imports, *(item.modules for item in variables)))
+        ):
+            self._use_libraries(tracker, [item.module for item in state.imports if item.module])
+
+    def _use_libraries(self, tracker: AccessTracker, module_names: list[str]) -> None:
+        packages = {
+            name
+            for name in set(map(get_package, module_names)) - ENGINE_PACKAGES
+            if not (is_core(name) or is_user_module(name))
+        }
+        tracker.imports |= packages
+        tracker.used_packages |= packages
+        self.prepare_use(self.variables.state, [], packages)
+
     def _select_plugin(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
         """Count the plugin that the core is about to call as a library that the cell uses."""
         plugin, tracker = original(*arguments, **keywords), self.shell.namespace.listener
@@ -260,6 +296,7 @@ class Runtime:
                     module_names = tracker.imports | find_accessor_modules(tracker.attributes)
                     module_names |= find_pending_accessor_modules(tracker.attributes)
                     self.prepare_use(self.variables.state, [], module_names)
+                    self._prepare_module_lookups(tracker, code)
                     self.libraries.add_code(code, is_persistent=self.variables.is_replay)
                     return
             if isinstance(code, CodeType) and self.libraries.is_importing_local_module():
@@ -285,6 +322,7 @@ class Runtime:
 
         self.shell.on_magic = self._handle_magic
         wrap_permanently("os", "umask", self.process_settings.set_umask)
+        wrap_function("importlib", "import_module", self._import_by_name)
         wrap_function("atexit", "register", self._register_exit_handler)
         set_audit_handler("sys._getframe", handle_frame_access)
         set_audit_handler("pickle.find_class", handle_unpickling)

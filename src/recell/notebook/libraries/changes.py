@@ -76,6 +76,14 @@ class LibraryChanges:
         """Return the objects that existed before the cell, and that it or its imports changed."""
         return [*self._initial_items, *self._patched_nodes]
 
+    def list_replaced_values(self) -> list[tuple[str, list[object]]]:
+        """Return, for each object with a net committed change, its package and its items' earlier values."""
+        return [
+            (node.package, [items[key] for key in difference.assigned_items if key in items])
+            for node, items in self._initial_items.items()
+            if (difference := compute_difference(node, items, node.items))
+        ]
+
     def hash_changes(self, module_patches: dict[str, dict[str, object]]) -> dict[str, bytes]:
         """Return the digest of the net change to each library, and of the patches to local modules."""
         packages = itertools.groupby(module_patches.items(), lambda item: get_package(item[0]))

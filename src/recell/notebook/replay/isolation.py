@@ -5,6 +5,7 @@ returns and its changes to libraries.
 """
 
 import contextlib
+import functools
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
@@ -22,6 +23,7 @@ from recell.notebook.outputs import hash_printed_text
 from recell.notebook.records import Group, ReadKind, get_owner_module
 from recell.notebook.replay.decision import has_same_values
 from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.replay.replayer import ReplayOutcome
 from recell.notebook.replay.temporary_names import repeat_drawn_names
@@ -48,6 +50,7 @@ class Process(Protocol):
     variables: LiveVariables
     modules: ModuleState
     libraries: LibraryTracker
+    running_cell: InterruptedCell | None
 
     def create_variables(self) -> LiveVariables: ...
 
@@ -62,6 +65,21 @@ def execute_in_isolation(
     describes_values: bool,
 ) -> ReplayOutcome:
     """Execute `origin` on the objects `inputs`, and on loaded copies of what else it reads."""
+    replay = functools.partial(_execute_cell, process, isolate_files, origin, inputs, describes_values)
+    return (
+        process.running_cell.call_outside(replay)
+        if process.running_cell and not process.variables.is_replay
+        else replay()
+    )
+
+
+def _execute_cell(
+    process: Process,
+    isolate_files: Callable[[Origin], AbstractContextManager[None]],
+    origin: Origin,
+    inputs: GroupValues,
+    describes_values: bool,
+) -> ReplayOutcome:
     shell, record, outcome = process.shell, origin.record, ReplayOutcome()
     owner_modules = set(record.list_reads(ReadKind.NAMES)) - {""}
     changes = LibraryChanges(process.libraries.objects, shell.namespace.globals)
@@ -80,6 +98,8 @@ def execute_in_isolation(
             name for name in origin.state.bindings if get_owner_module(name) in owner_modules
         )
         with isolate_files(origin), process.libraries.use_listener(changes):
+            if process.running_cell:
+                process.running_cell.check_libraries(origin)
             with (
                 shell.mute_outputs() as recorder,
                 shell.use_listener(AccessTracker(variables)),

@@ -14,6 +14,7 @@ deterministic. Two more could not load a variable with `load_checkpoint`. The er
 | A modified array cache is encoded differently after loading | 30779 | After a mismatch, loaded copies of both values are compared. |
 | An expensive cell was replayed after a later cell had changed its library | 31034 | It is replayed before the change. |
 | An import patched a library before an earlier user was replayed | 30749 | Users are replayed first, and a second import does not overtake a replayed one. |
+| A replayed `with ... as pool` loaded the earlier `pool`, like an `exec` with separate locals | 30799 | A replay reads what its cell read. |
 | A later cell changed a library of which a variable holds an object | 30900 | That cell's record lists the objects that it changed, with their content. |
 
 Afterwards, a campaign at 5b8a27d ran 4,140 edits in 207 new notebooks, 26 of them in the kernel, with no failure of any kind.

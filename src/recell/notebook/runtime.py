@@ -292,7 +292,8 @@ class Runtime:
             if type(tracker := namespace.listener) is AccessTracker and isinstance(code, CodeType):
                 caller = str(dict.get(sys._getframe(2).f_globals, "__name__"))
                 if caller not in _CODE_GENERATORS and not is_library_import():
-                    tracker.handle_code(code, has_separate_locals=not caller.startswith("IPython."))
+                    is_cell = caller.startswith(("IPython.", TrackedShell.__module__))
+                    tracker.handle_code(code, has_separate_locals=not is_cell)
                     module_names = tracker.imports | find_accessor_modules(tracker.attributes)
                     module_names |= find_pending_accessor_modules(tracker.attributes)
                     self.prepare_use(self.variables.state, [], module_names)

@@ -55,5 +55,6 @@ class InterruptedCell:
         for package, replaced_values in self._changes.list_replaced_values():
             library = get_library(package)
             is_patched = get_state_setting(library) in settings and any(map(callable, replaced_values))
-            if is_patched or library in origin.record.used_libraries:
+            # A cheap cell is replayed before the library is used, apart from the creation of a plugin.
+            if is_patched or (library in origin.record.used_libraries and not origin.record.is_cheap):
                 raise ReplayError(f"the running cell has changed {package}", [origin])

@@ -19,8 +19,6 @@ from dask._task_spec import List, Task, TaskRef
 from dask.utils import funcname
 from xarray.backends import api
 
-from recell.client.dask.graph.array_files import hash_file_path
-from recell.client.dask.planning.affinity import group_neighbouring_files
 from recell.client.dask.scheduler import dask_get
 from recell.fingerprint.adapters.xarray import close_read_only_files
 from recell.libraries.core import is_core
@@ -42,7 +40,6 @@ def open_path_grid(open_mfdataset: Function, /, *args: Any, **kwargs: Any) -> An
     combine_options.setdefault("combine_attrs", "override")  # `combine_nested` has another default.
     open_options = {"engine": arguments.get("engine"), "chunks": arguments.get("chunks") or {}}
     open_options |= arguments.get("kwargs", {})
-    group_neighbouring_files(list(map(hash_file_path, paths.flat)), paths.shape)
     graph: dict[Any, Any] = {}
 
     def add_task(function: Function, /, *operands: Any, **options: Any) -> Any:

@@ -1,7 +1,5 @@
 """A grid of files whose columns are combined in tasks gives the dataset that xarray gives."""
 
-import dataclasses
-
 import dask
 import numpy as np
 import pandas as pd
@@ -9,7 +7,6 @@ import pytest
 import xarray as xr
 
 from recell.client.dask.hooks.nested_datasets import open_path_grid
-from recell.client.dask.integration import _repack_results
 
 pytestmark = [pytest.mark.usefixtures("session"), pytest.mark.filterwarnings("ignore::FutureWarning")]
 
@@ -80,10 +77,20 @@ def test_other_calls_are_left_to_xarray(paths, options):
     )
 
 
-def test_results_are_repacked_without_ordering(monkeypatch):
-    pair_class = dataclasses.make_dataclass("Pair", ["first", "second"])
-    first, second = dask.delayed(1), dask.delayed(2)
-    _, repack = dask.base.unpack_collections([first, {"a": (second, [])}], pair_class(first, 3), {second})
-    expected = repack([1, 2])
-    monkeypatch.setattr(dask.base, "simple_get", lambda graph, key: _repack_results(None, graph, key))
-    assert repack([1, 2]) == expected
+@pytest.mark.parametrize("setup", ["", "from dask.distributed import Client; client = Client()"])
+def test_changed_file_reruns_only_its_column(project, setup):
+    write_grid(project.directory, (2, 3))
+    cells = [
+        f"import recell; from xarray import open_mfdataset\n{setup}",
+        "paths = [[f'{3 * row + column}.nc' for column in range(3)] for row in range(2)]\n"
+        f"options = dict(combine='nested', concat_dim={DIMENSIONS}, data_vars='all', parallel=True)\n"
+        "dataset = open_mfdataset(paths, **options)",
+        "print(float(dataset.tas.sum()), float(dataset.height.sum()))",
+        "print(recell.task(lambda: float(open_mfdataset(['5.nc']).tas.sum())).submit().result())",
+    ]
+    assert project.run(cells).texts[2:] == ["18.0 1.0\n", "5.5\n"]
+    changed = xr.load_dataset(project.directory / "5.nc").assign_coords(height=2.0)
+    changed.assign(tas=changed.tas + 1).to_netcdf(project.directory / "5.nc")
+    result = project.copy_for_colleague().run(cells)
+    assert result.texts[2:] == ["20.0 3.0\n", "7.5\n"]
+    assert result.report["cells"][1]["tasks"]["executed"] == 2

@@ -22,7 +22,7 @@ def install() -> None:
     call_after_import("dask_jobqueue", _hook_jobqueue)
     call_after_import("xarray.backends.writers", _guard_zarr_writes)
     call_after_import("xarray.backends.api", _guard_zarr_writes)  # Older releases define `to_zarr` here.
-    patch_function("xarray.backends.api", "open_mfdataset", _open_datasets)
+    call_after_import("xarray", _hook_xarray)
 
 
 def _get_version(dask: Any) -> tuple[int, ...]:
@@ -37,7 +37,6 @@ def _configure_dask(dask: Any) -> None:
     # Defaults survive `dask.config.refresh()`. The other shuffle methods need one disk or Dask's own workers.
     dask.config.update_defaults({"scheduler": dask_get, "dataframe": {"shuffle": {"method": "tasks"}}})
     patch_function("dask._task_spec", "GraphNode._verify_values", _verify_values, is_optional=True)
-    patch_function("dask.base", "simple_get", _repack_results, is_optional=True)
     # A large tree has enough lists to start several collections of the whole heap.
     replace_function("dask.array._reductions_generic", "partial_reduce", pause_cyclic_gc(), is_optional=True)
     if _get_version(dask) < (2027, 1):
@@ -50,17 +49,11 @@ def _verify_values(original: Any, node: Any, values: Any) -> None:
         original(node, values)
 
 
-def _repack_results(original: Any, graph: dict[Any, Any], key: Any) -> Any:
-    """Evaluate the graph that nests the results of `compute`, without Dask's slow search for an order.
-
-    Each of its nodes follows its dependencies, except that the node with the results is last.
-    """
-    values: dict[Any, Any] = {}
-    for name, node in sorted(graph.items(), key=lambda item: bool(item[1].dependencies)):
-        if not node.dependencies <= values.keys():
-            return original(graph, key)
-        values[name] = node(values)
-    return values[key]
+def _hook_xarray(xarray: Any) -> None:
+    """Both names of `open_mfdataset` must be one object, or it could not be pickled."""
+    patch_function("xarray.backends.api", "open_mfdataset", _open_datasets)
+    if api := sys.modules.get("xarray.backends.api"):
+        xarray.open_mfdataset = api.open_mfdataset
 
 
 def _open_datasets(original: Any, /, *args: Any, **kwargs: Any) -> Any:

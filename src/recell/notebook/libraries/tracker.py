@@ -261,7 +261,7 @@ class LibraryTracker:
             listener.commit_import(name, patches)
 
     def _watch_packages(self, packages: set[str]) -> None:
-        if not packages & sys.modules.keys() <= SELF_CONTAINED_PACKAGES:
+        if not packages & sys.modules.keys() <= SELF_CONTAINED_PACKAGES - {"unittest"}:  # It patches by name.
             self._watch_audited_packages()
         self.watch.add_packages(packages)
         while unwatched := [

@@ -83,7 +83,7 @@ class LibraryOptions:
         accesses = set(monitor.read_options), set(monitor.assigned_options)
         with monitor.ignore_accesses():
             try:
-                self.apply_settings(settings)
+                self.apply_settings(settings, resets_options=True)
                 initial = {package: OPTION_STORES[package].read_live_options() for package in self._snapshots}
                 yield
                 for package, options in initial.items():

@@ -84,6 +84,56 @@ def test_replay_draws_the_saved_temporary_names(project, statement):
     assert restore_and_execute(project, saved_cells, [reader])[0].text == "True"
 
 
+@pytest.mark.parametrize(
+    "manager",
+    [
+        "contextlib.redirect_stdout(text), contextlib.redirect_stderr(text), capture_output() as captured",
+        "warnings.catch_warnings(record=True, action='always') as caught",
+        "decimal.localcontext(prec=3), np.errstate(all='raise'), np.printoptions(precision=2)",
+        "pd.option_context('display.precision', 2)",
+    ],
+)
+def test_replay_is_outside_the_blocks_of_the_running_cell(project, manager):
+    cells = [
+        "import contextlib, decimal, io, sys, warnings, numpy as np, pandas as pd\n"
+        "from IPython.utils.capture import capture_output",
+        "print('a'); print('b', file=sys.stderr); warnings.warn('c'); display(4)\n"
+        "texts = (str(x) for x in [decimal.Decimal(1) / 3, np.ones(2) / [3, 0], repr(pd.Series([1 / 3]))])\n"
+        "items = (x for x in list(texts))",
+        f"text, caught, captured = io.StringIO(), [], None\nwith {manager}:\n"
+        "    values = list(globals()['item' + 's'])\n"
+        "print(values, text.getvalue(), caught, captured and (captured.outputs, captured.stdout))",
+    ]
+    project.write_notebook(cells)
+    expected = project.run_reference()[-1]
+    assert restore_and_execute(project, cells[:2], cells[2:])[0].text == expected
+    project.check([*cells[:2], cells[2] + ";"], executed=[3], replayed=[2])
+
+
+def test_replay_does_not_call_the_mock_of_the_running_cell(project):
+    cells = ["import math\nfrom unittest import mock", "items = (x for x in [math.sqrt(4)])"]
+    reader = f"with mock.patch('math.sqrt', lambda x: 0): {LATE_READ}"
+    assert "the running cell has changed math" in find_refusal(project, cells, [reader])
+    project.check([*cells, reader])
+
+
+@pytest.mark.parametrize(
+    "lookup", ["importlib.import_module(name)", "__import__(name)", "sys.modules[name]", "look_up(name)"]
+)
+def test_library_that_is_looked_up_by_name_is_used(project, lookup):
+    imports = "import importlib, sensors, sys\nname = 'sensors'\ndef look_up(name): return __import__(name)"
+    reader = f"print({lookup}.measure(1))"
+    assert restore_and_execute(project, [imports, "sensors.calibrate(2)"], [reader])[0].text == "2\n"
+    project.check([imports, "sensors.calibrate(3)", reader])
+    project.check([imports, "sensors.calibrate(3)", reader + ";"], executed=[3], replayed=[2])
+
+
+def test_replay_needs_no_earlier_value_of_a_name_that_its_statement_binds(project):
+    cells = ["source = (x for x in [1])", "for source in [[2]]: items = (x for x in source)"]
+    project.run(cells)
+    project.check([*cells, "print(*items)"], executed=[3], replayed=[2])
+
+
 def test_replay_that_cannot_stay_private_overwrites_no_later_file(project):
     script = "Path('tool').write_text('#!/bin/sh'); Path('tool').chmod(0o700); subprocess.run('./tool');"
     cells = [

@@ -83,6 +83,8 @@ The first list of reasons that leave nothing in a process missed SQLite, whose j
 
 ## Doubts about the core
 
+[unwatched-state.md](unwatched-state.md) generalizes this section.
+
 Treating the core like any other library would put nearly every cheap cell into a lineage, which approaches the losing policy.
 Each remaining case is therefore observed where it happens.
 

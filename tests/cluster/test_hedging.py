@@ -6,7 +6,7 @@ import os
 
 import pytest
 
-from recell.cluster.hedging import MIN_HEDGE_DELAY, ReadHedger
+from recell.cluster.hedging import MAX_HEDGE_BURST, MAX_HEDGED_FRACTION, MIN_HEDGE_DELAY, ReadHedger
 from recell.cluster.store_client import StoreClient
 from recell.formats.blob import create_node, encode_blob
 from recell.formats.errors import ClusterUnavailableError
@@ -44,6 +44,14 @@ async def test_read_is_not_slow_if_all_reads_are():
     for _ in range(5):
         await hedger.run_read(answer_after(2, "first"), lambda: None)
     assert await run_read(hedger, 2) == "first"
+
+
+@simulated
+async def test_hedges_are_limited_except_for_a_silent_node():
+    hedger = ReadHedger()
+    outcomes = [await run_read(hedger, delay) for delay in [0.5, *[0.001] * 9] * 50]
+    assert MAX_HEDGE_BURST < outcomes.count("hedge") <= MAX_HEDGE_BURST + MAX_HEDGED_FRACTION * len(outcomes)
+    assert await asyncio.gather(*(run_read(hedger, 60) for _ in range(20))) == ["hedge"] * 20
 
 
 def test_blob_is_read_while_its_primary_is_up_but_does_not_answer(cluster):

@@ -3,8 +3,8 @@
 `save` creates new fields. `edit` counts their values above a new threshold. `hot` does that for a Zipf
 sample of the fields, `new` after all workers were replaced, and `half` after half of them were. `chain` saves
 two dependent maps, `reduce` sums all fields in one task, and `fetch` loads them in the client. `designed`
-reads files of three times the results' size, and `joblib` does the same under joblib.Memory. `compute` creates
-fields and discards them, which is the part of `save` that the tasks cost under any system.
+reads files of three times the results' size, and `joblib` does the same under joblib.Memory. `compute`
+creates fields and discards them, which is the part of `save` that the tasks cost under any system.
 
 A virtual machine that returns free memory to its host pays up to several seconds per GB to touch it again,
 as a growing page cache does. `--touch-memory` pays that before each scenario, as if on a physical machine.

@@ -144,6 +144,14 @@ def summarize_traffic(sample_lists: list[list]) -> dict:
     }
 
 
+def sum_downloaded_inputs(cluster: str) -> float:
+    """Return uncompressed bytes. An input counts twice if two workers fetched it, but not for a hedge."""
+    command = [*RECELL_COMMAND, "cluster", "status", "--json"]
+    status = subprocess.run(command, env=os.environ | {"RECELL_CLUSTER": cluster}, capture_output=True).stdout
+    nodes = msgspec.json.decode(status)["nodes"] if status else []
+    return sum(node.get("metrics", {}).get("worker_cache_miss_bytes_total", 0) for node in nodes)
+
+
 def run_client(options: argparse.Namespace) -> None:
     def broadcast_value(value: object = None) -> None:
         for link in links:
@@ -159,6 +167,7 @@ def run_client(options: argparse.Namespace) -> None:
         gather_values()
         broadcast_value()
         run = workload.run_edit()
+        input_size = sum_downloaded_inputs(options.cluster)
         gather_values()
         broadcast_value()
         edit = summarize_traffic(gather_values())
@@ -171,6 +180,7 @@ def run_client(options: argparse.Namespace) -> None:
             fraction_of_tcp=round(edit["mb_per_s"] / tcp["mb_per_s"], 2),
             wall_s=round(run.seconds, 2),
             cell_s=[round(cell["wall_s"], 2) for cell in run.report["cells"]],
+            input_mb=round(input_size / 1e6),
             edit=edit,
             tcp=tcp,
         )

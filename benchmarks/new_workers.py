@@ -146,6 +146,7 @@ def summarize_traffic(sample_lists: list[list]) -> dict:
 
 def sum_downloaded_inputs(cluster: str) -> float:
     """Return uncompressed bytes. An input counts twice if two workers fetched it, but not for a hedge."""
+    time.sleep(3)  # The status of a worker can be out of date.
     command = [*RECELL_COMMAND, "cluster", "status", "--json"]
     status = subprocess.run(command, env=os.environ | {"RECELL_CLUSTER": cluster}, capture_output=True).stdout
     nodes = msgspec.json.decode(status)["nodes"] if status else []

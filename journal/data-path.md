@@ -4,7 +4,8 @@
 
 Saving took 13 to 17 CPU seconds per GB, and reading 4 to 5. Store nodes and workers have no numpy, so they shuffled bytes
 in pure Python, holding the GIL. The goals were 4 s to save and 1.5 s to read. **Reading meets its goal from the cache
-only, and saving misses its goal.**
+only, and saving misses its goal.** At 055812c they take 8.1 s, 0.77 s from the cache and 3.4 s from the stores
+([Fewer passes](#fewer-passes)).
 
 ## Codecs
 
@@ -44,7 +45,7 @@ per GB of all processes, the tasks' own work included, as median (range):
 - Passing a result as a cache file costs no more than the socket did, so caching it is free. The worker compresses it while
   the slot runs the next task.
 - Raw blobs would save a fifth on loopback, and add half to the network's bytes, to TLS and to two disks. Compression stays.
-- The backup's verification costs 1.5 s. It stays: otherwise one flipped bit in the primary's memory would damage both
+- The backup's verification costs 1.5 s. Some check must stay: otherwise one flipped bit in the primary's memory would damage both
   copies of a confirmed result.
 - A download is hashed twice, as it arrives and as a file, because a cleaner may delete the file between two writes. That
   uses up the codec's gain on new workers.
@@ -112,8 +113,88 @@ Second designs, alternately, in CPU seconds per GB:
 - With the heap reserve, a large `np.empty`, or a ufunc with `where=` and no `out=`, holds an earlier task's data. In plain
   Python an array above 32 MiB is normally a fresh mapping of zeros, and code relies on that by accident.
 - Larger messages gain 5%, and every small request on the same connection would wait behind them.
-- Not built: the backup could compare a checksum of the compressed bytes that the primary takes before it verifies them.
-  The table bounds the gain at 0.5 s, and one faulty primary could then confirm two bad copies.
+- Built later ([Fewer passes](#fewer-passes)): the backup could compare a checksum of the compressed bytes that the
+  primary takes before it verifies them. The table bounds the gain at 0.5 s.
+
+## Fewer passes
+
+### Every pass over a byte
+
+CPU seconds per uncompressed GB, from `perf` at loads of 20 and 45. Compressed data is 0.66 of that. Loopback has no TLS.
+
+| Process | Pass when saving | Before | After | Why it stays |
+| --- | --- | --- | --- | --- |
+| Task | Its own arithmetic and page faults | 1.1 | 1.1 | Any system pays it |
+| Task | Hash | 0.23 | 0.21 | The result's identity |
+| Task | Write the cache file | 0.40 | 0.39 | It is also the transfer to the worker |
+| Worker | Read the file; compress | 0.07; 0.50 | 0.07; 0.48 | A third fewer bytes on the network and two disks |
+| Worker | Copy into a message; send | 0.12; 0.22 | 0.11; 0.20 | msgspec has no scatter output |
+| Stores | Receive twice and forward | 0.58 | 0.56 | Two copies |
+| Stores | Decompress | 0.75 | **0.36** | The primary must refuse what a worker's disk damaged |
+| Stores | Hash, and two checksums | 0.73 | **0.52** | The same; a checksum finds damage on a store's disk |
+| Stores | Copy into a message and two aligned buffers; direct writes | 0.24; 0.08 | 0.27; 0.08 | Cheaper than the page cache |
+| All | Python, and handing over the GIL | 1.8 | 2.0 | Per message; this includes idle time around the run |
+
+| Process | Pass when reading | Before | After |
+| --- | --- | --- | --- |
+| Store | Direct read; checksum; copy into a message; send | 0.22; 0.19; 0.09; 0.23 | 0.18; 0.16; 0.11; 0.25 |
+| Worker | Receive | 0.65 | **0.22** |
+| Worker | Decompress; write the cache file | 0.38; 0.44 | 0.34; 0.39 |
+| Worker | Read the file; hash | 0.09; 0.36 | 0.05; **0.20** |
+| Task | Its own arithmetic, and mapping the file | 0.19 | 0.18 |
+| Store and worker | Python, and handing over the GIL | 0.9 | 1.0 |
+
+The second profile also had two compression threads and two download batches in flight, which were not adopted.
+
+**Roofline.** With no Python at all, the remaining passes add up to 4.4 s to save (3.3 without the task's own work) and 2.1 s
+to read. No pass exceeds 0.6 s, so the bottleneck is their number. Both goals are below this design's floor on this machine.
+
+### Each change, and the designs that lost
+
+`python -m benchmarks.data_path save save edit new --touch-memory --count 18`, in three alternating rounds at loads of 34 to
+124 on 32 cores. The first four rows are cumulative. Each later row is 539af4c with one change. In the runs marked *, the
+unchanged task processes were also a quarter to two thirds slower than in the first round.
+
+| Version | Save | Read on new workers | Kept |
+| --- | --- | --- | --- |
+| 96f8f15 | 6.1, 6.0, 6.3 | 3.0, 3.4, 2.5 | |
+| Only popular contents are kept for other workers (dde4c5e) | 6.3, 6.3, 6.4 | 2.9, 3.1, 3.1 | Yes |
+| A download is hashed once, as a file (a06c5b4) | 5.9, 6.1, 6.1 | 2.8, 2.7, 2.8 | Yes |
+| The backup compares the primary's record header (9b8989c) | 5.4, 5.6, 8.0* | 2.6, 3.1, 4.2* | Yes |
+| 539af4c | 5.4, 6.1, 9.1* | 2.8, 3.0, 4.5* | |
+| Only readers verify large blobs (b8dac30) | 5.6, 5.0, 4.9 | 2.8, 2.7, 2.8 | No: a damaged result would be confirmed |
+| No compression (bb3b46e) | 5.4, 5.6, 6.0 | 3.4, 3.0, 3.1 | No: the larger copies cost what the codec did |
+| Byte shuffle with Zstandard (5f58fa2) | 8.6, 8.4, 7.7 | 4.2, 4.1, 3.9 | No |
+| Direct writes to the worker's cache (e130dd2) | 5.9, 6.0, 10.0* | 3.4, 3.1, 4.2* | No: a cached read costs 1.1 to 1.7 instead of 0.6 |
+
+- **The place of verification.** In the first two rounds, the store nodes used 3.1 s with both replicas decompressing and
+  hashing, 2.5 to 2.8 s with only the primary doing so, and 2.1 s with neither.
+- I had rejected the backup's shortcut because one faulty primary could confirm two bad copies. That was wrong for a single
+  fault. The primary computes the header first: an earlier change fails its own verification, and a later one fails the
+  backup's comparison. The header covers the digest, the codec, the sizes and the children too.
+- Every download used to stay in a worker's memory for its peers, up to 128 MiB, and each batch asked a tracker. Ending that
+  is within the noise of the totals. It shows in the profile, and halves the round trips to trackers or better.
+- Within the noise of two to five rounds each, and not committed: two compression threads per worker, choosing the codec
+  without a sample, and uploads of 6 chunks with 3 disk threads.
+- This virtual machine returns free memory to its host after 2 s. Writing a new file then costs 1.8 s per GB, against 0.32 s
+  just after a deletion, and one read took 16 s per GB. `--touch-memory` pays that cost beforehand.
+
+### On an idle machine
+
+Three alternating rounds on 32 cores, with default settings and a host that does not take memory back. The first run of
+96f8f15 touched its memory for the first time. The second save is shown.
+
+| Version | Save | Of that, store nodes | From the cache | Read on new workers |
+| --- | --- | --- | --- | --- |
+| 96f8f15 | 13.1, 8.5, 8.0 | 5.2, 4.6, 4.2 | 0.79, 0.75, 0.75 | 4.0, 4.1, 3.8 |
+| 055812c | 8.5, 8.1, 7.7 | 4.2, 4.0, 3.8 | 0.76, 0.77, 0.82 | 3.6, 3.4, 3.2 |
+| That, with direct writes to the cache | 7.8, 7.8, 8.4 | 3.7, 3.6, 3.9 | 0.95, 0.85, 0.92 | 3.8, 3.2, 3.4, in 1.0-1.1 s instead of 0.6 |
+
+The changes therefore gain about 0.35 s in saving and 0.6 s in reading. The rest of the difference from the earlier 10.8 s is
+the machine. The same tasks cost 1.3 to 1.6 s when they discard their fields (`compute`). Every figure is higher here than on
+the loaded machine, and I did not find why.
+
+The designed task took 2.2 s (2.1-2.3) in six runs, against 0.96 s (0.70-1.96) under joblib.Memory.
 
 ## Shapes of task graphs
 

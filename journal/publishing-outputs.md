@@ -92,10 +92,40 @@ against 7.3–7.6 s for 9b181f8 and 0.93–1.09 s for joblib: 4.9 times, where t
 
 In a profile of one worker, about a third of the samples are in the three
 exchanges between a task and its supervisor: the open, the injected descriptor and the log. The floor for the client is one rename per
-file, and it spends 140 µs. `SECCOMP_ADDFD_FLAG_SEND` would save one exchange, and was not tried.
+file, and it spends 140 µs.
 
 Threads made local publishing slower, since they only contend for the GIL. Workers first moved files to the handoff directory by renaming;
 Linux serializes such renames per file system, so they now link.
+
+### Fewer exchanges and system calls
+
+`python -m benchmarks.written_files --repeats 1 --no-reruns` on an idle machine with 32 cores, in two sets of three alternating
+rounds. Every run had a new cluster. **The target is missed: 4.6 s is 3.4 times joblib's time in the same runs.**
+
+| Set | Design | Seconds | Kept |
+| --- | --- | --- | --- |
+| 1 | joblib, 15 runs | 1.13 (1.05-1.64) | |
+| 1 | 96f8f15 | 4.7, 5.5, 5.3 | |
+| 1 | Three system calls resolve the output's directory, and the worker resolves roots once per lease (6e57880, 029cae5) | 4.9, 5.0, 4.9 | Yes |
+| 1 | And injecting the descriptor completes the open (9bf9c92) | 4.5, 5.0, 4.7 | Yes |
+| 1 | That, with each task process and its supervisor pinned to one core for good | 4.1, 3.4, 3.3 | No |
+| 2 | joblib, 12 runs | 1.30 (1.13-1.53) | |
+| 2 | 96f8f15 | 5.2, 5.8, 5.0 | |
+| 2 | 9bf9c92, and the log is requested by a notification instead of a message (614ef44 with bc80352) | 4.6, 5.3, 4.4 | No |
+| 2 | That, with a separate response after the injection | 4.4, 4.7, 4.8 | No |
+| 2 | That, with both processes pinned only during the injection (f462cc2) | 4.7, 4.7, 4.5 | No |
+
+- Permanent pinning was an experiment to bound the cost of moving between cores, which is over a quarter of the time. It would
+  confine a task's threads and subprocesses to one core, and two workers could choose the same one.
+- I expected the same gain from making every exchange a synchronous notification. Neither design obtained any of it.
+- The bottleneck is a slot's serial path of about 1.2 ms. The supervisor makes over 300 Python calls for one new file.
+  On a loaded machine, a task cost 0.44 ms of CPU time there, 0.34 ms in its own process, 0.20 ms on the store nodes, 0.19 ms in
+  the worker and 0.11 ms in the client.
+- **Roofline.** Twice joblib's time leaves a slot about 0.6 ms per task. The task process alone needs half of that, and the
+  client's 0.11 ms per file add up to 2.2 s on one GIL. Meeting the target would take an open that the supervisor does not
+  see, and so a second implementation of staging inside the task process. That was not built.
+- If the machine has any NFS or FUSE mount, the supervisor fetches every ancestor of a new file afresh, even on a local disk. With
+  a FUSE mount, that was a third of its profile.
 
 ## Found on real file systems
 

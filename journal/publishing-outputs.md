@@ -100,7 +100,7 @@ Linux serializes such renames per file system, so they now link.
 ### Fewer exchanges and system calls
 
 `python -m benchmarks.written_files --repeats 1 --no-reruns` on an idle machine with 32 cores, in two sets of three alternating
-rounds. Every run had a new cluster. **The target is missed: 4.6 s is 3.4 times joblib's time in the same runs.**
+rounds. Every run had a new cluster. **The target is missed: the kept design's 4.7 s is 4.2 times joblib's time.**
 
 | Set | Design | Seconds | Kept |
 | --- | --- | --- | --- |

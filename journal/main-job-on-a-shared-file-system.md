@@ -9,8 +9,8 @@ Recomputing 16 GB for each edit would take longer than all the edits. While a me
 recorded for 8,192 thresholds, so any edit is checked by a lookup. To show that no filter ran again, the filter fails once a marker
 file exists. A shared log of executions was rejected without a trial: 72 slots would contend for one file on MooseFS.
 
-My first version gave each user a relative link to the data. A colleague's copy then executed `open_mfdataset` again, because xarray
-stores absolute paths. The notebooks now use the archive's absolute path, so this benchmark does not show that rerun.
+My first version gave each user a relative link to the data. A colleague's copy then executed `open_mfdataset` again, so the
+notebooks use the archive's absolute path. I blamed xarray, but recell made only a flat list of paths portable. 8e59d44 fixed nested lists.
 
 ## Three rounds at 0a6433c
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Workers are batch jobs, so an edit often meets new ones and reads every intermediate from the store nodes. The goal is 80% of
-the network's rate. **It is met where the link is the limit, and missed on real machines, whose store nodes ran out of CPU.**
+the network's rate. **It is met on emulated links of up to 500 Mb/s, and missed on real machines, whose store nodes ran out of CPU.**
 
 ## Method
 
@@ -56,11 +56,13 @@ and 470 MB of compressed inputs.
 | 2 at 2 Gb/s | 1 to 9 | c7d1fd7 | 0.97, 0.73, 0.93 | |
 | 2 at 2 Gb/s | 13 and rising | 96f8f15 | 0.94, 0.55, 0.81 | 0.68, 0.67, 0.43 |
 | 2 at 2 Gb/s | 40 to 63 | 539af4c | 0.86, 0.51 | 0.60, 0.68 |
+| 2 at 2 Gb/s | 39 to 41 | ce62a20 | 0.59, 0.75, 0.73 | 0.68, 0.77, 0.78 |
+| 8 at 200 to 500 Mb/s, with one slot per worker | 37 to 41 | ce62a20 | 0.89, 1.00, 0.99 | 0.97, 1.01, 0.92 |
 | 6 at 150 to 400 Mb/s | 53 to 79 | Without the hedge budget | 1.15, 0.94, 1.18 | 1.10, 1.11, 1.18 |
 | 6 at 150 to 400 Mb/s | 53 to 55 | With it | 1.22, 1.22, 1.22 | 1.16, 1.24, 1.15 |
 
 - Under load, the fast links measure the scheduler: a store node's event loop ran for a quarter of the time, and waited for a
   core for 50 to 70%. They were not repeated on an idle machine after the changes.
-- The unequal links add up to 188 MB/s, of which the last row reaches 76 to 82%.
+- The six unequal links add up to 188 MB/s, of which the last row reaches 76 to 82%. Of the eight, the edits use 53 to 61%.
 - **Roofline.** A store node's event loop takes 2.2 to 2.6 ms per MB sent, with the queue's work. One node therefore serves at
   most about 400 MB/s of this edit, whatever its link.

@@ -11,6 +11,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -45,13 +46,13 @@ EFFECTS = {
 class Archive:
     """A notebook whose first cell has summed the files in `data`."""
 
-    def __init__(self, mount, project):
+    def __init__(self, mount, project, last_statement=""):
         self.mount, self.project, self.data = mount, project, mount.source / "data"
         for name in ("data", "progress"):
             (mount.source / name).mkdir()
         for index in range(FILE_COUNT):
             (self.data / str(index)).write_text("1")
-        self._first_cell = READ_INPUTS.format(mount=mount.path)
+        self._first_cell = READ_INPUTS.format(mount=mount.path) + last_statement
         self._write_notebook([])
         project.run()
 
@@ -73,7 +74,9 @@ class Archive:
             ) as process,
         ):
             try:
-                with self.mount.pause_requests("data/0"):
+                with contextlib.ExitStack() as pause:
+                    pause.enter_context(self.mount.pause_requests("data/0"))
+                    self.resume_check = pause.close
                     process.stdin.write(input_text)
                     process.stdin.close()
                     yield process
@@ -152,23 +155,27 @@ def test_effect_happens_once_and_with_confirmed_values(archive, change, effect, 
     assert archive.read_effects() == {f"effect-{expected_total}": "x"}
 
 
-def test_connection_and_signal_wait_for_the_check(archive):
+def test_connection_waits_for_the_check(archive):
     CHANGES["rewritten"][0](archive.data)
-    with socket.create_server(("127.0.0.1", 0)) as server, subprocess.Popen(["sleep", "600"]) as victim:
-        try:
-            send = f"socket.create_connection({server.getsockname()}).sendall(b'%d' % total)"
-            with archive.run_edit(
-                "import threading\n"
-                f"thread = threading.Thread(target=lambda: {send}); thread.start(); report('effect')\n"
-                f"if total == {FILE_COUNT}: os.kill({victim.pid}, 9)\n"
-                "thread.join()"
-            ):
-                archive.wait_for_report("effect")
-            assert victim.poll() is None
-        finally:
-            victim.kill()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        statement = f"socket.create_connection({server.getsockname()}).sendall(b'%d' % total)"
+        with archive.run_edit(f"report('effect'); {statement}"):
+            archive.wait_for_report("effect")
+            time.sleep(0.5)
         with server.accept()[0] as connection:
             assert connection.recv(100) == b"%d" % (FILE_COUNT + 4)
+
+
+def test_signal_waits_for_the_check(archive):
+    CHANGES["rewritten"][0](archive.data)
+    with subprocess.Popen(["sleep", "600"]) as target:
+        try:
+            with archive.run_edit(f"report('effect'); os.kill({target.pid}, 9 * (total == {FILE_COUNT}))"):
+                archive.wait_for_report("effect")
+                time.sleep(0.5)
+            assert target.poll() is None
+        finally:
+            target.kill()
 
 
 def test_call_that_keeps_the_gil_is_repeated_in_another_process(archive):
@@ -185,6 +192,9 @@ def test_call_that_keeps_the_gil_is_repeated_in_another_process(archive):
     [
         "while total == 100: pass",
         "assert total != 100",
+        "import signal; signal.signal(14, lambda *_: None); signal.setitimer(0, 0.01 * (total == 100), 0.01)",
+        "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (total * 10, total * 10))",
+        "import threading; threading.Timer(0.1, os.write, [1, b'result\\n' * (total == 100)]).start()",
         "if total == 100: sys.exit(0)",
         "recell.task(lambda value: 1 / (value - 100)).submit(total).result()",
         "recell.task(lambda value: __import__('time').sleep(600 * (value == 100))).submit(total).result()",
@@ -194,6 +204,7 @@ def test_failure_on_outdated_values_is_not_shown(archive, statement):
     CHANGES["rewritten"][0](archive.data)
     with archive.run_edit(f"report(total)\n{statement}", "print('result', total)"):
         archive.wait_for_report(FILE_COUNT)
+        time.sleep(0.5)
     assert archive.list_results() == [f"result {FILE_COUNT + 4}"]
     assert "Error" not in archive.read_output()
 
@@ -223,19 +234,78 @@ def test_restored_cell_writes_its_files_only_with_confirmed_values(archive):
     assert archive.read_effects() == {f"effect-{FILE_COUNT + 4}": "x"}
 
 
+@pytest.mark.parametrize("submission", ["ThreadPoolExecutor().submit(write)", "recell.task(write).submit()"])
+def test_timeout_does_not_expire_during_the_check(archive, submission):
+    cell = (
+        "from concurrent.futures import ThreadPoolExecutor\n"
+        "write = lambda: pathlib.Path('effect-timed').write_text('x')\n"
+        f"report('start'); future = {submission}\n"
+        "try: future.result(timeout=0.01)\n"
+        "except TimeoutError: report('timeout'); future.result()"
+    )
+    with archive.run_edit(cell):
+        archive.wait_for_report("start")
+        time.sleep(1)
+        assert not archive.mount.was_requested("progress/timeout")
+    assert archive.read_effects() == {"effect-timed": "x"}
+
+
+@pytest.mark.parametrize("expression", ["open({!r})", "(line for line in list(open({!r})))"])
+def test_value_rebuilt_from_a_changed_file_leaves_no_saved_cell(create_mount, cluster, tmp_path, expression):
+    mount = create_mount()
+    table = mount.source / "table"  # The paused request locks the directory "data".
+    table.write_text("1")
+    archive = Archive(mount, Project(tmp_path), f"size = len(open('{mount.path}/table').read())")
+    definition = "lines = " + expression.format(f"{mount.path}/table")
+    with archive.run_edit(definition):
+        pass
+    table.write_text("5")
+    with archive.run_edit(definition, "print('result', next(lines))", "report('end')"):
+        archive.wait_for_report("end")
+    assert archive.list_results() == ["result 5"]
+    table.write_text("1")
+    assert archive.project.run().texts[2] == "result 1\n"
+
+
+def test_run_that_loses_a_race_shows_only_the_winners_value(archive):
+    colleague = Project(archive.project.root, "colleague")
+    with archive.run_edit(
+        "token = __import__('os').urandom(8).hex()", "print('result', token); report('end')"
+    ):
+        archive.wait_for_report("end")
+        source = json.loads(archive.project.notebook_path.read_text())["cells"][1]["source"]
+        colleague.notebook_path.write_text(json.dumps(build_notebook([source, "print('result', token)"])))
+        expected = colleague.run().texts[1]
+    assert archive.list_results() == expected.splitlines()
+
+
+def test_cell_is_committed_at_the_confirmation(archive):
+    script = f"import recell; print(recell.load_checkpoint({archive.project.name!r}).get('doubled'))"
+    with archive.run_edit(
+        "doubled = 2 * total", "report('loop')\n__import__('time').sleep(600)", exit_code=1
+    ) as process:
+        archive.wait_for_report("loop")
+        archive.resume_check()
+        wait_until(lambda: archive.project.run_python("-c", script).stdout == "200\n", timeout=120)
+        process.send_signal(signal.SIGINT)
+
+
 def test_standard_input_is_not_consumed(archive):
-    with archive.run_edit("line = input(); report('input')", "print('result', line)", input_text="typed\n"):
-        archive.wait_for_report("input")
+    with archive.run_edit("line = input()", "print('result', line)", input_text="typed\n") as process:
+        wait_for_main_thread_exit(process)
     assert archive.list_results() == ["result typed"]
 
 
-def test_interrupt_shows_nothing_unconfirmed(archive):
-    cells = ["print('result', total)", "report('loop')\nwhile True: pass"]
+@pytest.mark.parametrize("statement", ["while True: pass", "open('effect-held', 'w')"])
+def test_interrupt_shows_nothing_unconfirmed(archive, statement):
+    cells = ["print('result', total)", f"report('loop')\n{statement}"]
     with archive.run_edit(*cells, exit_code=1) as process:
         archive.wait_for_report("loop")
         process.send_signal(signal.SIGINT)
         wait_for_main_thread_exit(process)
-    assert "Interrupted" in archive.read_output() and not archive.list_results()
+    assert (
+        "Interrupted" in archive.read_output() and not archive.list_results() and not archive.read_effects()
+    )
     output_cells = json.loads((archive.project.log_directory / "output.ipynb").read_text())["cells"]
     assert not any(cell["outputs"] for cell in output_cells)
 

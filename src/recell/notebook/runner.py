@@ -446,8 +446,6 @@ class NotebookRunner:
             self._observer.handle_message(Message(message_type, content))
 
     def _commit_steps(self, is_final: bool = False) -> None:
-        if not self._engine.session.confirmation.done():  # Some steps have no index entries yet.
-            return
         self._commit_time = time.monotonic()
         if (steps := self._engine.list_saved_steps()) or is_final:
             commit = self._writer.commit_steps(steps, self._file_name, self._notebook)

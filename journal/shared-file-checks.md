@@ -57,8 +57,37 @@ while the check runs. The other variant is the same code without that call.
 | Tasks, one directory per file | 5.07, 4.70, 4.91 | 4.05, 3.64, 4.80 |
 | xarray | 4.66, 4.08, 4.39 | 3.45, 3.44, 4.57 |
 
-Executing the edit itself before the check ends was not built. Its cells print and write files, so it would need a
-rollback, and its tasks cannot start before the imports anyway.
+[speculative-edits.md](speculative-edits.md) goes further, and executes the edit during the check.
+
+## Under a group's load, and with a paused worker
+
+A check of 40,000 files asks 32 workers on MooseFS and 64 elsewhere, however many there are, and always the same ones. A shard
+has one execution at a time, so the cost has a ceiling that no rate of edits exceeds. The price is latency: a request that the running
+execution is too old for waits for it, and then for the next.
+
+One machine at load 42 to 47, 8 workers on one mount, 16 shards. CPU time is per request.
+
+| Requests | Median, s | Maximum | Workers, s | `mfsmount` | Stores | Master |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5, one at a time | 1.02 | 1.08 | 3.23 | 2.29 | 0.13 | 0.09 |
+| 30, at 3 a second | 1.87 | 2.64 | 1.28 | 0.86 | 0.04 | 0.03 |
+| 6 with a paused worker, one at a time | 1.22 | 1.91 | 3.13 | 2.05 | 0.14 | 0.09 |
+| 30 with it, at 3 a second | 1.93 | 2.93 | 1.19 | 0.76 | 0.03 | 0.03 |
+
+An idle worker that is paused or cut off stays registered, so every check used to wait for it. A store node now asks such a worker
+last for a minute, and only the first check pays: 1.91 s above, then 1.14 to 1.34 s. A repeated shard also takes another route through
+the stores. Neither was timed against the earlier code, nor with a tenth of 400 workers lost.
+
+| Change | Before | After |
+| --- | --- | --- |
+| 32 shards. One of 2,500 names already took two listings, for 2,000 and 500 names, so the master's 0.07 s did not change. One shard: | 138, 144, 188 ms | 64, 74, 82 ms |
+| The same, whole check by 32 workers. They share one mount here, which is the limit. | 1.20, 1.22, 1.63 s | 1.12, 1.22, 1.43 s |
+| The run's first write tries its name in each directory, instead of indexing 40,000 paths | 33 to 49 ms | Under 1 ms |
+
+The client uses 0.15 s of CPU time, in some twenty passes over the paths. Rewriting two of them with `itertools` gained under 10 ms and was dropped.
+
+A plain `lstat` on MooseFS took 0.6 to 0.8 of the time of the forced `statx`, since the lookup already carries the attributes. But it is fresh only
+with `mfsentrycacheto=0`, which the mount table does not show, so it was rejected.
 
 ## Once per run
 

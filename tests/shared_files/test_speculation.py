@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 
+from recell.tracing.seccomp.kernel import read_process_fields
 from tests.support.cluster import wait_until
 from tests.support.notebooks import Project, build_notebook
 
@@ -288,6 +289,18 @@ def test_cell_is_committed_at_the_confirmation(archive):
         archive.resume_check()
         wait_until(lambda: archive.project.run_python("-c", script).stdout == "200\n", timeout=120)
         process.send_signal(signal.SIGINT)
+
+
+def test_restart_leaves_no_ptrace_supervisor(archive):
+    archive.project.environment["RECELL_TRACER"] = "ptrace"
+    CHANGES["rewritten"][0](archive.data)
+    with archive.run_edit("report('cell')") as process:
+        archive.wait_for_report("cell")
+        tracer_id = read_process_fields(process.pid, "status")["TracerPid"]
+        arguments = Path(f"/proc/{int(tracer_id)}/cmdline").read_text().split("\0")
+        [staging_root] = (Path(item) for item in arguments if "recell-staging-" in item)
+        assert staging_root.exists()
+    wait_until(lambda: not staging_root.exists(), timeout=120)  # A supervisor removes it when it exits.
 
 
 def test_standard_input_is_not_consumed(archive):

@@ -71,7 +71,8 @@ class PtraceTransport:
         self._observers[thread_id] = observer
 
     def has_threads(self) -> bool:
-        return bool(self._observers)
+        """A main thread disappears without an event if an untraced thread of its process calls `exec`."""
+        return any(map(_is_traced, self._observers))
 
     def handle_events(self) -> None:
         """Handle the events that have occurred. Later ones make `descriptor` readable again."""

@@ -187,7 +187,7 @@ def measure_peers(scratch, options):
     return figures
 
 
-def main():
+def parse_options(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("stage", choices=["local", "export", "import"], nargs="?", default="local")
     parser.add_argument("bundle", nargs="?")
@@ -199,9 +199,14 @@ def main():
     parser.add_argument("--no-peers", action="store_true")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--workers", type=int, default=12)
-    options = parser.parse_args()
+    options = parser.parse_args(arguments)
     options.field_count = round(options.size_gb * 1e9 / FIELD_SIZE)
     options.input_count = round(options.input_gb * 1e9 / FIELD_SIZE)
+    return options
+
+
+def main():
+    options = parse_options()
     samples = defaultdict(list)
     if options.stage == "local":
         for measure in [measure_recell, measure_peers][: 1 if options.no_peers else 2] * options.repeats:

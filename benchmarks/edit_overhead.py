@@ -28,8 +28,46 @@ from benchmarks.heatwave_project import EDITED_CELL, HeatwaveProject, Run
 from examples.heatwaves.generate_data import YEAR_COUNT, generate_data, write_file
 
 BASE_THRESHOLD = 30.0
+THRESHOLD_RANGE = (28, 34)
 BASELINE_YEAR_COUNT = 30
 TIMELINE_COMMAND = (sys.executable, "-P", Path(__file__).with_name("run_timeline.py"))
+
+
+class CheckedRuns:
+    """New data for `project`, and runs that raise AssertionError on a wrong answer or execution count."""
+
+    def __init__(self, project: HeatwaveProject, file_count: int, worker_count: int, seed: int) -> None:
+        self._project = project
+        self._worker_count = worker_count
+        tile_count = file_count // YEAR_COUNT
+        self.edit_counts = {"count_heatwave_days": tile_count}
+        self.cold_counts = (
+            dict.fromkeys(("read_warm_season", "select_extremes"), file_count)
+            | dict.fromkeys(("read_coordinates", "compute_percentile", "stack_years"), tile_count)
+            | self.edit_counts
+        )
+        generate_data(project.data_directory, file_count, seed)
+        project.prepare_reference()
+        for user in ("alice", "bob"):
+            project.add_user(user)
+
+    def check_runs(
+        self, name: str, runs: list[Run], threshold: float, expected_counts: dict[str, int]
+    ) -> float:
+        """Return the overhead of the slowest of the concurrent `runs`."""
+        executions = self._project.take_executions()
+        counts = {function: len(seconds) for function, seconds in executions.items()}
+        check_equal(f"{name} executions", counts, {key: n for key, n in expected_counts.items() if n})
+        expected_answer = self._project.compute_answer(threshold)
+        check_equal(f"{name} answers are right", all(run.answer == expected_answer for run in runs), True)
+        task_seconds = [seconds for function_seconds in executions.values() for seconds in function_seconds]
+        return max(run.seconds for run in runs) - max([sum(task_seconds) / self._worker_count, *task_seconds])
+
+    def run_edit(self, threshold: float, program: Sequence[object] = RECELL_COMMAND) -> tuple[Run, float]:
+        """Return the run with a new `threshold`, and its overhead."""
+        run = self._project.run_notebook("bob", threshold, program=program)
+        check_equal("statuses above the edit", set(run.statuses[: EDITED_CELL - 1]), {"restored"})
+        return run, self.check_runs("edit", [run], threshold, self.edit_counts)
 
 
 def run_scenarios(
@@ -42,48 +80,30 @@ def run_scenarios(
 ) -> None:
     """Print one record per scenario. Raises AssertionError on a wrong answer or execution count."""
     generator = random.Random(seed)
-    tile_count = file_count // YEAR_COUNT
-    generate_data(project.data_directory, file_count, seed)
-    project.prepare_reference()
-    for user in ("alice", "bob"):
-        project.add_user(user)
-
-    def check_runs(name: str, runs: list[Run], threshold: float, expected_counts: dict[str, int]) -> float:
-        executions = project.take_executions()
-        counts = {function: len(seconds) for function, seconds in executions.items()}
-        check_equal(f"{name} executions", counts, {key: n for key, n in expected_counts.items() if n})
-        expected_answer = project.compute_answer(threshold)
-        check_equal(f"{name} answers are right", all(run.answer == expected_answer for run in runs), True)
-        task_seconds = [seconds for function_seconds in executions.values() for seconds in function_seconds]
-        return max(run.seconds for run in runs) - max([sum(task_seconds) / worker_count, *task_seconds])
+    checked_runs = CheckedRuns(project, file_count, worker_count, seed)
+    edit_counts = checked_runs.edit_counts
 
     def report_runs(name: str, runs: list[Run], threshold: float, expected_counts: dict[str, int]) -> None:
-        overhead = check_runs(name, runs, threshold, expected_counts)
+        overhead = checked_runs.check_runs(name, runs, threshold, expected_counts)
         wall_seconds = max(run.seconds for run in runs)
         print_record(
             name, wall_s=round(wall_seconds, 3), overhead_s=round(overhead, 3), executed=expected_counts
         )
 
-    edit_counts = {"count_heatwave_days": tile_count}
-    cold_counts = dict.fromkeys(("read_warm_season", "select_extremes"), file_count)
-    cold_counts |= dict.fromkeys(("read_coordinates", "compute_percentile", "stack_years"), tile_count)
     report_runs(
-        "cold", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, cold_counts | edit_counts
+        "cold", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, checked_runs.cold_counts
     )
     report_runs("unchanged", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, {})
 
-    def run_edit(program: Sequence[object]) -> tuple[Run, float]:
-        threshold = generator.uniform(28, 34)
-        run = project.run_notebook("bob", threshold, program=program)
-        check_equal("statuses above the edit", set(run.statuses[: EDITED_CELL - 1]), {"restored"})
-        return run, check_runs("edit", [run], threshold, edit_counts)
-
     edits, local_times, bound_seconds = [], [], []
     for _ in range(edit_count):
-        edits.append(run_edit(RECELL_COMMAND))
+        edits.append(checked_runs.run_edit(generator.uniform(*THRESHOLD_RANGE)))
         local_times.append(project.time_local_cells())
         bound_seconds.append(project.time_local_cells(is_lower_bound=True)[0])
-    instrumented_runs = [run_edit(TIMELINE_COMMAND)[0] for _ in range(timeline_count)]
+    instrumented_runs = [
+        checked_runs.run_edit(generator.uniform(*THRESHOLD_RANGE), TIMELINE_COMMAND)[0]
+        for _ in range(timeline_count)
+    ]
 
     report_runs("revert", [project.run_notebook("bob", BASE_THRESHOLD)], BASE_THRESHOLD, {})
     report_runs("comment", [project.run_notebook("bob", BASE_THRESHOLD, "# Reviewed\n")], BASE_THRESHOLD, {})

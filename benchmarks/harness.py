@@ -52,6 +52,18 @@ def start_cluster(store_count: int, worker_count: int) -> Iterator[Path]:
             run_timed([*RECELL_COMMAND, "cluster", "down", *options], {})
 
 
+@contextlib.contextmanager
+def start_default_cluster(store_count: int, worker_count: int) -> Iterator[Path]:
+    """Like `start_cluster`, but child processes use the cluster and do not trace the subdirectory `logs`."""
+    from unittest import mock  # It imports asyncio, which the timed processes must not preload.
+
+    with start_cluster(store_count, worker_count) as root, mock.patch.dict(os.environ):
+        (root / "logs").mkdir()
+        os.environ["RECELL_CLUSTER"] = str(root / "cluster" / "cluster.toml")
+        os.environ["RECELL_IGNORE_PATHS"] = str(root / "logs")
+        yield root
+
+
 def write_notebook(path: Path, sources: Sequence[str]) -> None:
     import nbformat
 

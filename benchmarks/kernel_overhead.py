@@ -69,6 +69,13 @@ def run_cells(kernel_name, root, seed, launcher, samples):
     return outputs
 
 
+def run_both_kernels(root, launcher, samples):
+    """Run the cells with a new seed in both kernels, and check that their outputs are equal."""
+    seed = random.randrange(10**6)
+    expected = run_cells("python3", root, seed, launcher, samples)
+    check_equal("outputs", run_cells("recell", root, seed, launcher, samples), expected)
+
+
 def summarize_stages(samples):
     """Return the median milliseconds of each stage, longest first."""
     stages = set().union(*samples) - {"wall"}
@@ -98,9 +105,7 @@ def main():
     samples = collections.defaultdict(list)
     with start_cluster(3, 1) as root:
         for _ in range(options.repeats):
-            seed = random.randrange(10**6)
-            expected = run_cells("python3", root, seed, launcher, samples)
-            check_equal("outputs", run_cells("recell", root, seed, launcher, samples), expected)
+            run_both_kernels(root, launcher, samples)
     for name in ("kernel_start", *CELLS, "all_cells"):
         print_cell(name, samples["python3", name], samples["recell", name])
 

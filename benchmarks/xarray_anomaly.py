@@ -108,6 +108,20 @@ def measure_size(directory: Path) -> int:
     return sum(os.stat(path).st_blocks * 512 for path in directory.rglob("*") if path.is_file())
 
 
+def run_analysis(
+    name: str,
+    threshold: float,
+    data_directory: Path,
+    environment: dict[str, Path],
+    tool: str | None = None,
+    worker_count: int = 0,
+) -> dict:
+    """Return the report of workload `name` from a new process. Without `tool`, it uses Dask's threads."""
+    scheduler = format_scheduler_setup(tool, worker_count, _LIBRARIES) if tool else ""
+    script = _SCRIPT.format(scheduler=scheduler, threshold=threshold, workload=WORKLOADS[name])
+    return json.loads(run_timed([sys.executable, "-c", script], environment, data_directory)[1])
+
+
 def time_notebook_edit(name: str, environment: dict[str, Path], data_directory: Path) -> float:
     path = data_directory / "analysis.ipynb"
     preparation, _, analysis = WORKLOADS[name].strip().rpartition("\n")
@@ -121,8 +135,7 @@ def time_notebook_edit(name: str, environment: dict[str, Path], data_directory: 
         ]
         write_notebook(path, cells)
         wall_time, _ = run_timed([*RECELL_COMMAND, "run", path, "-o", path], environment)
-    script = _SCRIPT.format(scheduler="", threshold=threshold, workload=WORKLOADS[name])
-    expected = json.loads(run_timed([sys.executable, "-c", script], {}, data_directory)[1])["answer"]
+    expected = run_analysis(name, threshold, data_directory, {})["answer"]
     answer = "".join(json.loads(path.read_text())["cells"][-1]["outputs"][-1]["text"]).strip()
     check_equal(f"{name} notebook", answer, expected)
     return wall_time
@@ -138,10 +151,8 @@ def run_workload(name: str, scratch_directory: Path, arguments: argparse.Namespa
             reports = {}
             store_size = measure_size(store_directory)
             for tool in _SCHEDULERS:
-                scheduler = format_scheduler_setup(tool, arguments.workers, _LIBRARIES)
-                script = _SCRIPT.format(scheduler=scheduler, threshold=threshold, workload=WORKLOADS[name])
-                reports[tool] = json.loads(
-                    run_timed([sys.executable, "-c", script], environment, data_directory)[1]
+                reports[tool] = run_analysis(
+                    name, threshold, data_directory, environment, tool, arguments.workers
                 )
                 for field in ("total_s", "open_s", "build_s", "compute_s"):
                     samples[phase][f"{tool}_{field}"].append(reports[tool][field])

@@ -2,11 +2,10 @@
 
 import argparse
 import collections
-import os
 import subprocess
 import sys
 
-from benchmarks.harness import print_record, start_cluster, summarize_samples
+from benchmarks.harness import print_record, start_default_cluster, summarize_samples
 from benchmarks.one_machine.fanout import measure_fanout
 from benchmarks.one_machine.notebook_state import measure_notebook_state
 
@@ -32,15 +31,12 @@ parser.add_argument("--workers", type=int, default=12)
 options = parser.parse_args()
 
 suites = {
-    "fanout": lambda root: measure_fanout(root, options.tools, options.tasks, options.workers),
+    "fanout": lambda root: measure_fanout(root, options.tools, options.tasks, options.tasks, options.workers),
     "state": lambda root: measure_notebook_state(root, options.tools, options.state_bytes),
 }
 samples = collections.defaultdict(list)
 for suite in [name for name in options.suites if name in suites] * options.repeats:
-    with start_cluster(options.stores, options.workers) as root:
-        (root / "logs").mkdir()
-        os.environ["RECELL_CLUSTER"] = str(root / "cluster" / "cluster.toml")
-        os.environ["RECELL_IGNORE_PATHS"] = str(root / "logs")
+    with start_default_cluster(options.stores, options.workers) as root:
         for name, seconds in suites[suite](root):
             print(f"{name}: {seconds:.3f} s", file=sys.stderr)
             samples[name].append(seconds)

@@ -19,10 +19,10 @@ from benchmarks.one_machine.cpu_times import print_cpu_times
 
 
 def measure_fanout(
-    root: Path, tools: list[str], task_count: int, worker_count: int
+    root: Path, tools: list[str], noop_task_count: int, cpu_task_count: int, worker_count: int
 ) -> Iterator[tuple[str, float]]:
     log_path = root / "logs" / "fanout.log"
-    for workload, target in (("noop", "T1"), ("cpu", "T2")):
+    for workload, target, task_count in (("noop", "T1", noop_task_count), ("cpu", "T2", cpu_task_count)):
         first_number = random.randrange(2**40)
         for tool in [tool for tool in tools if tool in _RUNNERS]:
             phases = {"cold": task_count, "unchanged": 0, "changed": len(range(0, task_count, 100))}

@@ -12,6 +12,7 @@ from pathlib import Path
 from benchmarks.harness import RECELL_COMMAND, check_equal, run_timed, write_notebook
 
 WRITER_COUNT = 3
+UNCHANGED_RUN_COUNT = 5
 
 _NBCLIENT_SCRIPT = """
 import time, nbclient, nbformat
@@ -61,7 +62,8 @@ def measure_notebook_state(root: Path, tools: list[str], state_size: int) -> Ite
         added_seconds = run_timed(command, {}, root)[0] - plain_seconds
         yield "T5/added_by_whole_command/recell", added_seconds
         yield "T5/added_by_state/recell", added_seconds - fixed_seconds
-        yield "T4/unchanged/recell", run_timed(command, {}, root)[0]
+        for _ in range(UNCHANGED_RUN_COUNT):
+            yield "T4/unchanged/recell", run_timed(command, {}, root)[0]
         _, answer = _run_python(
             root, "import recell; print(recell.load_checkpoint('benchmark/state')['answer'])"
         )

@@ -73,9 +73,15 @@ def list_pending_origins(state: State, progress: Progress) -> list[Origin]:
 
 def find_changed_libraries(origin: Origin, later_origins: Iterable[Origin]) -> list[str]:
     """Return the libraries outside the core that `origin` used, and `later_origins` were seen to change."""
-    changes = (change for item in later_origins for change in item.record.library_changes.items())
-    libraries = {get_setting_library(setting) for setting, digest in changes if digest != UNKNOWN_CHANGE}
+    libraries = {
+        get_setting_library(name) for item in later_origins for name in list_seen_changes(item.record)
+    }
     return sorted(libraries.intersection(origin.record.used_libraries))
+
+
+def list_seen_changes(record: CellRecord) -> list[str]:
+    """Return the settings of the libraries that `record` was seen to change."""
+    return [setting for setting, digest in record.library_changes.items() if digest != UNKNOWN_CHANGE]
 
 
 def list_versions(record: CellRecord) -> set[LibraryVersion]:

@@ -25,6 +25,7 @@ from recell.notebook.replay.decision import (
     has_same_library_changes,
     has_same_values,
     list_pending_origins,
+    list_seen_changes,
     list_versions,
     plan_replay,
 )
@@ -89,6 +90,8 @@ class Replayer:
         self._versions: set[LibraryVersion] = set()
         # The records with `is_replayed_early` whose cells have run in this process, or failed to, by id.
         self._attempted_records: dict[int, CellRecord] = {}
+        # The cells that were replayed for a plan that then failed.
+        self._abandoned_origins: set[Origin] = set()
         # Objects that are not in the namespace: those that replays made, and the inputs of pending replays.
         self._spare_values: GroupValues = {}
 
@@ -110,7 +113,7 @@ class Replayer:
         required.update(item for cell in plan for item in cell.list_inputs() if cell.state.is_unsaved(item))
         result = None
         for position, origin in enumerate(plan):
-            with self._record_failure(plan[position:]):
+            with self._record_failure(plan[:position], plan[position:]):
                 result = self._replay_cell(origin, [item for item in origin.bindings if item in required])
         return result
 
@@ -193,6 +196,10 @@ class Replayer:
         if record.is_replayed_early:
             self._attempted_records[id(record)] = record
 
+    def _add_foreign_changes(self, settings: Iterable[str]) -> None:
+        """Keep later users of the libraries of `settings` from being saved: no state describes those."""
+        self._versions.update((setting, UNHASHED_CHANGE) for setting in settings)
+
     def _list_early_origins(self, state: State) -> list[Origin]:
         origins = state.library_origins if self.is_interactive else ()
         return [
@@ -233,6 +240,10 @@ class Replayer:
                 f"a later cell has changed {join_phrases(libraries)}, which only a kernel restart undoes",
                 [origin],
             )
+        if origin in self._abandoned_origins and (settings := list_seen_changes(record)):
+            raise ReplayError(
+                f"it has already changed {_describe_libraries(settings)} in this kernel", [origin]
+            )
         available = self._spare_values | self._variables.get_groups()
         inputs = {
             item: available[item]
@@ -248,15 +259,22 @@ class Replayer:
         # A change without content can be verified only through the other results of its cell.
         needs_equal_values = record.is_cheap and UNHASHED_CHANGE in record.library_changes.values()
         is_compared = bool(kept) or needs_equal_values
+        is_repeated = self._get_progress().has_library_changes(origin)
         self._add_attempt(record)
         try:
             outcome = self._execute_cell(origin, inputs, describes_values=is_compared)
-        except UnavailableInputError as error:
-            if required or any(map(is_state_setting, record.library_changes)):
+        except ReplayError as error:
+            settings = list(filter(is_state_setting, record.library_changes))
+            if required or settings or not isinstance(error, UnavailableInputError):
+                self._add_foreign_changes(list_seen_changes(record))
                 raise
             self.on_notice(f"{error}. It is assumed to have changed no library, as none was seen to change")
             return None
+        if is_repeated and (settings := sorted(outcome.library_changes.keys() & list_seen_changes(record))):
+            self._add_foreign_changes(settings)
+            raise ReplayError(f"it changed {_describe_libraries(settings)} a second time", [origin])
         if not has_same_library_changes(record.library_changes, outcome.library_changes):
+            self._add_foreign_changes(outcome.library_changes.keys() & list_seen_changes(record))
             raise ReplayError("it changes a library differently each time", [origin])
         if (
             is_compared
@@ -295,10 +313,13 @@ class Replayer:
                     raise ReplayError(f"a copy of its class {name} is already in use", [origin])
 
     @contextlib.contextmanager
-    def _record_failure(self, remaining_origins: list[Origin]) -> Iterator[None]:
+    def _record_failure(
+        self, replayed_origins: list[Origin], remaining_origins: list[Origin]
+    ) -> Iterator[None]:
         try:
             yield
         except ReplayError as error:
+            self._abandoned_origins.update(replayed_origins)
             self.failure = ReplayError(error.reason, list(dict.fromkeys(error.origins + remaining_origins)))
             raise self.failure from error.__cause__
 
@@ -319,6 +340,10 @@ def _has_identity(binding: Binding) -> bool:
     keys = (key for item in variables for key in filter(get_class_name, item.global_names))
     has_earlier_class = any(map(binding.origin.state.list_holders, keys))
     return any(item.error or (item.has_notebook_code and not has_earlier_class) for item in variables)
+
+
+def _describe_libraries(settings: list[str]) -> str:
+    return join_phrases(list(map(get_setting_library, settings)))
 
 
 def _describe_objects(bindings: list[Binding]) -> str:

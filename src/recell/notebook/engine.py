@@ -75,7 +75,7 @@ class Engine:
         self.required_executions: dict[bytes, str] = {}
         self.completed_work = CompletedWork()
         self._has_temporary_directories = False
-        self._latest_records: dict[bytes, CellRecord] = {}
+        self._steps_by_code: dict[bytes, list[Step]] = {}
         head = find_previous_run(session, name, namespace)
         self.previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := namespace or (head.namespace if head else ""):
@@ -136,7 +136,7 @@ class Engine:
         origin = Origin(index, source, self.state)
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
-        self._latest_records[cell.record.code] = cell.record
+        self._steps_by_code.setdefault(cell.record.code, []).append(self.steps[-1])
         self._has_temporary_directories |= bool(cell.record.temporary_directories)
         if self._has_temporary_directories:
             from recell.notebook.temporary_directories import remove_unused_directories
@@ -170,8 +170,8 @@ class Engine:
         """Return what saves `cell`, also on another thread and after later cells have run."""
         return CellPublication(self.session.store, self.index, self.process_settings, cell, lookup)
 
-    def has_step(self, source: CellSource) -> bool:
-        return source.digest in self._latest_records
+    def list_steps(self, source: CellSource) -> list[Step]:
+        return self._steps_by_code.get(source.digest, [])
 
     def list_saved_steps(self) -> list[Step]:
         """Return the steps before the first one that is still being saved."""
@@ -179,8 +179,9 @@ class Engine:
 
     def truncate_steps(self, count: int) -> None:
         """Return to the state after the first `count` steps. Files stay as they are."""
+        for step in self.steps[count:]:
+            self._steps_by_code[step.cell.record.code].pop()
         del self.steps[count:]
-        self._latest_records = {step.cell.record.code: step.cell.record for step in self.steps}
         self.process_settings.apply_settings(self.state.settings)
 
     def install_effects(self, cells: Iterable[SavedCell]) -> None:
@@ -216,7 +217,8 @@ class Engine:
         """Return what changed since the most relevant earlier execution of `source`."""
         if miss.reason:
             return miss.reason
-        previous = self._latest_records.get(source.digest) or self._previous_records.get(source.digest)
+        steps = self.list_steps(source)
+        previous = steps[-1].cell.record if steps else self._previous_records.get(source.digest)
         if previous and not miss.changed_inputs:
             if phrases := describe_changes(self.state, previous.dependencies):
                 return join_phrases(phrases)

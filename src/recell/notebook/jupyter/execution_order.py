@@ -1,20 +1,18 @@
 """Detecting a cell whose result differs from a top-to-bottom run because of the order of execution."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Step
-from recell.notebook.jupyter.notebook_order import OrderedCell
+from recell.notebook.jupyter.notebook_order import NotebookOrder
 from recell.notebook.records import ReadKind, get_owner_module
+from recell.notebook.state import Origin
 
 
-def describe_order_hazards(steps: Sequence[Step], cell_ids: list[str]) -> list[str]:
-    """Return notices about the last of `steps`. `cell_ids` is the order of the saved notebook."""
+def describe_order_hazards(steps: Sequence[Step], cell_indices: Mapping[str, int]) -> list[str]:
+    """Return notices about the last of `steps`. `cell_indices` has the saved notebook's order, by id."""
     step = steps[-1]
-    writers = {item.origin: item for item in steps}
-    later_ids = (
-        set(cell_ids[cell_ids.index(step.cell_id) + 1 :]) - {""} if step.cell_id in cell_ids else set()
-    )
     names: dict[str, list[str]] = {}
     for kind, name in (dependency.read for dependency in step.cell.record.dependencies):
         binding = step.origin.state.bindings.get(name)
@@ -25,12 +23,12 @@ def describe_order_hazards(steps: Sequence[Step], cell_ids: list[str]) -> list[s
             or get_owner_module(name)
         ):
             continue
-        writer, previous = writers.get(binding.origin), binding.origin.state.get_variable(name)
+        writer, previous = _find_step(steps, binding.origin), binding.origin.state.get_variable(name)
         if writer is None or (previous and previous.digest == binding.group.variables[name].digest):
             continue
         if writer.cell_id == step.cell_id if step.cell_id else writer.origin.source == step.origin.source:
             names.setdefault("its own earlier run", []).append(name)
-        elif writer.cell_id in later_ids:
+        elif cell_indices.get(writer.cell_id, -1) > cell_indices.get(step.cell_id, math.inf):
             names.setdefault("a cell below it", []).append(name)
     return [
         f"This cell read {join_phrases(variables)} from {source}, so a top-to-bottom run may differ. "
@@ -39,14 +37,19 @@ def describe_order_hazards(steps: Sequence[Step], cell_ids: list[str]) -> list[s
     ]
 
 
-def describe_outdated_inputs(step: Step, cells: list[OrderedCell]) -> list[str]:
-    """Return a notice for each out-of-date cell, other than its own, whose variables `step` read."""
+def describe_outdated_inputs(steps: Sequence[Step], order: NotebookOrder) -> list[str]:
+    """Return a notice for each other out-of-date cell whose variables the last of `steps` read."""
+    step = steps[-1]
     reads = (item.read for item in step.cell.record.dependencies)
     bindings = (step.origin.state.bindings.get(name) for kind, name in reads if kind is ReadKind.VALUE)
-    origins = {binding.origin for binding in bindings if binding}
+    writers = (_find_step(steps, binding.origin) for binding in bindings if binding)
     return [
-        f"This cell read a result of cell {index}, which is out of date ({cell.problem}). "
+        f"This cell read a result of cell {index}, which is out of date ({problem}). "
         "%recell outdated lists such cells."
-        for index, cell in enumerate(cells, 1)
-        if cell.problem and cell.step and cell.step.origin in origins
+        for index, problem in order.find_problems(steps, filter(None, writers)).items()
     ]
+
+
+def _find_step(steps: Sequence[Step], origin: Origin) -> Step | None:
+    position = origin.position
+    return steps[position] if position < len(steps) and steps[position].origin is origin else None

@@ -138,7 +138,8 @@ class InteractiveEngine:
             if request.step is not None:
                 request.step.cell_id = request.cell_id
                 self._notices += self._guarded_files.check_step(request.step)
-                self._check_order(request.step)
+                self._notices += describe_order_hazards(self.engine.steps, self.notebook.get_cell_indices())
+                self._notices += describe_outdated_inputs(self.engine.steps, self.checkpoints.order)
         except BaseException:
             if request.running is not None and request.step is None:
                 self._discard_execution(request.running)
@@ -176,21 +177,13 @@ class InteractiveEngine:
         cells = dict.fromkeys([*self.background_cells, request.running if request else None])
         return [(f"[{cell.index}]", cell.start_time, cell.tasks) for cell in cells if cell]
 
-    def _check_order(self, step: Step) -> None:
-        steps, order = self.engine.steps, self.checkpoints.order
-        if not order.is_top_to_bottom(steps):
-            self._notices += describe_order_hazards(steps, self.notebook.list_cell_ids())
-            self._notices += describe_outdated_inputs(step, order.list_cells(steps))
-
     def _retire_classes(self, source: CellSource) -> None:
         """Set apart the classes that `source` defined before, and is about to define again.
 
         As in ipykernel, existing instances keep their class. They are saved again with another key for it,
         so that the new class has the key of a top-to-bottom run, and later cells can be restored.
         """
-        if not self.engine.has_step(source):
-            return
-        records = (step.cell.record for step in self.engine.steps if step.cell.record.code == source.digest)
+        records = (step.cell.record for step in self.engine.list_steps(source))
         keys = {key for record in records for key in record.list_reads(ReadKind.EQUAL_CLASS)}
         holders = {name for key in keys for name in self.engine.state.list_holders(key)}
         if holders and self._idle_execution is not None:

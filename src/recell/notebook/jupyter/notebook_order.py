@@ -13,7 +13,8 @@ ran before it; that assumption serves notices, and never a checkpoint.
 import functools
 import itertools
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from recell.formats.content import ContentStore
@@ -44,89 +45,170 @@ class OrderedCell(NamedTuple):
     is_saved: bool = True
 
 
-class _Executions(NamedTuple):
-    """The executions of one code cell, oldest first. `unrecorded_source` is set if it needs none."""
+@dataclass(eq=False)
+class _CodeCell:
+    """`key` is the cell's id or, in a kernel without ids and file, its code. `index` starts at 0."""
 
-    steps: list[Step]
+    key: str | Digest
+    index: int
+    source: str = ""
+    code: Digest | None = None
     is_saved: bool = True
-    unrecorded_source: str | None = None
 
 
-class _OrderedPrefix:
-    """The first `steps` of a kernel, which ran the first recorded cells of `document`."""
+class _Executions:
+    """Assigns `steps` to the code `cells` of `document`, or without one to cells in order of execution.
 
-    def __init__(self, document: Document | None) -> None:
+    A saved cell that has not run under its own id has the executions of its code.
+    """
+
+    def __init__(self, document: Document | None, first_documents: dict[str, Document]) -> None:
         self.steps: list[Step] = []
-        self._document = document
-        self._expected_cells = [item for item in _identify_cells(document) if item[2]] if document else None
-        self._cell_ids: set[str] = set()
+        self.file_writers: list[Step] = []
+        items = enumerate(_identify_cells(document) if document else ())
+        self.cells = [_CodeCell(cell_id, index, source, code) for index, (cell_id, source, code) in items]
+        self._document, self._first_documents = document, first_documents
+        self._cells_by_key = {cell.key: cell for cell in self.cells}
+        self._cells_by_code: dict[Digest | None, list[_CodeCell]] = {}
+        for cell in self.cells:
+            self._cells_by_code.setdefault(cell.code, []).append(cell)
+        self._steps_by_key: dict[str | Digest, list[Step]] = {}
+        self._steps_by_code: dict[Digest | None, list[Step]] = {}
+        self._keys_matched_by_code: set[str | Digest] = set()
+        self._next_index = 0
+        self._last_cell_id = ""
 
-    def is_valid(self, document: Document | None, steps: Sequence[Step]) -> bool:
+    def can_extend(self, document: Document | None, steps: Sequence[Step]) -> bool:
+        """Return whether `steps` continue the present ones. A step gets its id after it is appended."""
         count = len(self.steps)
-        return document is self._document and 0 < count <= len(steps) and steps[count - 1] is self.steps[-1]
+        if document is not self._document or count > len(steps):
+            return False
+        return not count or (
+            steps[count - 1] is self.steps[-1] and self.steps[-1].cell_id == self._last_cell_id
+        )
 
-    def add_step(self, step: Step) -> bool:
-        """Add `step` if it ran the next cell without an error, and return whether it did."""
-        if not step.cell_id or step.cell_id in self._cell_ids or step.cell.record.has_failed():
-            return False
-        cells, index = self._expected_cells, len(self.steps)
-        if cells is not None and (index == len(cells) or cells[index][0] != step.cell_id):
-            return False
-        self.steps.append(step)
-        self._cell_ids.add(step.cell_id)
-        return True
+    def reassigns_steps(self, step: Step) -> bool:
+        """Return whether adding `step` would move earlier steps to another cell."""
+        if (cell := self._cells_by_key.get(key := _get_key(step))) is None:
+            return self._steps_by_key.get(key, [step])[-1].cell.record.code != step.cell.record.code
+        return cell.key in self._keys_matched_by_code or (
+            not cell.is_saved and bool(self._match_code([step]))
+        )
+
+    def add_steps(self, steps: list[Step]) -> None:
+        self.steps += steps
+        self._last_cell_id = steps[-1].cell_id if steps else self._last_cell_id
+        self.file_writers += [step for step in steps if step.cell.entry.effects]
+        keyed_steps = [(_get_key(step), step) for step in steps if step.origin.source]
+        for key, step in keyed_steps:
+            self._steps_by_key.setdefault(key, []).append(step)
+            self._steps_by_code.setdefault(step.cell.record.code, []).append(step)
+        for key, step in keyed_steps:
+            self._assign_step(key, step)
+
+    def find_cells(self, step: Step) -> list[_CodeCell]:
+        if cell := self._cells_by_key.get(_get_key(step)):
+            return [cell]
+        return self._match_code(self._steps_by_key.get(_get_key(step), []))
+
+    def list_steps(self, cell: _CodeCell) -> list[Step]:
+        """Return the executions of `cell`, oldest first."""
+        return self._steps_by_key.get(cell.key) or self._steps_by_code.get(cell.code, [])
+
+    def has_own_steps(self, cell: _CodeCell) -> bool:
+        return cell.key in self._steps_by_key
+
+    def _match_code(self, steps: list[Step]) -> list[_CodeCell]:
+        codes = {step.cell.record.code for step in steps}
+        cells = (cell for code in codes for cell in self._cells_by_code.get(code, ()))
+        return list(itertools.filterfalse(self.has_own_steps, cells))
+
+    def _assign_step(self, key: str | Digest, step: Step) -> None:
+        document = self._document
+        is_new = document is None or (
+            step.cell_id and self._first_documents.setdefault(step.cell_id, document) is document
+        )
+        if cells := self.find_cells(step):
+            self._keys_matched_by_code.update(cell.key for cell in cells if cell.key != key)
+            self._next_index = max(cell.index for cell in cells) + 1
+        elif is_new:
+            index = self._next_index if document else len(self.cells)
+            self._cells_by_key[key] = cell = _CodeCell(key, index, is_saved=document is None)
+            for later_cell in self.cells[cell.index :]:
+                later_cell.index += 1
+            self.cells.insert(cell.index, cell)
+            self._next_index = index + 1
 
 
 class NotebookOrder:
-    """Repeats the walk only from the first cell whose executions changed since the last call."""
+    """Keeps the walk up to the first cell with a new execution, and continues it only as far as needed."""
 
     def __init__(self, store: ContentStore, notebook: SavedNotebook) -> None:
         self._store = store
         self._notebook = notebook
-        self._keys: list[object] = []
-        self._cells: list[OrderedCell] = []
         self._first_documents: dict[str, Document] = {}
-        self._prefix = _OrderedPrefix(None)
+        self._executions = _Executions(None, self._first_documents)
+        self._cells: list[OrderedCell] = []
+        # By code, the index of the first walked cell that has not run under its own id, in ascending order.
+        self._first_matches: dict[Digest | None, int] = {}
         self._lock = threading.Lock()
-
-    def is_top_to_bottom(self, steps: Sequence[Step]) -> bool:
-        """Return whether `steps` ran the first cells in order, each once and without an error.
-
-        No cell is out of date then. Unlike `list_cells`, this examines only the new steps.
-        """
-        document = self._notebook.load_document()
-        if not self._prefix.is_valid(document, steps):
-            self._prefix = _OrderedPrefix(document)
-        new_steps = steps[len(self._prefix.steps) :]
-        if document is not None:
-            for step in new_steps:
-                self._first_documents.setdefault(step.cell_id, document)
-        return all(map(self._prefix.add_step, new_steps))
 
     def list_cells(self, steps: Sequence[Step]) -> list[OrderedCell]:
         """Return the code cells. A step that is still being saved, and each later one, takes no part."""
         with self._lock:
-            return self._walk_notebook(
-                list(itertools.takewhile(lambda step: not step.origin.wait_until_saved, steps))
-            )
+            self._update_executions(steps)
+            self._extend_walk(len(self._executions.cells))
+            return list(self._cells)
 
-    def _walk_notebook(self, steps: Sequence[Step]) -> list[OrderedCell]:
-        groups = self._group_executions(steps)
-        keys: list[object] = [([step.origin for step in group.steps], *group[1:]) for group in groups]
-        pairs = itertools.takewhile(lambda pair: pair[0] == pair[1], zip(keys, self._keys, strict=False))
-        cells = self._cells[: len(list(pairs))]
-        writers = [step for step in steps if step.cell.entry.effects]
-        for group in groups[len(cells) :]:
-            cells.append(self._select_execution(group, cells, writers)._replace(is_saved=group.is_saved))
-        self._keys, self._cells = keys, cells
-        return cells
+    def find_problems(self, steps: Sequence[Step], writers: Iterable[Step]) -> dict[int, str]:
+        """Return, by cell number, the problem of each out-of-date cell that one of `writers` stands for."""
+        with self._lock:
+            self._update_executions(steps)
+            problems = {}
+            for writer in writers:
+                for index in (cell.index for cell in self._executions.find_cells(writer)):
+                    self._extend_walk(index + 1)
+                    if self._cells[index].step is writer and self._cells[index].problem:
+                        problems[index + 1] = self._cells[index].problem
+            return dict(sorted(problems.items()))
+
+    def _update_executions(self, steps: Sequence[Step]) -> None:
+        document, executions = self._notebook.load_document(), self._executions
+        new_steps = _take_saved_steps(steps[len(executions.steps) :])
+        if not (executions.can_extend(document, steps) and all(map(self._add_step, new_steps))):
+            self._truncate_walk(0)
+            self._executions = _Executions(document, self._first_documents)
+            self._executions.add_steps(_take_saved_steps(steps))
+
+    def _add_step(self, step: Step) -> bool:
+        """Add `step` unless that reassigns earlier steps, and return whether it was added."""
+        if self._executions.reassigns_steps(step):
+            return False
+        self._executions.add_steps([step])
+        indices = [cell.index for cell in self._executions.find_cells(step)]
+        first_match = self._first_matches.get(step.cell.record.code, len(self._cells))
+        self._truncate_walk(min([first_match, *indices]))
+        return True
+
+    def _truncate_walk(self, cell_count: int) -> None:
+        while next(reversed(self._first_matches.values()), -1) >= cell_count:
+            self._first_matches.popitem()
+        del self._cells[cell_count:]
+
+    def _extend_walk(self, cell_count: int) -> None:
+        executions = self._executions
+        for cell in executions.cells[len(self._cells) : cell_count]:
+            ordered = self._select_execution(cell, self._cells, executions.file_writers)
+            self._cells.append(ordered._replace(is_saved=cell.is_saved))
+            if not executions.has_own_steps(cell):
+                self._first_matches.setdefault(cell.code, cell.index)
 
     def _select_execution(
-        self, group: _Executions, cells_above: list[OrderedCell], file_writers: list[Step]
+        self, code_cell: _CodeCell, cells_above: list[OrderedCell], file_writers: list[Step]
     ) -> OrderedCell:
         index, state = len(cells_above) + 1, cells_above[-1].state if cells_above else State()
-        executions, _, source = group
-        if source is not None:
+        executions, source = self._executions.list_steps(code_cell), code_cell.source
+        if not (executions or code_cell.code):
             cell = create_unindexed_cell(CellRecord(CellSource(source).digest))
             return OrderedCell(Step(Origin(index, source, state), cell, state, []), state)
         if not executions:
@@ -185,32 +267,13 @@ class NotebookOrder:
             {f"{format_subject(item.subject)} changed" for item in observations if item.subject in paths}
         )
 
-    def _group_executions(self, steps: Sequence[Step]) -> list[_Executions]:
-        """Without a file, cells are in the order of their first execution."""
-        by_cell: dict[str | Digest, list[Step]] = {}
-        by_code: dict[Digest | None, list[Step]] = {}
-        steps = [step for step in steps if step.origin.source]
-        for step in steps:
-            by_cell.setdefault(step.cell_id or step.cell.record.code, []).append(step)
-            by_code.setdefault(step.cell.record.code, []).append(step)
-        if (document := self._notebook.load_document()) is None:
-            return list(map(_Executions, by_cell.values()))
-        groups = [
-            _Executions(by_cell.get(cell_id) or by_code.get(code, []))
-            if code or cell_id in by_cell
-            else _Executions([], True, source)
-            for cell_id, source, code in _identify_cells(document)
-        ]
-        groups_by_id = {step.cell_id: group for group in groups for step in group.steps}
-        previous_group = None
-        for step in steps:
-            is_new = self._first_documents.setdefault(step.cell_id, document) is document
-            if step.cell_id and is_new and step.cell_id not in groups_by_id:
-                index = next((index for index, group in enumerate(groups, 1) if group is previous_group), 0)
-                groups_by_id[step.cell_id] = _Executions(by_cell[step.cell_id], is_saved=False)
-                groups.insert(index, groups_by_id[step.cell_id])
-            previous_group = groups_by_id.get(step.cell_id, previous_group)
-        return groups
+
+def _get_key(step: Step) -> str | Digest:
+    return step.cell_id or step.cell.record.code
+
+
+def _take_saved_steps(steps: Sequence[Step]) -> list[Step]:
+    return list(itertools.takewhile(lambda step: not step.origin.wait_until_saved, steps))
 
 
 @functools.lru_cache(maxsize=1)

@@ -21,6 +21,7 @@ class SavedNotebook:
         file_name = os.path.basename(os.environ.get("JPY_SESSION_NAME", ""))
         self.path = os.path.join(directory, file_name if file_name.endswith(".ipynb") else "untitled.ipynb")
         self._document: Document | None = None
+        self._cell_indices: dict[str, int] = {}
         self._signature = (0, 0)
         self._descriptor: int | None = None
         self._resolved_path = ""
@@ -38,13 +39,15 @@ class SavedNotebook:
             if self._signature != (status.st_mtime_ns, status.st_size):
                 self._document = read_document(self.path)
                 self._document.clear_outputs()
+                cells = enumerate(self._document.code_cells)
+                self._cell_indices = {cell["id"]: index for index, cell in cells if cell.get("id")}
                 self._signature = (status.st_mtime_ns, status.st_size)
             return self._document
         return None
 
-    def list_cell_ids(self) -> list[str]:
-        document = self.load_document()
-        return [cell.get("id", "") for cell in document.code_cells] if document else []
+    def get_cell_indices(self) -> dict[str, int]:
+        """Return the index of each code cell that has an id."""
+        return self._cell_indices if self.load_document() else {}
 
     def _follow_rename(self) -> os.stat_result:
         """Update `path`. An inode that was deleted, or renamed to a backup, was replaced at the old path."""

@@ -4,7 +4,17 @@ from collections.abc import Callable
 from typing import Any, TypeAlias
 
 import dask.base
-from dask._task_spec import Alias, DataNode, List, Task, TaskRef, Tuple
+from dask._task_spec import (
+    Alias,
+    DataNode,
+    List,
+    Task,
+    TaskRef,
+    Tuple,
+    _execute_subgraph,
+    convert_legacy_graph,
+    cull,
+)
 from dask.core import flatten
 
 from recell.client.dask.graph.portable_paths import make_dataset_portable
@@ -21,6 +31,14 @@ class PersistedTask(Task):
 
     def result(self) -> Any:
         return self()
+
+
+def create_view_tasks(graphs: list[Any], keys: set[DaskKey]) -> dict[DaskKey, PersistedTask]:
+    """Return a task without dependencies for each of `keys` that the high-level `graphs` define."""
+    tasks = convert_legacy_graph(dict(item for graph in graphs for item in graph.items())) if keys else {}
+    return {
+        key: PersistedTask(key, _execute_subgraph, cull(tasks, [key]), key, ()) for key in keys & tasks.keys()
+    }
 
 
 def optimize_collection(collection: Any) -> tuple[Any, list[DaskKey]]:

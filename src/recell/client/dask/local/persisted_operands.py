@@ -1,5 +1,6 @@
 """Applies a call's in-place change of its input to the persisted array that the input belongs to."""
 
+from collections.abc import Iterable
 from typing import Any
 
 from recell.client.dask.graph.costs import Kind
@@ -11,23 +12,33 @@ from recell.client.refs import RefList
 from recell.client.task import put_many
 
 
-def load_mutated_blocks(graph: Graph, reports: dict[Node, OperandReport]) -> list[Node]:
-    """Load into `graph`, and return, the persisted blocks that a call mutated, even through a view."""
-    blocks: dict[Node, None] = {}
+def find_viewed_blocks(graph: Graph, nodes: Iterable[Node]) -> dict[Node, Node]:
+    """Map each of `nodes` that is a persisted block, or a view of one, to that block."""
+    blocks = {}
     is_view: dict[tuple[Any, ...], bool] = {(): True}
-    for operand in (call.operands[index] for call, report in reports.items() for index in report.mutated):
-        if path := _find_view_path(operand):
+    for node in nodes:
+        if path := _find_view_path(node):
             *steps, block = path
             literals = [item for step in steps for item in step.operands if item.kind is Kind.LITERAL]
-            operations = tuple(node.operation for node in (*steps, *literals))
+            operations = tuple(item.operation for item in (*steps, *literals))
             if operations not in is_view:
-                values = evaluate_nodes(graph, {}, [block, operand])
-                is_view[operations] = is_part_of(values[operand], {id(values[block]): values[block]})
+                values = evaluate_nodes(graph, {}, [block, node])
+                is_view[operations] = is_part_of(values[node], {id(values[block]): values[block]})
             if is_view[operations]:
-                blocks[block] = None
-    if blocks:
-        graph.local_values |= evaluate_nodes(graph, {}, list(blocks))
-    return list(blocks)
+                blocks[node] = block
+    return blocks
+
+
+def load_mutated_blocks(graph: Graph, reports: dict[Node, OperandReport]) -> list[Node]:
+    """Load into `graph`, and return, the persisted blocks that a call mutated, even through a view."""
+    operands = (call.operands[index] for call, report in reports.items() for index in report.mutated)
+    if not (blocks := list(find_viewed_blocks(graph, operands).values())):
+        return []
+    values = {_identify_node(node): value for node, value in evaluate_nodes(graph, {}, blocks).items()}
+    # Each persisted view has a node of its own for the block.
+    nodes = [node for node in filter(_is_persisted_block, graph.nodes) if _identify_node(node) in values]
+    graph.local_values |= {node: values[_identify_node(node)] for node in nodes}
+    return nodes
 
 
 def save_mutated_blocks(graph: Graph, blocks: list[Node]) -> None:
@@ -48,5 +59,13 @@ def _find_view_path(node: Node) -> list[Node]:
         if len(operands) != 1:
             return []
         path.append(node := operands[0])
-    # A block of a summary has no constant.
-    return path if node.kind is Kind.PERSISTED and node.operation.constants else []
+    return path if _is_persisted_block(node) else []
+
+
+def _is_persisted_block(node: Node) -> bool:
+    return node.kind is Kind.PERSISTED and bool(node.operation.constants)  # A summary's block has none.
+
+
+def _identify_node(block: Node) -> tuple[Any, ...]:
+    future = block.operation.constants[0].value
+    return future.key, future.array_label, future.ref.digest

@@ -2,7 +2,6 @@
 
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from recell.client.cell_reporter import CellReporter
@@ -12,7 +11,7 @@ from recell.client.session import Session
 from recell.client.task_log import TaskLog
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
-from recell.notebook.cell_index import Lookup, Miss, SavedCell
+from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.continuation import Continuation
 from recell.notebook.engine import Engine, Step, explain_execution
@@ -31,7 +30,6 @@ from recell.notebook.outputs import has_timings
 from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
-from recell.notebook.saving.background_saves import THREAD_COUNT, changes_only_variables
 from recell.notebook.variables.live_classes import release_class_keys
 from recell.tracing.scope import mark_volatile, suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
@@ -84,8 +82,7 @@ class InteractiveEngine:
         self._request: CellRequest | None = None
         self._idle_execution: CellExecution | None = None
         self._notices: list[str] = []
-        self._unrecorded_index = self._saved_count = 0
-        self.save_threads = ThreadPoolExecutor(THREAD_COUNT, "recell-save", suspend_thread)
+        self._unrecorded_index = 0
         self._commit_lock = threading.Lock()
         self.reporter = CellReporter(session.store, self.checkpoints.get_name, self._list_running_cells)
 
@@ -159,7 +156,6 @@ class InteractiveEngine:
             self.continuation.close()
             self.continuation = None
         self.engine.truncate_steps(0)
-        self._saved_count = 0
 
     def leave_idle_state(self, has_new_settings: bool = False) -> None:
         """Turn what changed since the last cell into a step."""
@@ -234,34 +230,14 @@ class InteractiveEngine:
         self, index: int, source: str, capture: CellCapture, cell: RunningCell | None
     ) -> Step:
         try:
-            unsaved = self.executor.build_cell(capture, cell)
-            # An array's payload is its own memory, which the next cell could change during the upload.
-            has_only_scalars = all(
-                type(item) in (int, float, str) for item in capture.variables.values.values()
+            return self.executor.append_cell(
+                index, source, capture, self.engine.store_cell(self.executor.build_cell(capture, cell))
             )
-            if not (capture.record.is_cheap and has_only_scalars and changes_only_variables(unsaved)):
-                return self.executor.append_cell(index, source, capture, self.engine.store_cell(unsaved))
-            step = self.executor.append_cell(index, source, capture, unsaved)
-            step.origin.wait_until_saved = lambda group: None
-            self.save_threads.submit(
-                self._save_step, step, unsaved, self.engine.index.lookups[capture.record.code]
-            )
-            return step
         except (RecellError, KeyboardInterrupt) as error:
             self._add_notice(
                 f"The cell was not saved: {error or 'interrupted'}. Its values exist only in this kernel."
             )
             return self.executor.append_cell(index, source, capture, self.executor.abandon_cell(capture))
-
-    def _save_step(self, step: Step, cell: SavedCell, lookup: Lookup) -> None:
-        try:
-            self._races.save_step(step, cell, lookup)
-        except RecellError as error:
-            self._add_notice(f"Cell [{step.origin.index}] was not saved: {error}")
-            return
-        step.origin.wait_until_saved = None
-        if step is self.engine.steps[-1] and self._request is None:
-            self._commit_saved_steps()
 
     def _defer_saving(
         self, request: CellRequest, cell: RunningCell, capture: CellCapture, early_reads: EarlyReads
@@ -330,10 +306,7 @@ class InteractiveEngine:
 
     def _commit_saved_steps(self) -> None:
         with self._commit_lock:
-            steps = list(self.engine.steps)
-            while self._saved_count < len(steps) and not steps[self._saved_count].origin.wait_until_saved:
-                self._saved_count += 1
-            if steps := steps[: self._saved_count]:
+            if steps := self.engine.list_saved_steps() if self.background_cells else list(self.engine.steps):
                 self.checkpoints.commit_steps(
                     steps, is_idle=not self.background_cells and self._request is None
                 )

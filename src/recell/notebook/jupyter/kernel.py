@@ -118,7 +118,6 @@ class RecellKernel(IPythonKernel):
 
     def do_shutdown(self, restart: bool) -> Any:
         if self._interactive is not None:
-            self._interactive.save_threads.shutdown()
             self._interactive.checkpoints.close()
         self.shell.namespace.set_listener(self.shell.passive_listener)
         return super().do_shutdown(restart)  # type: ignore[no-untyped-call]

@@ -47,7 +47,7 @@ class BackgroundSaves:
             self._is_enabled
             and MIN_DEFERRED_SIZE <= _get_unsaved_size(cell) <= MAX_PENDING_SIZE
             and cell.entry.duration <= MAX_DEFERRED_DURATION
-            and changes_only_variables(cell)
+            and _changes_only_variables(cell)
         )
 
     def start_save(self, step: Step) -> None:
@@ -95,7 +95,7 @@ class BackgroundSaves:
         engine = self._engine
         while self._saves:
             self._complete_oldest_save()
-        is_isolated = changes_only_variables(first.cell)
+        is_isolated = _changes_only_variables(first.cell)
         steps = engine.steps[first.origin.index - 1 :] if is_isolated else [first]
         engine.truncate_steps(first.origin.index - 1)
         for step in steps:
@@ -106,7 +106,7 @@ class BackgroundSaves:
             engine.adopt_cell(step.origin.index, step.origin.source, step.cell).reason = step.reason
 
 
-def changes_only_variables(cell: SavedCell) -> bool:
+def _changes_only_variables(cell: SavedCell) -> bool:
     record = cell.record
     return not (
         record.settings

@@ -2,7 +2,9 @@
 
 import dis
 import functools
+import gc
 import re
+import sys
 import types
 from collections.abc import Iterator
 from typing import NamedTuple, TypeAlias
@@ -71,6 +73,19 @@ def analyze_code(code: types.CodeType) -> CodeReferences:
         or any(statement.module_name == "__main__" for statement in references.imports)
     )
     return references
+
+
+def list_global_names(function: types.FunctionType) -> set[str]:
+    """Return the globals that `function` uses. `sys.modules` reaches any library, so it adds `__import__`."""
+    references = analyze_code(function.__code__)
+    values = [dict.get(function.__globals__, name) for name in references.global_names]
+    values += gc.get_referents(function.__defaults__, function.__kwdefaults__, *function.__closure__ or ())
+    imports = [item for item in references.imports if item.module_name == "sys"]
+    strings = [item for item in references.constants if type(item) is str]
+    names = references.attribute_names.union(strings, *(item.imported_names for item in imports))
+    value_ids = set(map(id, values))
+    has_lookup = id(sys.modules) in value_ids or ("modules" in names and (imports or id(sys) in value_ids))
+    return references.global_names | {"__import__"} if has_lookup else references.global_names
 
 
 def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> None:

@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 
 from recell.fingerprint.atoms import ATOM_ENCODERS
-from recell.fingerprint.code_analysis import AttributePath, Import, analyze_code
+from recell.fingerprint.code_analysis import AttributePath, Import, analyze_code, list_global_names
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.library_references import (
@@ -68,7 +68,7 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         return
     references = analyze_code(function.__code__)
     if is_notebook_function:
-        findings.global_names |= references.global_names
+        findings.global_names |= list_global_names(function)
         findings.modules.update(item.module_name for item in references.imports if not item.level)
         return
     findings.has_mutable_code_state |= references.writes_outer_state or references.reads_all_globals

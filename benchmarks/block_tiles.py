@@ -1,6 +1,6 @@
 """Times reductions of saved Dask blocks on one machine, with three ways of dividing them into tasks.
 
-`tiles` is the planner's own. `blocks` makes a task of each 1 MiB of blocks, and `subtrees` of each 8 MiB, in
+`tiles` is the planner's own. `blocks` makes a task of each 1 MiB of blocks, and `subtrees` of each 7 MiB, in
 both cases along Dask's tree. Each design gets a new cluster and new blocks. `first` is the first reduction,
 which gathers the blocks in the workers' caches. The later ones select from a different member on each time.
 Every answer is compared with that of Dask's threaded scheduler, bit for bit.

@@ -73,7 +73,7 @@ other tasks than a first run's, which has no summary and cannot tell which block
 The planner saved a partial result only below a level of four operands. With 40 years in a tree of 2 by 2, a fifth of the blocks
 are below narrower levels, and would not have been repeated. Those levels now count too, which makes 631 tasks instead of 529.
 
-Random analyses of up to three steps over 90 saved blocks checked the copies: 576 graphs were all equal to Dask's results bit for bit.
+Random analyses of up to three steps over 90 saved blocks checked the copies: 432 graphs were all equal to Dask's results bit for bit.
 They also found that a subtree which contains a broadcast mean got other tasks than a whole plan gives, so those are not repeated.
 After that, 284 of 288 graphs had the same tasks both ways. The other four had a window of 300 nodes, whose boundaries then fall elsewhere.
 

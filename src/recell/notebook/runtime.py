@@ -24,6 +24,7 @@ from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.libraries.frozen_libraries import LibraryFreezer
 from recell.notebook.libraries.imports import repeat_imports
 from recell.notebook.libraries.internal_writes import FUNCTION_EVENTS, FUNCTION_FIELDS
+from recell.notebook.libraries.local_modules import can_look_up_modules
 from recell.notebook.libraries.module_state import ModuleState
 from recell.notebook.libraries.shell_settings import read_interpreter_settings, read_shell_settings
 from recell.notebook.libraries.tracker import LibraryTracker, RepeatedImports
@@ -222,9 +223,12 @@ class Runtime:
         names, state = find_code_names(code), self.variables.state
         global_names = state.find_global_closure(names.accessed)
         variables = filter(None, map(state.get_variable, global_names))
-        if "__import__" in global_names or (
-            "modules" in names.attributes
-            and any("sys" in item for item in (tracker.imports, *(item.modules for item in variables)))
+        module_names = tracker.imports.union(*(item.modules for item in variables))
+        if (
+            "__import__" in global_names
+            or "sys.modules" in module_names
+            or ("sys" in module_names and ("modules" in names.attributes or "modules" in code.co_consts))
+            or any(_can_look_up_modules(name, state) for name in module_names)
         ):
             self._use_libraries(tracker, [item.module for item in state.imports if item.module])
 
@@ -338,3 +342,9 @@ class Runtime:
         os.register_at_fork(
             before=prepare_fork, after_in_child=lambda: namespace.set_listener(self.shell.passive_listener)
         )
+
+
+@functools.lru_cache(maxsize=256)
+def _can_look_up_modules(module_name: str, state: State) -> bool:
+    """`state` limits a cached result to one cell, because the module can be edited between cells."""
+    return can_look_up_modules(module_name)

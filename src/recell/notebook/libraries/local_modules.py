@@ -121,6 +121,23 @@ def expand_local_imports(names: Iterable[str]) -> set[str]:
         return names.union(closure, *map(list_imported_modules, closure))
 
 
+def can_look_up_modules(name: str) -> bool:
+    """Return whether the local module `name`, or one that it imports, can get a module by a computed name."""
+    with suspend_tracing():
+        paths = filter(None, map(find_source_path, find_import_closure(filter(is_local_module, [name]))))
+        return any(_has_module_lookup(read_source(path)) for path in paths)
+
+
+@functools.lru_cache(maxsize=4096)
+def _has_module_lookup(source: bytes) -> bool:
+    """A test such as `name in sys.modules` yields no module."""
+    nodes = list(ast.walk(tree)) if (tree := _parse_source(source)) else []
+    operands = {item for node in nodes if isinstance(node, ast.Compare) for item in node.comparators}
+    fields = (item for node in nodes if node not in operands for _, item in ast.iter_fields(node))
+    names = {item for item in fields if type(item) is str}
+    return "__import__" in names or {"sys", "modules"} <= names
+
+
 def _is_called_by_import() -> bool:
     """Return False if user code executes the module itself, as after `spec_from_file_location`."""
     for frame, _ in traceback.walk_stack(sys._getframe()):

@@ -48,7 +48,14 @@ that change is a saved one, so the error does not recur.
   `pd.option_context` or `mock.patch`, and printed into `redirect_stdout`. It now gets the context variables and output targets with which
   the cell began, and its own options. It is refused after a patch. The fuzzer has no such blocks, and a reviewer found this.
 - A library that a cell reached through `import_module`, `__import__` or `sys.modules` was not replayed. The first is now observed. The
-  other two count as a use of every library that the notebook imported, except `sys.modules` in an earlier cell's function.
+  other two count as a use of every library that the notebook imported. A first rule for earlier cells' functions looked only for a global
+  `sys`, and missed four of five other spellings: a default argument, `getattr`, `from sys import modules` and a local module. All five
+  count now. Observing the access through a subclass of the module type was not built, because importlib creates modules as `type(sys)`.
+- A kernel that tried a failed replay again ran the earlier cells of its plan twice, and so appended twice to a library's list. Those
+  cells are now refused. Refusing every second replay was not chosen, since most changes are idempotent. A second replay fails instead
+  if it is seen to change the library again.
+- A failed replay counted as having made its library changes, so the next user of the library was saved under a state that the
+  process never had. The library now counts as changed by a discarded cell, whose users are not saved.
 - `load_checkpoint` inside a kernel gave that kernel's own object of a library, not the saved one.
 
 ## Wrong guesses
@@ -64,4 +71,4 @@ that change is a saved one, so the error does not recur.
 ## Left
 
 A replay is still refused if the cell keeps a temporary path and `TMPDIR` differs, or if an unsaved object holds one of the cell's Dask
-graphs and the keys differ. After a failed replay, a kernel that tries again repeats the library changes of the cells before it.
+graphs and the keys differ. A lookup in `sys.modules` is missed if an installed library makes it, or if `sys` is only passed as an argument.

@@ -118,14 +118,82 @@ def test_replay_does_not_call_the_mock_of_the_running_cell(project):
 
 
 @pytest.mark.parametrize(
-    "lookup", ["importlib.import_module(name)", "__import__(name)", "sys.modules[name]", "look_up(name)"]
+    "lookup",
+    [
+        "importlib.import_module(name)",
+        "__import__(name)",
+        "sys.modules[name]",
+        "look_up(name)",
+        "get_module(name)",
+        "registry.get_module(name)",
+        "import_table()[name]",
+    ],
 )
 def test_library_that_is_looked_up_by_name_is_used(project, lookup):
     imports = "import importlib, sensors, sys\nname = 'sensors'\ndef look_up(name): return __import__(name)"
+    imports += (
+        "\ndef get_module(name): return sys.modules[name]"
+        "\ndef import_table():\n    from sys import modules\n    return modules"
+        "\nclass Registry:\n    def get_module(self, name): return sys.modules.get(name)"
+        "\nregistry = Registry()"
+    )
     reader = f"print({lookup}.measure(1))"
     assert restore_and_execute(project, [imports, "sensors.calibrate(2)"], [reader])[0].text == "2\n"
     project.check([imports, "sensors.calibrate(3)", reader])
     project.check([imports, "sensors.calibrate(3)", reader + ";"], executed=[3], replayed=[2])
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "from sys import modules as table\ndef get_module(name): return table[name]",
+        "def get_module(name, owner=sys): return owner.modules[name]",
+        "get_module = lambda name: getattr(sys, 'modules')[name]",
+        "from registry import get_module",
+    ],
+)
+def test_module_table_is_reached_indirectly(project, definition):
+    project.write_file("registry.py", "import sys\ndef get_module(name): return sys.modules[name]")
+    imports, reader = f"import sensors, sys\n{definition}", "print(get_module('sensors').measure(1))"
+    project.run([imports, "sensors.calibrate(2)", reader])
+    project.check([imports, "sensors.calibrate(3)", reader])
+    project.check([imports, "sensors.calibrate(3)", reader + ";"])
+
+
+def test_second_attempt_at_a_failed_replay_repeats_no_library_change(project):
+    cells = [
+        "import os, sensors",
+        "sensors.extend(10)\nitems = (x for x in [1, 2])",
+        "level = next(items) + os.getpid()",
+    ]
+    project.run(cells)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        for _ in range(2):
+            reply = kernel.execute_cell("next(items)", expected_status="error").reply
+            assert "cannot be replayed" in reply["evalue"]
+        assert kernel.execute_cell("sensors.measure(1)").text == "11"
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["sensors.extend(10 * int(os.path.getsize('level.txt')))", "sensors.extend(os.getpid())"],
+)
+def test_user_of_a_library_whose_replay_failed_is_not_saved(project, change):
+    cells = ["import os, sensors", change]
+    project.write_file("level.txt", "1")
+    project.run(cells)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        project.write_file("level.txt", "22")
+        kernel.execute_cell("sensors.measure(1)", expected_status="error")
+        kernel.execute_cell("level = sensors.measure(1)")
+    project.write_file("level.txt", "1")
+    project.take_counts()
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        status = "error" if "getpid" in change else "ok"
+        assert kernel.execute_cell("level = sensors.measure(1)", expected_status=status).status != "restored"
 
 
 def test_replay_needs_no_earlier_value_of_a_name_that_its_statement_binds(project):

@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from recell.fingerprint.code_analysis import analyze_code
+from recell.fingerprint.code_analysis import list_global_names
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.objects import encode_value
 from recell.formats.content import get_digest, get_size
@@ -190,7 +190,7 @@ def search_references(value: object) -> tuple[dict[int, object], set[str], set[s
             if cls.__module__ == "__main__":
                 global_names.add(cls.__qualname__.partition(".")[0])
             if cls is types.FunctionType and item.__module__ == "__main__":
-                global_names |= analyze_code(item.__code__).global_names
+                global_names |= list_global_names(item)
             elif cls.__name__ == "ndarray":
                 level.append(item.base)
             level += gc.get_referents(item)

@@ -66,6 +66,8 @@ class Findings(msgspec.Struct):
     objects: dict[int, object] = {}
     borrowed: dict[int, object] = {}
     arrays: list[Any] = []
+    # The buffers of other libraries, which may use the memory of one of `arrays`.
+    foreign_buffers: list[Any] = []
     indexes: list[Any] = []
     attribute_dict_ids: set[int] = set()
     repeated_dict_ids: set[int] = set()

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from recell.fingerprint.code import encode_sidecar, load_sidecar
-from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
+from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
 from recell.fingerprint.library_objects import encode_with_addresses
 from recell.fingerprint.local_references import hash_definition
@@ -28,7 +28,8 @@ class SerializedVariables(msgspec.Struct):
     meet the `objects` or `borrowed` of the other. `global_names` are the variables that its notebook
     functions use, and the keys of its notebook classes. `indexes` has its pandas indexes and xarray
     index coordinates in the order of the payload; they are not part of `objects`. A `normalized_pickle`
-    stands for the first frame of `payload` in the identity.
+    stands for the first frame of `payload` in the identity. `foreign_bounds` are the address ranges of its
+    pyarrow buffers, and of its arrays whose memory a native object holds.
     """
 
     payload: Payload
@@ -41,6 +42,7 @@ class SerializedVariables(msgspec.Struct):
     local_modules: set[str]
     indexes: list[Any]
     normalized_pickle: bytes | None
+    foreign_bounds: set[tuple[int, int]]
 
 
 def serialize_variables(variables: Mapping[str, object], namespace: dict[str, Any]) -> SerializedVariables:
@@ -70,6 +72,7 @@ def serialize_variables(variables: Mapping[str, object], namespace: dict[str, An
         local_modules,
         findings.indexes,
         _substitute_atoms(payload.frames[0], findings.substitutions) if findings.substitutions else None,
+        _find_foreign_bounds(findings),
     )
 
 
@@ -86,6 +89,15 @@ def hash_class(cls: type, namespace: dict[str, Any]) -> bytes:
         return hash_definition(cls, create_encoder(EncodingContext(namespace)), namespace)
     except (RuntimeError, SerializationError):
         return b""
+
+
+def _find_foreign_bounds(findings: Findings) -> set[tuple[int, int]]:
+    bounds = {(buffer.address, buffer.address + buffer.size) for buffer in findings.foreign_buffers}
+    if findings.arrays:
+        from recell.fingerprint.adapters.array_memory import get_bounds, has_foreign_owner
+
+        bounds.update(get_bounds(use.array) for use in findings.arrays if has_foreign_owner(use.array))
+    return bounds
 
 
 def _substitute_atoms(pickle: Buffer, substitutions: dict[bytes, bytes]) -> bytes:

@@ -1,10 +1,12 @@
 """Detection of arrays in one payload that overlap in memory, so that they are restored as views."""
 
 import array as array_module
+import bisect
 import collections
 import itertools
+import mmap
 import pickle
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
@@ -14,7 +16,10 @@ from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 
 Array: TypeAlias = "numpy.ndarray[Any, Any]"
+# The first address of a range, and the one after its last.
+Bounds: TypeAlias = tuple[int, int]
 
+_OWNER_TYPES = (numpy.ndarray, bytes, bytearray, mmap.mmap, array_module.array)
 _MAX_PAIRWISE_COUNT = 64
 _MAX_OVERLAP_WORK: Any = 10_000
 
@@ -72,11 +77,51 @@ def make_layout_key(use: ArrayUse) -> object:
     return get_address(use.array), use.array.shape, use.array.strides, use.array.itemsize, use.is_borrowed
 
 
+def view_buffer(buffer: Any) -> ArrayUse:
+    return ArrayUse(numpy.frombuffer(buffer, numpy.uint8), is_borrowed=False)
+
+
+def has_foreign_owner(array: Array) -> bool:
+    """Return whether a native object holds the memory of `array`, which may then be another array's."""
+    return not issubclass(type(find_memory_owner(array)), _OWNER_TYPES)
+
+
+def find_source_arrays(ranges: Iterable[Bounds], arrays: list[Array]) -> Iterator[tuple[Bounds, list[Array]]]:
+    """Yield each of the address `ranges` that is in the memory of writable `arrays`, with those arrays."""
+    if not (uses := [ArrayUse(array, False) for array in arrays if array.size and array.flags.writeable]):
+        return
+    groups, starts, stops = zip(*_group_by_bounds(uses), strict=True)
+    for start, stop in ranges:
+        if overlapping := groups[bisect.bisect_right(stops, start) : bisect.bisect_left(starts, stop)]:
+            yield (start, stop), [use.array for group in overlapping for use in group]
+
+
+def _add_foreign_uses(encoder: Encoder, uses_by_owner: dict[int, list[ArrayUse]]) -> None:
+    """List the buffers and arrays that use an array's memory through native code under that array's owner."""
+    foreign_uses, arrays = list(map(view_buffer, encoder.findings.foreign_buffers)), list[Array]()
+    for uses in uses_by_owner.values():
+        if has_foreign_owner(uses[0].array):
+            # Copy-on-write does not know of this sharing, so a write reaches borrowed arrays too.
+            foreign_uses += [*uses, *(ArrayUse(use.array, False) for use in uses if use.is_borrowed)]
+        else:
+            arrays += [use.array for use in uses if not use.is_private]
+    uses_by_bounds = collections.defaultdict(list)
+    for use in foreign_uses:
+        uses_by_bounds[get_bounds(use.array)].append(use)
+    for bounds, sources in find_source_arrays(uses_by_bounds, arrays) if foreign_uses else ():
+        # The owner moves to the end, so that its layouts replace those of the native object.
+        owner_id = id(find_memory_owner(sources[0]))
+        uses = uses_by_owner[owner_id] = uses_by_owner.pop(owner_id)
+        uses += uses_by_bounds[bounds]
+
+
 def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory | SharedItems]:
     """Return, by layout key, the shared memory of each array that overlaps another one."""
     uses_by_owner = collections.defaultdict(list)
     for use in encoder.findings.arrays:
         uses_by_owner[id(find_memory_owner(use.array))].append(use)
+    if encoder.context.namespace is not None:
+        _add_foreign_uses(encoder, uses_by_owner)
     layouts: dict[object, SharedMemory | SharedItems] = {}
     for candidates in uses_by_owner.values():
         owner = find_memory_owner(candidates[0].array)

@@ -77,6 +77,8 @@ def _reduce_parts(value: Any, convert: Any, sharing: Sharing) -> Reduction | Ref
     if isinstance(reduction, Reference):
         return reduction
     state = visit(reduction.state)
+    if type(value) is pandas.arrays.ArrowExtensionArray and value.dtype.kind in "iufMm":
+        state["_pa_array"] = value._pa_array  # The pickle has a copy, which shares no memory with an array.
     if isinstance(value, pandas._libs.arrays.NDArrayBacked) and type(state) is tuple and not any(state[2:]):
         # The instance dict is in the state only once something has created it. pandas 2 needs one to load.
         state = state[:2] if _MAJOR_VERSION >= 3 else (*state[:2], {})

@@ -13,7 +13,7 @@ from recell.formats.module_names import get_package
 from recell.notebook.libraries.names import is_trusted
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
-from recell.notebook.variables.arrow_memory import find_borrowed_arrays
+from recell.notebook.variables.borrowed_memory import link_borrowing_values
 from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
 from recell.notebook.variables.native_references import find_natively_held
@@ -108,8 +108,9 @@ def capture_variables(
         if descriptions[name].variable.error and name not in inherited:
             del descriptions[name]
     _link_native_holders(descriptions, [previous, present, external_values, variables])
+    for name in link_borrowing_values(descriptions, present):
+        _require_replay(descriptions[name], "it uses the memory of a numpy array")
     if held_objects is not None:
-        _link_arrow_values(descriptions, present)
         _link_held_values(descriptions, present, held_objects)
     changes.objects = {name: description.objects for name, description in descriptions.items()}
 
@@ -177,20 +178,6 @@ def _link_native_holders(descriptions: dict[str, ValueDescription], roots: list[
     held_objects = find_natively_held(objects, [descriptions, roots]) if objects else {}
     for holder in holders:
         holder.objects |= held_objects
-
-
-def _link_arrow_values(descriptions: dict[str, ValueDescription], values: dict[str, Any]) -> None:
-    """Leave a value with pyarrow data that uses the memory of a variable's array or table to a replay."""
-    arrow_values = {
-        name: values[name]
-        for name, item in descriptions.items()
-        if "pyarrow" in map(get_package, item.variable.modules)
-    }
-    groups = (objects for item in descriptions.values() for objects in (item.objects, item.borrowed))
-    candidates = (value for objects in groups for value in objects.values())
-    for name, arrays in find_borrowed_arrays(arrow_values, candidates):
-        descriptions[name].objects |= arrays
-        _require_replay(descriptions[name], "it uses the memory of a numpy array")
 
 
 def _link_held_values(

@@ -23,6 +23,7 @@ from recell.formats.merkle import build_tree
 from recell.formats.module_names import get_package
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import CellRecord, Group, IndexLink, ReadKind, get_owner_module
+from recell.notebook.variables.borrowed_memory import BORROWED_MEMORY
 from recell.notebook.variables.capture import VariableChanges, partition_by_sharing
 from recell.notebook.variables.group_values import deserialize_group, serialize_group
 from recell.notebook.variables.lazy_arrays import fill_cache, get_cached_digest, is_array_cache, is_filled
@@ -102,7 +103,12 @@ def is_worth_rebasing(record: CellRecord, duration: float) -> bool:
 
 
 def _can_load_copy(group: Group) -> bool:
-    """All copies of a group share one live notebook class, so they cannot differ in its attributes."""
+    """All copies of a group share one live notebook class, so they cannot differ in its attributes.
+
+    Moving a value to another group would separate it from the memory that it borrows.
+    """
+    if any(BORROWED_MEMORY in item.global_names for item in group.variables.values()):
+        return False
     class_names = (get_class_name(key) for item in group.variables.values() for key in item.global_names)
     return not (group.has_errors() or any(map(get_owner_module, group.variables)) or any(class_names))
 

@@ -41,7 +41,8 @@ _ENGINE_PACKAGES = ("recell", "IPython", "ipykernel", "logging")
 class ValueDescription:
     """`tree` is None, and `variable.digest` is random, for a value that cannot be serialized.
 
-    `objects` and `borrowed` are as in SerializedVariables. `pickle` is the first frame of the payload.
+    `objects`, `borrowed` and `foreign_bounds` are as in SerializedVariables.
+    `pickle` is the first frame of the payload.
     """
 
     variable: Variable
@@ -51,6 +52,7 @@ class ValueDescription:
     sidecar: bytes = b""
     pickle: Buffer = b""
     indexes: list[Any] = field(default_factory=list)
+    foreign_bounds: set[tuple[int, int]] = field(default_factory=set)
 
 
 def describe_values(values: dict[str, Any], namespace: dict[str, Any]) -> dict[str, ValueDescription]:
@@ -126,7 +128,16 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
             objects[id(values[0])] = values[0]
     indexes = serialized.indexes if can_hold_indexes(variable) else []
     pickle = serialized.payload.frames[0]
-    return ValueDescription(variable, objects, serialized.borrowed, tree, serialized.sidecar, pickle, indexes)
+    return ValueDescription(
+        variable,
+        objects,
+        serialized.borrowed,
+        tree,
+        serialized.sidecar,
+        pickle,
+        indexes,
+        serialized.foreign_bounds,
+    )
 
 
 def _hash_partial_content(values: list[object], namespace: dict[str, Any]) -> bytes:

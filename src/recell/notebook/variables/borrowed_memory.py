@@ -1,0 +1,57 @@
+"""Grouping a value with the variables whose memory it uses through native code.
+
+`pyarrow.array(values)` and `numpy.from_dlpack(values)` copy nothing, so a later write to `values` changes the
+result. No Python reference leads from one to the other, so they are matched by address. The serializer
+preserves the sharing in a group.
+"""
+
+import mmap
+import sys
+from typing import Any
+
+from recell.formats.module_names import get_package
+from recell.notebook.variables.value_description import ValueDescription, search_references
+
+# The entry of `Variable.global_names` that marks such a value.
+BORROWED_MEMORY = "the memory of an array"
+
+
+def link_borrowing_values(descriptions: dict[str, ValueDescription], values: dict[str, Any]) -> set[str]:
+    """Add to the `objects` of each such value the owners of its memory that `descriptions` have.
+
+    Return the names of the values whose own pickle copies that memory, so that loading would separate them.
+    """
+    names_by_bounds: dict[tuple[int, int], set[str]] = {}
+    for name, item in descriptions.items():
+        for bounds in item.foreign_bounds | _find_arrow_bounds(item, values[name]):
+            names_by_bounds.setdefault(bounds, set()).add(name)
+    if not names_by_bounds or "numpy" not in sys.modules:
+        return set()
+    from recell.fingerprint.adapters.array_memory import find_memory_owner, find_source_arrays, view_buffer
+
+    arrays: list[Any] = []
+    array_type = sys.modules["numpy"].ndarray
+    for item in descriptions.values():
+        for owner in (*item.objects.values(), *item.borrowed.values()):
+            if issubclass(type(owner), array_type):
+                arrays.append(owner)
+            elif type(owner) is bytearray or (type(owner) is mmap.mmap and not owner.closed):
+                arrays.append(view_buffer(owner).array)  # It may own the memory of a restored array.
+    copying_names = set()
+    for bounds, sources in find_source_arrays(names_by_bounds, arrays):
+        for name in names_by_bounds[bounds]:
+            item = descriptions[name]
+            item.objects |= {id(owner): owner for owner in map(find_memory_owner, sources)}
+            item.variable.global_names = sorted({*item.variable.global_names, BORROWED_MEMORY})
+            if bounds not in item.foreign_bounds:
+                copying_names.add(name)
+    return copying_names
+
+
+def _find_arrow_bounds(description: ValueDescription, value: object) -> set[tuple[int, int]]:
+    if "pyarrow" not in sys.modules or "pyarrow" not in map(get_package, description.variable.modules):
+        return set()
+    from recell.fingerprint.adapters.pyarrow import iterate_buffers
+
+    buffers = iterate_buffers(search_references(value)[0].values())
+    return {(buffer.address, buffer.address + buffer.size) for buffer in buffers}

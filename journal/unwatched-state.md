@@ -23,8 +23,8 @@ It comes to four rules.
    whether or not they run. Finding the functions that a variable holds would mean searching every Dask graph.
 2. **A changed cache is a doubt, not a change.** The library may have filled it itself. The cell joins the chain `use of` that library, which
    only cheap cells read.
-3. **A variable that shares an object with such a part is replayed,** and keeps its content as its identity. The same rule covers option values,
-   replaced streams and pyarrow's borrowed memory. Containers inside a value are exempt, because every figure holds the lists of its colormap.
+3. **A variable that shares an object with such a part is replayed,** and keeps its content as its identity. The same rule covers option values
+   and replaced streams. Containers inside a value are exempt, because every figure holds the lists of its colormap.
 4. **An unlisted package whose code the core holds is used by every cell that reaches its host.** Entry points, registries and setters all
    show that. Listed packages are left out, which avoids the replays of xclim that made the earlier attempt fail.
 
@@ -32,6 +32,33 @@ A cheap random fit is exempt from replay only if no unlisted code wrote to a fil
 
 One gap remains in cheap cells, and only the first option closes it: a call or an item assignment that changes a cache entry which an uncached
 function returned. A private cache that is found under a computed name is missed too.
+
+A second attempt at that gap compared every mutable entry of every dictionary and `functools` cache around each cell. It was a prototype that only
+logged, run once over the heatwave edits at a load of 34:
+
+| Question | Result |
+| --- | --- |
+| Thread CPU time per cell | Under 1 ms for 4 entries; 15 to 28 ms for 508, once matplotlib is loaded |
+| Entries that changed, although the notebook writes to none | One of numpy's `finfo` objects, in the plotting cell |
+| Caches that gained a mutable entry | Those of pandas and xarray in the cell before it, and matplotlib's fonts |
+
+It was dropped. An entry that one cell both creates and changes has no earlier copy, so every new entry would have to be a doubt, and an edit of the
+plot would then replay the cell above it. A call that changes an entry cannot be told from the library filling it.
+
+## Borrowed memory
+
+A pyarrow value that used an array's memory was first left to a replay, and only in cheap cells, so expensive ones missed a write. Replaying those
+too would repeat every long cell that reads the value. The serializer now restores both on one buffer, as it does numpy's views, and nothing is
+replayed. A holder whose own pickle copies the buffer, such as a pandas column of Arrow lists, is replayed at any cost.
+
+Variations found the same wrong answer in cheap cells: `pyarrow.array(values).to_numpy()` is a view whose `base` does not lead to `values`.
+Every array whose memory a native object holds is therefore matched by address too, which covers DLPack.
+
+## A setting that a task lacks
+
+After `pendulum.set_locale("de")`, a task formats in English, as under `dask.distributed`. The watch sees that a global changed, but a setting, a
+counter and an "initialized" flag look alike. Copying such globals to the worker would skip an initialization. An error would reject the documented
+remedy, which repeats the setting in the task, and running the task in the kernel would serialize a large map. None was built. The submit prints a notice.
 
 ## Cost
 
@@ -60,7 +87,7 @@ Reading an enumeration no longer counts as a use, because `rio.reproject(resampl
   creation is now observed.
 - A task got the functions in a formula only if it called one of six names. With `smf.wls("y ~ scale(x)")`, patsy's own `scale` silently replaced
   the notebook's, and the slope was 1.158 instead of 0.464. Any string that calls a function of the notebook now ships it. A formula that is an
-  argument of the task still does not. Shipping every global that a string mentions was rejected: `dataset["tas"]` would depend on a variable `tas`.
+  argument carries its functions itself. Adding them to the task's code would rerun a whole map when one formula's function changes. Shipping every global that a string mentions was rejected: `dataset["tas"]` would depend on a variable `tas`.
 - The names that select variables in queries, and colormaps, remain. If they miss one, the task raises an error.
 
 ## Wrong guesses

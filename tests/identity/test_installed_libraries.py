@@ -71,6 +71,16 @@ def private_cluster(site_directory, create_cluster, monkeypatch):
     return cluster
 
 
+def install_compiled_model(site_directory, source):
+    (site_directory / "model").mkdir()
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", site_directory / "model/core.so"]
+    subprocess.run(command, input=source, text=True, check=True)
+    install_library(
+        site_directory, "model", "1.0", "import ctypes\ncore = ctypes.CDLL(__path__[0] + '/core.so')"
+    )
+    (site_directory / "model.py").rename(site_directory / "model/__init__.py")
+
+
 def test_undeclared_dependencies_count_when_installed_or_upgraded(tmp_path, site_directory, private_cluster):
     for name, source in LOOKUPS.items():
         install_library(site_directory, name, "1.0", source)
@@ -174,13 +184,7 @@ def test_compiled_library_reads_variables_and_keeps_state(tmp_path, site_directo
     source = (
         '#include <stdlib.h>\nint count; int get_value(void) { return atoi(getenv("SCENARIO")) + count++; }'
     )
-    (site_directory / "model").mkdir()
-    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", site_directory / "model/core.so"]
-    subprocess.run(command, input=source, text=True, check=True)
-    install_library(
-        site_directory, "model", "1.0", "import ctypes\ncore = ctypes.CDLL(__path__[0] + '/core.so')"
-    )
-    (site_directory / "model.py").rename(site_directory / "model/__init__.py")
+    install_compiled_model(site_directory, source)
     project = Project(tmp_path)
     script = (
         "import recell, model\nprint(recell.task(lambda _: model.core.get_value()).map(range(3)).result())"
@@ -188,6 +192,27 @@ def test_compiled_library_reads_variables_and_keeps_state(tmp_path, site_directo
     for value in (10, 20):
         project.environment["SCENARIO"] = str(value)
         assert run_script(project, script) == f"{[value] * 3}\n"
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="cc is not installed")
+def test_file_cached_by_native_code_reruns_exactly_its_readers(tmp_path, site_directory, private_cluster):
+    source = """
+        #include <stdio.h>
+        int gain;
+        int get_gain(void) {
+            if (!gain) { FILE *file = fopen("gain.txt", "r"); fscanf(file, "%d", &gain); fclose(file); }
+            return gain;
+        }
+    """
+    install_compiled_model(site_directory, source)
+    project = Project(tmp_path)
+    cells = [
+        "import recell, model\ndef read_gain(index): COUNT(''); return index % 2 and model.core.get_gain()",
+        "print(recell.task(read_gain).map(range(6)).result())",
+    ]
+    for gain, task_count in [(1, 6), (2, 3)]:
+        project.write_file("gain.txt", str(gain))
+        assert project.check(cells).counts.total() == task_count
 
 
 def test_library_state_does_not_reach_later_tasks(tmp_path, site_directory, private_cluster):
@@ -233,3 +258,14 @@ def test_tasks_that_change_no_library_state_share_a_process(tmp_path, site_direc
         print(max(len(set(recell.task(function).map(range(12)).result())) for function in functions))
     """
     assert int(run_script(Project(tmp_path), script)) <= 3
+
+
+@pytest.mark.parametrize(
+    "call", ["task(lambda: stateful.factors).submit()", "task(bool).submit(stateful.Model())"]
+)
+def test_task_that_lacks_a_library_change_is_reported_once(tmp_path, site_directory, private_cluster, call):
+    install_library(site_directory, "stateful", "1.0", STATEFUL_LIBRARY)
+    project = Project(tmp_path)
+    for source, expected_count in [("stateful.Model()", 0), ("stateful.calibrate()", 1)]:
+        result = project.run(["import recell, stateful", source, *[f"recell.{call}.result()"] * 2])
+        assert result.process.stderr.count("the notebook changed the state of stateful") == expected_count

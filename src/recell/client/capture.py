@@ -11,7 +11,8 @@ from recell.client.results import Segment
 from recell.cluster.blocking_store import BlockingStore
 from recell.fingerprint.locators import PATH_TYPES, Locator, create_path_converter, encode_locator
 from recell.fingerprint.path_flow import is_locator_parameter
-from recell.fingerprint.values import serialize_many
+from recell.fingerprint.quoted_functions import attach_functions
+from recell.fingerprint.values import serialize, serialize_many
 from recell.formats.arguments import Argument, Composite, InputSlot, replace_leaves
 from recell.formats.batches import split_by_length
 from recell.formats.content import Content, Payload, get_size
@@ -51,20 +52,23 @@ CapturedArgument: TypeAlias = Content | Ref | PendingComposite | Unhashed
 class Capture:
     """Serializes the values of one submit. `trees` holds the blobs that are not uploaded yet.
 
-    `errors` says, by parameter, why an argument is Unserializable.
+    `errors` says, by parameter, why an argument is Unserializable. `scopes` are the task's globals.
     """
 
-    def __init__(self, store: BlockingStore) -> None:
+    def __init__(self, store: BlockingStore, scopes: Sequence[dict[str, Any]] = ()) -> None:
         self.trees: list[ContentTree] = []
         self.errors: dict[int | str, SerializationError] = {}
         self._store = store
+        self._scopes = scopes
         self._held_size = 0
 
     def capture_parameter(
         self, parameter: int | str, values: Sequence[Any], function: object, roots: Mapping[str, str]
     ) -> Sequence[CapturedArgument]:
         """Capture the arguments at one position or keyword of `function`. Locators must be in `roots`."""
-        if roots and not isinstance(values, RefList) and not PATH_TYPES.isdisjoint(map(type, values)):
+        if isinstance(values, RefList):
+            return values
+        if roots and not PATH_TYPES.isdisjoint(map(type, values)):
             is_locator = functools.partial(is_locator_parameter, function, parameter)
             values = list(map(create_path_converter(roots, is_locator), values))
             if Locator in map(type, values):
@@ -73,7 +77,7 @@ class Capture:
                 others = iter(self.capture_parameter(parameter, other_values, function, {}))
                 return [encode_locator(value) if type(value) is Locator else next(others) for value in values]
         try:
-            return self.capture_arguments(values)
+            return self.capture_arguments(attach_functions(values, self._scopes, serialize))
         except SerializationError as error:
             self.errors.setdefault(parameter, error)
         if len(values) == 1:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from recell.client.current_session import current
 from recell.client.current_session import find_session as find_session
 from recell.client.failures import describe_unread_failures
+from recell.client.library_notices import LibraryNotices
 from recell.client.lost_results import SupersededResults
 from recell.client.registration import Registration
 from recell.client.task_log import TaskLog
@@ -83,6 +84,7 @@ class Session:
         self._superseded = SupersededResults(self.store)
         self._log: TaskLog | None = None
         self.definitions: dict[str, CapturedDefinition] = {}
+        self.library_notices = LibraryNotices(self.notify)
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
         self._task_outputs: list[tuple[int, int, Batch]] = []
         self._install_file_resolver()
@@ -182,6 +184,7 @@ class Session:
         """Collect the tasks that any thread submits in this context."""
         outer_log, self._log = self._log, TaskLog(self)
         self._random_fingerprints.clear()
+        self.library_notices.begin_cell()
         try:
             yield self._log
         finally:

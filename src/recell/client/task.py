@@ -16,6 +16,7 @@ from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.values import serialize_many
 from recell.formats.content import Payload
+from recell.tracing.library_state.owners import get_class_module
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import mark_volatile
 
@@ -76,11 +77,15 @@ class Task(Generic[P, R]):
 
     def _start_batch(self, iterables: Sequence[Iterable[Any]], kwargs: dict[str, Any]) -> RefList:
         session = get_session()
-        capture = Capture(session.store)
         captured = capture_definition(self, session)
+        capture = Capture(session.store, captured.snapshot.scopes)
+        session.library_notices.check_modules(self.name, captured.snapshot.modules)
         roots = source_paths.get_portable_roots(captured.definition.group.view)
 
         def capture_values(values: Sequence[Any], parameter: int | str) -> Sequence[CapturedArgument]:
+            if not isinstance(values, RefList):
+                module_names = map(get_class_module, set(map(type, values)))
+                session.library_notices.check_modules(self.name, module_names)
             return capture.capture_parameter(parameter, values, self.function, roots)
 
         keywords = {name: capture_values([value], name)[0] for name, value in kwargs.items()}

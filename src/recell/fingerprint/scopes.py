@@ -36,6 +36,7 @@ from recell.fingerprint.modules import (
     ModuleSnapshot,
     is_local_module,
 )
+from recell.fingerprint.quoted_functions import find_called_names
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace
 from recell.fingerprint.task_patches import find_colormaps, register_colormap
@@ -54,6 +55,12 @@ def get_scope(function_globals: dict[str, Any], encoder: Encoder) -> object:
     if module is not None and not _is_encoded_by_value(module, encoder):
         return make_call(importlib.import_module, module.__name__)
     return encoder.context.scopes.setdefault(id(function_globals), _Scope(function_globals))
+
+
+def list_scopes(encoder: Encoder) -> list[dict[str, Any]]:
+    """Return the globals of the named modules whose functions `encoder` has encoded by value."""
+    scopes = [scope.variables for scope in encoder.context.scopes.values() if type(scope) is _Scope]
+    return [scope for scope in scopes if "__name__" in scope]
 
 
 def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
@@ -90,11 +97,7 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
 
 
 def _find_quoted_names(function: types.FunctionType) -> set[str]:
-    """Return the globals named by the strings, or containers of strings, that `function` holds or reads.
-
-    Any library may evaluate such a string in the caller's frame. A missing variable then raises an error, but
-    a missing function can be replaced silently by the library's own of that name, as `scale` is in a formula.
-    """
+    """Return the globals named by the strings, or containers of strings, that `function` holds or reads."""
     scope, references = function.__globals__, analyze_code(function.__code__)
     values = [scope.get(name) for name in references.global_names]
     values += references.constants
@@ -103,9 +106,8 @@ def _find_quoted_names(function: types.FunctionType) -> set[str]:
     for value in values.copy():
         if type(value) in (dict, list, tuple):
             values += gc.get_referents(value)
-    text = " ".join(item for item in values if type(item) is str and ("(" in item or "@" in item))
-    callees = {name: scope.get(name) for name in re.findall(r"(?<![\w.])(\w+)\(", text)}
-    names = {name for name, item in callees.items() if type(item) is types.FunctionType}
+    text = " ".join(item for item in values if type(item) is str and "@" in item)
+    names = find_called_names(values, scope)
     return names.union(re.findall(r"@(\w+)", text) if references.has_query() else ())
 
 

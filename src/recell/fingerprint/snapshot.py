@@ -19,7 +19,9 @@ from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.modules import is_user_module, replace_modules
+from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
+from recell.fingerprint.scopes import list_scopes
 from recell.fingerprint.task_patches import revert_patches
 from recell.fingerprint.values import hash_value, set_constant_classes
 from recell.fingerprint.verification import encode_verified
@@ -38,7 +40,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
 
     `identity` covers code, captured values and `environment`. `payload` owns its bytes and also has
     source positions. `components` has a digest per global and function, to explain a changed identity.
-    `modules` are the libraries that the callable uses.
+    `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
     """
 
     identity: Digest
@@ -47,6 +49,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     components: dict[str, Digest]
     modules: list[str]
     locators: list[Locator]
+    scopes: list[dict[str, Any]]
 
 
 class _Trailer(msgspec.Struct, array_like=True):
@@ -90,7 +93,10 @@ def snapshot_function(
     payload = encoder.build_payload()
     payload.frames = [*map(bytes, payload.frames), trailer_data]
     locators = [value for value in findings.global_values.values() if type(value) is Locator]
-    return FunctionSnapshot(identity, payload, environment, _hash_components(findings), modules, locators)
+    components = _hash_components(findings)
+    return FunctionSnapshot(
+        identity, payload, environment, components, modules, locators, list_scopes(encoder)
+    )
 
 
 class LoadedFunction:
@@ -111,6 +117,7 @@ class LoadedFunction:
         and its local modules replace those in `sys.modules`.
         """
         global _active_context, _displaced_modules
+        unbind_functions()
         if self._is_used and self._trailer.is_stateful and not (self._state and self._state.is_unchanged()):
             self._load_function()
         self._is_used = True

@@ -66,9 +66,11 @@ class LibraryChanges:
         for package in used_packages - AUDITED_PACKAGES:
             self._packages |= library_watch.find_referenced_packages(package) & sys.stdlib_module_names
         library_watch.add_packages(self._packages & sys.stdlib_module_names)
-        library_watch.commit_changes(
-            library_watch.find_changes(self._packages | used_packages), INITIAL_EPOCH
-        )
+        # Comparing copies memory pages of the fork server, which is wasted if the process ends anyway.
+        if not any(map(library_watch.is_opaque, used_packages)):
+            library_watch.commit_changes(
+                library_watch.find_changes(self._packages | used_packages), INITIAL_EPOCH
+            )
         self._merged_sections: dict[tuple[frozenset[str], int], list[Section]] = {}
         self._call_counts = call_counts.copy()
         containers = [vars(os.environ)["_data"], *_list_unwatched_containers(modules, names)]
@@ -82,6 +84,8 @@ class LibraryChanges:
     def has_changed(self, packages: frozenset[str]) -> bool:
         """Return whether a task that used `packages`, also indirectly, may have left state in a library."""
         if (key := (packages, len(library_watch.nodes))) not in self._merged_sections:
+            if any(map(library_watch.is_opaque, packages)):
+                return True
             sections = self._sections + library_watch.list_sections(self._packages | packages)
             if any(_can_affect_tasks(change) for section in sections for change in section.find_changes()):
                 return True

@@ -19,7 +19,23 @@ The guess that esmpy's native code was the only cause was wrong: three things ea
 unknown native library now costs, and is the gain of sharing compilations by itself.
 
 **Reusing a process after unknown native code** was rejected. A counter in a C global would reach the next task, and a test has
-exactly that. Hashing the library's data segment would catch the counter but not the heap. Neither was built.
+exactly that. Hashing the library's data segment would catch the counter but not the heap, and was not built.
+
+Reuse was built once polars was no longer listed. It keeps a process whose task touched no file and changed no Python
+object. 100 short tasks on one worker, two runs each, side by side at a load of 35:
+
+| Tasks use | A process each | One process | Wrong results with one process, of 8 tasks that use its state |
+| --- | --- | --- | --- |
+| polars | 3.7, 3.9 s | 0.48, 0.51 s | 4, after `Config.set_float_precision` in every other task |
+| DuckDB | 14.3, 13.0 s | 5.7, 5.8 s | 7 with `create table if not exists`; 4 with `set integer_division` |
+| pendulum | 2.7, 2.5 s | 0.04, 0.04 s | Not tried |
+| boost-histogram | 2.0, 2.0 s | 0.05, 0.06 s | Not tried |
+
+With a process each, all 24 results were right. The guess that cached files end these processes was wrong: none of the tasks reads a file. So
+inheriting or rechecking file observations cannot make reuse sound. A task would have to depend on the arguments of all earlier tasks of its process.
+
+The price is 20 to 35 ms of slot time per task, and about 80 ms with DuckDB. A profile of the polars processes shows no single cause: a quarter
+is the library's cold call, and the rest is spread over starting the tracer, resolving the path policy, adopting the view and loading the function.
 
 **Sharing compilations.** `cache=True` ignores the globals that numba freezes, so it would be stale after an edit. Our key covers the
 user's globals, and a process takes part only while the watch sees no change to a library. numba numbers its symbols per process, so

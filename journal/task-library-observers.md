@@ -21,7 +21,7 @@ unknown native library now costs, and is the gain of sharing compilations by its
 **Reusing a process after unknown native code** was rejected. A counter in a C global would reach the next task, and a test has
 exactly that. Hashing the library's data segment would catch the counter but not the heap, and was not built.
 
-Reuse was built once polars was no longer listed (798457c, removed in the next commit). It keeps a process whose task touched no file and changed no Python
+Reuse was built once polars was no longer listed (7b01347, removed in the next commit). It keeps a process whose task touched no file and changed no Python
 object. 100 short tasks on one worker, two runs each, side by side at a load of 35:
 
 | Tasks use | A process each | One process | Wrong results with one process, of 8 tasks that use its state |

@@ -12,13 +12,13 @@ from recell.client.dask.graph.expressions import CALL, CONSTANT, OPERAND
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
-from recell.client.dask.internals import DaskKey, PersistedTask, is_finalize_key
+from recell.client.dask.internals import DaskKey, PersistedTask, create_view_tasks, is_finalize_key
 from recell.client.dask.layers.packing import find_segments
 from recell.client.dask.layers.segments import list_closure
 from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.local.compilations import freeze_compiled_globals
 from recell.client.dask.local.fallback import describe_shared_process
-from recell.client.dask.local.persisted_operands import save_mutated_blocks
+from recell.client.dask.local.persisted_operands import find_viewed_blocks, save_mutated_blocks
 from recell.client.dask.local.semantics import has_client
 from recell.client.dask.local.steps import evaluate_nodes
 from recell.client.dask.persisted_blocks import persisted_blocks
@@ -32,22 +32,31 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
 
 T = TypeVar("T")
+# A node, its Ref or value, and whether it is a view of a persisted block.
+_Output = tuple[Node, Any, bool]
 
 _GET_CLOSER_CODE = msgspec.msgpack.encode([CALL, [CONSTANT, 0], [[OPERAND, 0], "_close"], {}])
 
 
 def submit_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Ref | Any]:
     """Return a Ref for each of `keys` that a task computes, and the value of each of the others."""
-    return [result for _, result in _submit_outputs(dask_graph, keys, should_wait=False)]
+    return [result for _, result, _ in _submit_outputs(GraphSource(dask_graph), keys, should_wait=False)]
 
 
 def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
     """Return the graph entry that stands for each of `keys` in a persisted collection."""
-    outputs = dict(zip(keys, _submit_outputs(dask_graph, keys, should_wait=not has_client()), strict=True))
-    entries = {key: result for key, (_, result) in outputs.items()}
+    source = GraphSource(dask_graph)
+    outputs = dict(zip(keys, _submit_outputs(source, keys, should_wait=not has_client()), strict=True))
+    entries = {key: result for key, (_, result, _) in outputs.items()}
+    # Under Dask's threads a view shares the memory of its block, so it must not become a copy.
+    views = create_view_tasks(
+        source.high_level_graphs, {key for key, (*_, is_view) in outputs.items() if is_view}
+    )
     arrays: dict[str, list[Future]] = {}
-    for key, (node, result) in outputs.items():
-        if node.kind is Kind.PERSISTED and node.operation.constants and not has_client():
+    for key, (node, result, _) in outputs.items():
+        if key in views:
+            entries[key] = views[key]
+        elif node.kind is Kind.PERSISTED and node.operation.constants and not has_client():
             # As under Dask's threads, both arrays now hold the same block.
             entries[key] = PersistedTask(key, load_persisted_block, node.operation.constants[0].value)
         elif isinstance(result, Ref):
@@ -61,14 +70,18 @@ def persist_keys(dask_graph: Any, keys: Sequence[DaskKey]) -> list[Any]:
     return [entries[key] for key in keys]
 
 
-def _submit_outputs(dask_graph: Any, keys: Sequence[DaskKey], should_wait: bool) -> list[tuple[Node, Any]]:
-    def submit_graph(graph: Graph, submission: Submission) -> list[tuple[Node, Any]]:
+def _submit_outputs(source: GraphSource, keys: Sequence[DaskKey], should_wait: bool) -> list[_Output]:
+    def submit_graph(graph: Graph, submission: Submission) -> list[_Output]:
         results = submission.run_tasks(graph, should_wait)
         values = evaluate_nodes(graph, results, [node for node in graph.outputs if node not in results])
-        return [(node, results[node] if node in results else values[node]) for node in graph.outputs]
+        blocks = find_viewed_blocks(graph, graph.outputs) if should_wait and graph.is_threaded else {}
+        return [
+            (node, results[node] if node in results else values[node], blocks.get(node, node) is not node)
+            for node in graph.outputs
+        ]
 
     # A lost block would be noticed too late to translate the graph again.
-    return _evaluate_graph(GraphSource(dask_graph), keys, submit_graph, should_find_blocks=True)
+    return _evaluate_graph(source, keys, submit_graph, should_find_blocks=True)
 
 
 def compute_keys(dask_graph: Any, keys: Any) -> Any:

@@ -39,7 +39,7 @@ from recell.client.dask.graph.expressions import (
 )
 from recell.client.dask.graph.nodes import Constant, Grid, Node, Operation
 from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
-from recell.client.dask.internals import DaskKey
+from recell.client.dask.internals import DaskKey, PersistedTask
 from recell.client.dask.layers.packing import find_packed_layer, load_for_translation
 from recell.client.dask.layers.segments import InnerLayers, SavedLayer
 from recell.client.dask.layers.writer import get_key_name
@@ -323,6 +323,9 @@ class GraphSource:
                 return None, [task.target]
             task = DataNode(key, key)
         if isinstance(task, Task) and task.func is _execute_subgraph:
+            if type(task) is PersistedTask:  # A persisted view. The keys of its steps name blocks.
+                step_keys = (name for name, step in task.args[0].items() if isinstance(step, Task))
+                self._block_sizes |= dict.fromkeys(step_keys, self.get_block_size(key))
             return None, [self._expand_subgraph(*task.args)]
         if isinstance(task, DataNode) and is_mutable_literal(task.value):
             self.containers[key] = task.value

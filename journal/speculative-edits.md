@@ -61,7 +61,8 @@ A review of 9e0410e reproduced four faults, which ccc89b5 fixed.
 
 Three gaps remain. A cell's own clock advances while it waits, so a loop with a time budget does fewer steps, and `asyncio.wait_for` can
 expire. Native code can crash on outdated values before the check ends; each version of a notebook therefore speculates once. And effects that
-need no intercepted call are not held: a signal sent from C, a write to an inherited descriptor, a read that drains a FIFO.
+need no intercepted call are not held: a signal sent from C, or a use of a descriptor that the kernel had before the check.
+[A later review](speed-work-review.md) closed that gap for pipes opened by name and for the open files of task processes.
 
 ## Where the rest of a small edit goes
 

@@ -6,7 +6,7 @@ The machine had 32 cores and a load of 40 to 120.
 
 | Change | Tried | Faults | Fixed |
 | --- | --- | --- | --- |
-| Executing during the check of inputs | 52 notebooks: files, SQLite, Zarr, programs, pools, threads, timers, interrupts, a racing colleague, GC | 6 | 5 |
+| Executing during the check of inputs | 77 notebooks: files, logs, C streams, SQLite, Zarr, programs, pools, threads, timers, interrupts, a racing colleague, GC | 8 | 7 |
 | Imports during the check | 8 notebooks whose inputs set a variable that a library reads at import | 0 | |
 | Columns of `open_mfdataset` | 30 sets of arguments, with encodings, warnings and errors; 6 edits | 0 | |
 | Tiles and repeated subtrees | 3,169 random reductions, bit for bit, with 5,426 repeated subtrees; 14 xarray analyses in 4 runs | 0 | |
@@ -30,6 +30,8 @@ duplicate executions and the other runs none. The workers' block cache was activ
 | A thread that outlived its cell printed outdated values. | ccc89b5 |
 | Timers and resource limits survived the restart. A timer ended the new process by SIGALRM. | ccc89b5 |
 | After ccc89b5, a speculative cell was committed only when the next cell ended. | d4a3111 |
+| A speculative task wrote an outdated value to a log that a preloaded library had opened at import. | A process with a named file open for writing runs no speculative task |
+| A failed speculation consumed data of a named pipe, so the restarted run read other data. | Opening a pipe waits |
 | The wait for the check counts on the cell's own clock. | None |
 | A replay ran under the interrupted cell's `decimal.localcontext` or `mock.patch`, and gave other values. | 157e765, d6f804e |
 | A replay's text, warnings and displays went into the interrupted cell's captures. | 157e765 |

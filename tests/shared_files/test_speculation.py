@@ -19,6 +19,7 @@ import pytest
 from recell.tracing.seccomp.kernel import read_process_fields
 from tests.support.cluster import wait_until
 from tests.support.notebooks import Project, build_notebook
+from tests.support.serialization import install_library
 
 FILE_COUNT = 100
 READ_INPUTS = """\
@@ -307,6 +308,40 @@ def test_standard_input_is_not_consumed(archive):
     with archive.run_edit("line = input()", "print('result', line)", input_text="typed\n") as process:
         wait_for_main_thread_exit(process)
     assert archive.list_results() == ["result typed"]
+
+
+def test_named_pipe_is_not_consumed(archive):
+    CHANGES["rewritten"][0](archive.data)
+    os.mkfifo(path := archive.project.directory / "pipe")
+    with open(path, "r+b", 0) as pipe:
+        pipe.write(b"ab")
+        with archive.run_edit("report('read'); print('result', open('pipe', 'rb', 0).read(1))"):
+            archive.wait_for_report("read")
+            time.sleep(0.5)
+    assert archive.list_results() == ["result b'a'"]
+
+
+def test_task_writes_no_outdated_value_to_a_file_that_an_import_opened(
+    create_mount, create_cluster, tmp_path, monkeypatch
+):
+    log_path, site_directory = tmp_path / "logs" / "library.log", tmp_path / "site-packages"
+    source = f"import os\nLOG = os.open({str(log_path)!r}, os.O_WRONLY | os.O_APPEND | os.O_CREAT)"
+    install_library(site_directory, "audit_log", "1.0", source)
+    monkeypatch.setenv("PYTHONPATH", str(site_directory), prepend=os.pathsep)
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
+    definition = (
+        "@recell.task\n"
+        "def log_value(value):\n"
+        "    import audit_log\n"
+        "    os.write(audit_log.LOG, b'%d ' % value)\n"
+        "log_value.submit(0).result()"
+    )
+    archive = Archive(create_mount(), Project(tmp_path), definition)
+    CHANGES["rewritten"][0](archive.data)
+    with archive.run_edit("ref = log_value.submit(total); report('submitted'); ref.result()"):
+        archive.wait_for_report("submitted")
+        time.sleep(2)
+    assert log_path.read_text().split() == ["0", str(FILE_COUNT + 4)]
 
 
 @pytest.mark.parametrize("statement", ["while True: pass", "open('effect-held', 'w')"])

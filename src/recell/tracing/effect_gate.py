@@ -13,6 +13,8 @@ import enum
 import errno
 import os
 import posix
+import re
+import stat
 import sys
 import time
 from typing import TYPE_CHECKING
@@ -33,6 +35,7 @@ _POLL_INTERVAL = 0.002
 _CLOSED_INDEX, _HEARTBEAT_INDEX, _STATUS_INDEX = range(GATE_SIZE)
 _READ_OPERATIONS = frozenset({"chdir", "getcwd", "list", "probe", "readlink"})
 _WRITE_FLAGS = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
+_OWN_DESCRIPTORS = re.compile("^/(dev|proc/self)/fd/")
 
 
 class GateStatus(enum.IntEnum):
@@ -90,8 +93,10 @@ class EffectGate:
 def has_effect(call: "Call") -> bool:
     """Return whether `call` may change anything outside its process, except Python's bytecode cache."""
     operation = call.syscall.operation
-    if operation in _READ_OPERATIONS or (operation == "open" and not call.options[0] & _WRITE_FLAGS):
+    if operation in _READ_OPERATIONS:
         return False
+    if operation == "open" and not call.options[0] & _WRITE_FLAGS:
+        return _opens_pipe(call)
     if operation == "link":  # files/status.py refreshes a name with a link that cannot succeed.
         return not (call.syscall.is_at and (call.arguments[0] - UNTRACED_DESCRIPTOR) % 2**32 == 0)
     if operation not in ("mkdir", "open", "rename"):
@@ -104,6 +109,15 @@ def has_effect(call: "Call") -> bool:
     if os.path.isdir(paths[0]) if operation == "mkdir" else paths == [os.devnull]:
         return False
     return not all("/__pycache__/" in f"{os.path.normpath(path)}/" for path in paths)
+
+
+def _opens_pipe(call: "Call") -> bool:
+    """Reading consumes the data of a pipe, which a repetition of the work would then lack."""
+    try:
+        path = os.path.join(*call.read_path(0)[::-1])
+        return stat.S_ISFIFO(os.stat(_OWN_DESCRIPTORS.sub(f"/proc/{call.thread_id}/fd/", path)).st_mode)
+    except OSError:
+        return False
 
 
 def pass_effect_gate() -> None:

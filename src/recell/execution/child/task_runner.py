@@ -38,6 +38,7 @@ from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.staging_area import moved_directories
 from recell.tracing.outputs.update_gate import UpdateGate, process_gates
 from recell.tracing.recording.access_log import AccessLog, NoteKind
+from recell.tracing.recording.open_handles import has_writable_file
 from recell.tracing.sandbox.clock import is_clock_shifted, shift_clock
 from recell.tracing.sandbox.tasks import prepare_task
 from recell.tracing.scope import state
@@ -104,6 +105,10 @@ class TaskRunner:
         if group.view.sandbox and group.view.sandbox.shifts_clock:
             shift_clock()
         self._state = ProcessState(group)
+        # Speculative tasks cannot open a file for writing, so this holds until the next group.
+        self._has_unguarded_effects = group.view.is_speculative and (
+            has_writable_file() or not self._tracer.can_deny_effects()
+        )
 
     def run_task(self, inputs: BatchInputs, arguments: Sequence[Argument]) -> TaskRecord:
         group, tracer = self.group, self._tracer
@@ -123,7 +128,7 @@ class TaskRunner:
         posix.umask(self._umask)
         try:
             with tracer.observe(group.view, stage_writes=True):
-                if group.view.is_speculative and not tracer.can_deny_effects():
+                if self._has_unguarded_effects:
                     raise RecellError(f"This process cannot run task {group.name} speculatively")
                 if group.view.sandbox:
                     prepare_task(group.view, self._store, self._store)

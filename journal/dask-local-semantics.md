@@ -121,8 +121,11 @@ Two arrays persisted from equal graphs have equal keys, so at first they changed
 
 In Jupyter, running the cell again would take the next number and rerun all later cells. The kernel therefore frees a cell's labels
 before it runs again. A persisted dataframe never changed at all, because tasks hashed only arrays. They now hash partitions too, twice
-per call, at 6 ms for a million rows of four floats and 76 ms for a million Python strings. A persisted view of a persisted array is
-still a copy.
+per call, at 6 ms for a million rows of four floats and 76 ms for a million Python strings.
+
+A persisted view, such as `persisted[::-1].persist()`, was a copy, so changes passed in neither direction. The same test for shared memory
+now runs when an array is persisted, and each view keeps its steps and its block as one fused task. That costs the kernel one block for each distinct
+chain of steps. Updating a stored copy after each change was not built: a graph that changes both the view and its array would lose one change.
 
 ## Samples of subprocesses and unfinished graphs
 

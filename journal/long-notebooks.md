@@ -39,11 +39,48 @@ top to bottom. That alone gave 26 ms at cell 900 and 54 ms at cell 3,000, and th
 | `recell run` (1c92689) | 35.5 (34.1–40.0) | 10.3 (9.5–13.0) | 14.4 (9.5–15.1) |
 | The recell kernel (1c92689) | 62.1 (53.5–66.3) | 18.9 (18.1–22.2) | 20.7 (17.9–22.4) |
 
+## Cells that run out of order
+
+The shortcut for top-to-bottom runs ended for good once any cell had run twice. Two changes replace it. Executions are assigned to the
+notebook's cells one at a time, and the walk continues only up to the cells whose variables the new cell read. Running all cells a second
+time therefore also walks one cell for each. With the first two cells repeated, in single runs that started together at a load of 35 to 50:
+
+| | All cells, s | Kernel's CPU time, s | CPU time of a cell of the first tenth, ms | Of the last tenth, ms |
+| --- | --- | --- | --- | --- |
+| Before | 163 | 123 | 21 | 80 |
+| After (e15db9f) | 91 | 49 | 20 | 15 |
+| After, with no repeated cell | 91 | 49 | 19 | 15 |
+
+A comparison with the old walk on 3,000 random sessions found a defect of the first version: without a notebook file, it inserted a new
+cell after the last one that ran, and not at the end. One difference is intended. An unsaved cell now follows the cell that ran before it,
+where it used to follow a later cell with the same code.
+
+## Saving after the reply
+
+In a profile of the kernel's main thread under load, 29% of the wall time went to saving the cell: 23% to publishing it on two stores, and 6% to the
+search for a rival before that. The lookup took 9%, preparing and stopping the observation 9%, the idle period and commits 7%, and the
+capture 5%. Only the save can follow the reply, so the second design (a22c9c6) gives it to six threads, for cheap cells that assign only
+numbers and strings. Later cells do not wait for it, which makes this the most that such a design can gain on this notebook.
+
+Three rounds of 3,000 cells with three stores, without start-up. In each, the three kernels started together on 32 shared cores:
+
+| | At a load of about 46, s | 35, s | 20, s | Times ipykernel | Kernel's CPU time, s | Cells lost in 10 kills |
+| --- | --- | --- | --- | --- | --- | --- |
+| ipykernel | 30.2 | 24.8 | 21.5 | 1 | 18–22 | |
+| Save before the reply (kept) | 91.0 | 76.9 | 69.1 | 3.0–3.2 | 49–58 | 0 |
+| Save after the reply | 76.1 | 68.1 | 62.6 | 2.5–2.9 | 53–62 | 1 |
+
+Each kill followed the reply to the last of 20 cells. The earlier guess, that saving in the background would hide much of 10 ms, was wrong: it hides
+2 to 5 ms, or 9 to 16%. The save's encoding and requests still need the interpreter lock, and at the lowest load the kernel was busy
+for 60 of 63 s. The design misses twice ipykernel's time, loses a cell that it reported as executed, and lets later cells start from a
+result that can still lose a race. It was removed in 8adf468.
+
 ## Left
 
-`recell run` takes 1.7 times as long as ipykernel, and the kernel 3.0 times. The kernel pays ipykernel's 7 ms, which is its floor, and then
-the 10 ms in which a cell is looked up, captured and saved on two stores. Saving in the background would hide much of that, but later cells
-would then start from a result that can still lose a race. It was not built.
+`recell run` takes 1.7 times as long as ipykernel, and the kernel 3.0 times, against a target of 2. The floor is ipykernel's 7 ms per cell, nearly all
+of it CPU time. The bottleneck is the Python code of one process: the kernel uses 16 to 19 ms of CPU time per cell, so even stores that
+answer at once would leave about 2.6 times ipykernel. The target needs 4 to 5 ms less of it, as well as no wait for a store. That time is spread over
+three requests, two snapshots of the process (for the cell and for the idle period), the capture and the status line.
 
-Each state copies its table of variables, so a small part of the time and memory is still quadratic. After a cell has run out of order,
-the kernel again walks the notebook once per cell.
+Each state copies its table of variables, and each cell the list of steps, so a small part of the time and memory is still quadratic.
+Saving the notebook's file restarts the walk once.

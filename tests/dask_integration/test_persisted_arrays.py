@@ -30,6 +30,17 @@ def project(cluster, tmp_path):
         [f"{FIRST}\n{SECOND}", MUTATION],
         [FIRST, "second = first", FIRST, MUTATION],
         [FIRST, "second = first.persist()", MUTATION],
+        [FIRST, "second = first[::-1].persist()", MUTATION],
+        [FIRST, "second = first[None].T.persist()[1:].persist()", MUTATION],
+        [FIRST, "second = da.concatenate([first[::-1], first + 1, first[[3, 0]]]).persist()", MUTATION],
+        [FIRST, "view = first[None].T", "view.compute();", "second = view.persist()", MUTATION],
+        [SECOND, "first = second[:0:-1].persist()", MUTATION],
+        [
+            FIRST,
+            "second = first[::-1].persist()",
+            "results = [x.map_blocks(increment, meta=np.zeros(0)) for x in (first, second)]",
+            "da.compute(*results, num_workers=1);",
+        ],
     ],
 )
 def test_modification_reaches_only_the_arrays_that_hold_the_block(project, cells):
@@ -71,3 +82,18 @@ def test_modified_partition_stays_in_its_persisted_dataframe(project, operand, s
     ]
     for reader in ("print(first.compute(), second.compute())", "print(second.compute(), first.compute())"):
         project.check([*cells, reader])
+
+
+def test_restored_dataset_persists_views_beside_computed_variables(project):
+    dataset = (
+        "import xarray as xr\n"
+        "data = xr.Dataset({'a': ('x', first), 'b': ('x', -first)}).isel(x=slice(1, None)).expand_dims('y')"
+    )
+    cells = [DEFINITIONS, FIRST, dataset, "data.compute();"]
+    project.run(cells)
+    cells += [
+        "second = data.persist()",
+        "print(second.sum().compute(), second.a.data.compute(scheduler='sync'))",
+    ]
+    project.check(cells)
+    project.check([*cells, MUTATION, "print(second.compute(), second.sum().compute())"])

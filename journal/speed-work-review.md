@@ -16,7 +16,7 @@ The machine had 32 cores and a load of 40 to 120.
 | Paced commits, log of rebound names | 4 endings of a kernel after 260 cells; 23 ways to change a variable | 0 | |
 | Replays in a running cell | 27 notebooks | 3 | 3 |
 | Preloaded libraries | 7 configurations of a second user | 0 new | |
-| All | 120 edits of `tests.fuzzing.campaign --opaque`, seeds 91000 to 91014 | 0 | |
+| All | 180 edits of `tests.fuzzing.campaign --opaque`, seeds 91000 to 91014 and 92000 to 92009; 9 of 248 executions were needless | 0 | |
 
 One changed file reran a user function only on that file's blocks, and a changed selection reran it on none. The paused proxy cost 7
 duplicate executions and the other runs none. The workers' block cache was active in the xarray notebooks, but its hits were not counted.

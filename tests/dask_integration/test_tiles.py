@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from recell.client.dask import submission
+from recell.client.dask.evaluation import persist_keys
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.planning import tiles
@@ -70,7 +71,7 @@ def test_reductions_equal_dasks_bit_for_bit(blocks, monkeypatch, window_length):
 
 @pytest.mark.parametrize(("first_member", "axis"), [(0, (0, 1)), (1, (0, 1)), (2, (0, 1)), (1, 2)])
 def test_each_task_reads_one_tile_wherever_the_selection_starts(blocks, monkeypatch, first_member, axis):
-    persisted = blocks.persist()
+    persisted = blocks.persist(scheduler=persist_keys)
     block_indices = {future.ref.digest: future.key[1:3] for future in find_futures(persisted)}
     task_inputs, map_programs = [], ProgramTask.map_programs
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import click
 
 from tests.promises.checker import Checker
-from tests.promises.faults import ACTIONS, TARGETS, FaultInjector
+from tests.promises.faults import ACTIONS, RECOVERY_TIMEOUT, TARGETS, FaultInjector
 from tests.promises.history import History, exchange_beacons
 from tests.promises.summary import summarize_history
 from tests.promises.workload import MAIN_SITE, PARTNER_SITE, Workload, run_in_threads
@@ -91,10 +91,11 @@ def run_long_maps(workload, duration, interval, seed):
 @click.argument("action", type=click.Choice(ACTIONS))
 @click.argument("target", metavar=f"{{{'|'.join(TARGETS)}|NODE_ID}}")
 @click.option("--duration", default=0.0)
+@click.option("--recovery-timeout", default=RECOVERY_TIMEOUT, help="Seconds that replace-disk may wait.")
 @click.pass_obj
-def inject_fault(workload, action, target, duration):
+def inject_fault(workload, action, target, duration, recovery_timeout):
     """Inject one fault into the main cluster, if TARGET is on this machine."""
-    create_injectors(workload)[MAIN_SITE].inject_fault(action, target, duration)
+    create_injectors(workload)[MAIN_SITE].inject_fault(action, target, duration, recovery_timeout)
 
 
 @main.command("random-faults")

@@ -36,15 +36,18 @@ class LocalRun:
 
 @pytest.fixture
 def start_run(create_cluster, tmp_path, monkeypatch):
-    def start_local_run(defect: str | None = None, workers: int = 1, uses_proxies: bool = False) -> LocalRun:
+    def start_local_run(
+        defect: str | None = None, workers: int = 1, uses_proxies: bool = False, counts_paths: bool = False
+    ) -> LocalRun:
         patch_directory, history = tmp_path / "patches", History(tmp_path / "history" / "events.jsonl")
         history.path.parent.mkdir()
         patch_directory.mkdir()
-        for name in ("defects.py", "file_defects.py"):
+        for name in ("defects.py", "file_defects.py", "code_paths.py"):
             (patch_directory / name).symlink_to(Path(__file__).with_name(name))
         (patch_directory / "sitecustomize.py").write_text(
             f"import defects\ndefects.patch_process({defect!r})\n"
             + "defects.force_proxies()\n" * uses_proxies
+            + f"import code_paths\ncode_paths.install_counters({str(history.path)!r})\n" * counts_paths
         )
         monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
         # Python only prints an error of sitecustomize, such as the absence of a patch's target.

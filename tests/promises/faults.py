@@ -38,18 +38,21 @@ class FaultInjector:
     def start_nodes(self) -> None:
         self._cluster.start_nodes(*(node.id for node in self._nodes))
 
-    def inject_fault(self, action: str, target: str, duration: float) -> None:
+    def inject_fault(
+        self, action: str, target: str, duration: float, recovery_timeout: float = RECOVERY_TIMEOUT
+    ) -> None:
         """Apply `action` for `duration` seconds to one local node that matches `target`, if there is one.
 
-        A store node's disk is replaced only if every partition has all of its replicas.
+        A store node's disk is replaced only if every partition has all replicas within `recovery_timeout`.
         """
         if not (nodes := [node for node in self._nodes if self._is_target(node, target)]):
             return
         if (
             action == "replace-disk"
             and "store" in nodes[0].roles
-            and not self.wait_for_replicas(RECOVERY_TIMEOUT)
+            and not self.wait_for_replicas(recovery_timeout)
         ):
+            self._history.append("skipped-fault", fault=f"{action} {target}")
             return
         cluster, node_id = self._cluster, self._random.choice(nodes).id
         if cluster.get_pid(node_id) is None:

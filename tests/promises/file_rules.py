@@ -51,21 +51,29 @@ def check_own_writes(checker: "Checker") -> Iterator[str]:
 
 
 def check_inputs_are_fresh(checker: "Checker") -> Iterator[str]:
-    """A rewrite that failed, or that executed twice, may still take effect at any later time."""
+    """A rewrite that failed, or that executed twice, may still take effect at any later time.
+
+    The effects of a run count as its reads do, also those of a process that it has replaced.
+    """
+    effects = collections.defaultdict(list)
+    for event in checker.select_events("effect"):
+        effects[event["id"]].append(event)
     execution_counts = collections.Counter(event["id"] for event in checker.select_events("rewrite"))
     operations = _group_by_argument(checker, "dataset")
     for creation in checker.select_events("dataset"):
         rewrites = [item for item in operations[creation["dataset"]] if item["action"] == "rewrite"]
         for operation in operations[creation["dataset"]]:
-            for read in operation.reads:
+            uses = [(read, read["versions"]) for read in operation.reads]
+            uses += [(operation.invocation, effect["versions"]) for effect in effects[operation["id"]]]
+            for event, versions in uses:
                 expected, uncertain = list(creation["versions"]), set()
-                for rewrite in (item for item in rewrites if happens_before(item.invocation, read)):
+                for rewrite in (item for item in rewrites if happens_before(item.invocation, event)):
                     for index, version in rewrite["versions"].items():
                         if rewrite.success:
                             expected[int(index)] = version
                         if not rewrite.success or execution_counts[rewrite["id"]] > 1:
                             uncertain.add((int(index), version))
-                for index, (version, latest) in enumerate(zip(read["versions"], expected, strict=True)):
+                for index, (version, latest) in enumerate(zip(versions, expected, strict=True)):
                     if version != latest and (index, version) not in uncertain:
                         yield f"{operation} used version {version} of input {index}; expected {latest}"
 

@@ -20,6 +20,8 @@ BLOCK_COUNT = 8
 # With BLOCK_COUNT blocks, that is enough files for the client to have workers check them.
 FILES_PER_BLOCK = 30
 ROW_LENGTH = 16
+# With this many copies of each number, workers cache a block, and reductions group such blocks in tiles.
+COPY_COUNT = 512
 
 
 def hash_bytes(data):
@@ -93,19 +95,58 @@ def sample_versions(versions, prefix):
     return [[version, int(nonce, 16)] for version in versions]
 
 
-@recell.task
-def sample_files(block_index, dataset, prefix):
+def read_versions(block_index, dataset):
     versions = []
     for index in range(block_index * FILES_PER_BLOCK, (block_index + 1) * FILES_PER_BLOCK):
         with open(get_chunk_path(dataset, index), "rb") as file:
             versions += struct.unpack_from("<q", file.read())
-    return sample_versions(versions, prefix)
+    return versions
+
+
+@recell.task
+def sample_files(block_index, dataset, prefix):
+    return sample_versions(read_versions(block_index, dataset), prefix)
 
 
 def sample_block(block, prefix):
     import numpy
 
     return numpy.array(sample_versions(block[:, 0].tolist(), prefix), "<i8")
+
+
+def read_block(indexes, dataset, prefix):
+    import numpy
+
+    return numpy.array(sample_versions(read_versions(indexes[0], dataset), prefix), "<i8")
+
+
+def repeat_block(block):
+    return block[..., None].repeat(COPY_COUNT, axis=2)
+
+
+@recell.task
+def shift_rows(rows, offset):
+    """This has no effect, so it can finish before the inputs of a run are confirmed."""
+    return [[item + offset for item in row] for row in rows]
+
+
+def encode_rows(rows):
+    return b"".join(struct.pack("<2q", *row) for row in rows)
+
+
+@recell.task
+def write_shifted_blocks(blocks, offset):
+    tasks.log_event("effect", versions=[row[0] - offset for block in blocks for row in block])
+    os.makedirs("shifted", exist_ok=True)
+    for index, block in enumerate(blocks):
+        with open(f"shifted/{index}.0", "wb") as file:
+            file.write(encode_rows(block))
+
+
+def describe_tiles(rows, total, prefix, modulus):
+    """`total` is the sum, over all blocks, of the copies of `rows` modulo `modulus`."""
+    expected = COPY_COUNT * sum(item % modulus for row in rows for item in row)
+    return describe_rows(rows, prefix) | {"inconsistent_keys": [] if total == expected else [prefix]}
 
 
 def describe_rows(rows, prefix, offset=None):
@@ -117,9 +158,7 @@ def describe_rows(rows, prefix, offset=None):
     }
     if offset is not None:
         description["outputs"] = {
-            f"{index}.0": hash_bytes(
-                b"".join(struct.pack("<2q", *(item + offset for item in row)) for row in block)
-            )
+            f"{index}.0": hash_bytes(encode_rows([item + offset for item in row] for row in block))
             for index, block in enumerate(blocks)
         }
     return description

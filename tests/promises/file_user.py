@@ -14,6 +14,9 @@ from tests.promises.user import Interference, Result, User, is_running_after
 
 INPUT_FILE_COUNT, ROW_LENGTH = 240, 16
 INPUT_MODES = ("tasks", "zarr")
+# These notebooks get edits that nobody has run, which `recell run` executes while it checks shared inputs.
+EDIT_MODES = ("effects", "tiles")
+OUTPUT_SUBDIRECTORIES = {"zarr": "shifted.zarr/rows", "effects": "shifted"}
 # How a cell writes the shared path, and how it reads it back.
 SHARING_MODES = {
     "tasks": ("write_text.submit(path, text).result()", "read_text.submit(path).result()"),
@@ -56,7 +59,31 @@ INPUT_CELLS = {
         "report = file_tasks.describe_rows(sampled.compute().tolist(), prefix, {offset})",
         PRINT_REPORT,
     ),
+    # The blocks of `repeated` are computed from the summary of `sampled`, and get a summary of their own.
+    "tiles": (
+        IMPORTS + "\nimport dask.array, numpy",
+        "dataset, prefix, row_count = {dataset!r}, {prefix!r}, file_tasks.FILES_PER_BLOCK",
+        "sampled = dask.array.arange(file_tasks.BLOCK_COUNT, chunks=1).map_blocks(file_tasks.read_block,\n"
+        "    dataset, prefix, new_axis=1, chunks=(row_count, 2), meta=numpy.empty((0, 0), '<i8'))",
+        "sampled.min().compute();",
+        "repeated = sampled.map_blocks(file_tasks.repeat_block,\n"
+        "    new_axis=2, chunks=(row_count, 2, file_tasks.COPY_COUNT), meta=numpy.empty((0, 0, 0), '<i8'))",
+        "repeated.min().compute();",
+        "modulus = {offset} + 2\n"
+        "total, maxima = dask.compute((repeated % modulus).sum(), (repeated + modulus).max(axis=2))",
+        "report = file_tasks.describe_tiles((maxima - modulus).tolist(), int(total), prefix, modulus)",
+        PRINT_REPORT,
+    ),
 }
+INPUT_CELLS["effects"] = (
+    *INPUT_CELLS["tasks"][:3],
+    "offset = {offset}",
+    "shifted = file_tasks.shift_rows.map(blocks, offset=offset).result()",
+    "written = file_tasks.write_shifted_blocks.submit(shifted, offset)\n"
+    "report = file_tasks.describe_rows(sum(blocks.result(), []), prefix, offset)\n"
+    "time.sleep(0.1)\ntasks.log_event('effect', versions=report['versions'])\nwritten.result()",
+    PRINT_REPORT,
+)
 
 
 class FileUser:
@@ -84,9 +111,18 @@ class FileUser:
 
     def read_inputs(self, name: str, mode: str, offset: int) -> Result | None:
         cells, dataset = self._format_input_cells(mode, offset), str(self._dataset)
-        if mode == "zarr":
-            return self._run_and_inspect(name, cells, "shifted.zarr/rows", None, dataset=dataset)
-        return self.user.run_cells(name, cells, dataset=dataset)
+        if mode in OUTPUT_SUBDIRECTORIES:
+            return self._run_and_inspect(
+                name, cells, OUTPUT_SUBDIRECTORIES[mode], None, dataset=dataset, mode=mode
+            )
+        return self.user.run_cells(name, cells, dataset=dataset, mode=mode)
+
+    def edit_notebook(self, name: str, mode: str) -> None:
+        """Run a notebook, edit it, and edit it again right after its inputs have changed."""
+        for should_rewrite in (False, False, True):
+            if should_rewrite:
+                self.rewrite_inputs()
+            self.read_inputs(name, mode, offset=self._random.getrandbits(30))
 
     def read_inputs_in_kernel(self, name: str, mode: str, rewrite_count: int) -> Result | None:
         """Run the cells in one kernel, and again after each of `rewrite_count` rewrites."""
@@ -120,9 +156,8 @@ class FileUser:
         )
 
     def _describe_kernel(self, mode: str) -> dict[str, str]:
-        outputs = (
-            {"output_directory": str(self.user.directory / "shifted.zarr/rows")} if mode == "zarr" else {}
-        )
+        subdirectory = OUTPUT_SUBDIRECTORIES.get(mode)
+        outputs = {"output_directory": str(self.user.directory / subdirectory)} if subdirectory else {}
         return {"dataset": str(self._dataset), **outputs}
 
     def _format_input_cells(self, mode: str, offset: int) -> list[str]:

@@ -4,7 +4,9 @@ import contextlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tests.promises.checker import Checker
 from tests.promises.history import read_events
+from tests.promises.summary import summarize_history
 from tests.promises.tasks import BARRIER_SUFFIX, INLINE_TOPIC
 from tests.support.cluster import wait_until
 
@@ -20,6 +22,10 @@ def check_rules(run, defect, expected_rules):
 def count_events(run, kind):
     path = run.workload.history.path
     return path.exists() and sum(event["kind"] == kind for event in read_events(path))
+
+
+def count_code_path(run, name):
+    return summarize_history(Checker([run.workload.history.path]))["code_paths"][name]
 
 
 def create_barrier(run):

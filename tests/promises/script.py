@@ -12,7 +12,7 @@ from recell.formats.errors import InputChangedError
 
 
 def compute_topic(topic, variants):
-    indexes = range(tasks.LONG_SAMPLE_COUNT if topic >= tasks.FIRST_LONG_TOPIC else tasks.SAMPLE_COUNT)
+    indexes = range(tasks.choose_sample_count(topic))
     samples = tasks.draw_sample.map(indexes, topic=topic)
     if not variants:
         tasks.log_event("read", **tasks.describe_contents(samples.result()))

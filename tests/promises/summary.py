@@ -15,12 +15,18 @@ def summarize_history(checker: Checker) -> dict[str, Any]:
         outcome = operation.completion["kind"] if operation.completion else "interrupted"
         outcomes.setdefault(operation["action"], Counter())[outcome] += 1
     cycles = [cycle.success for cycle in checker.select_operations("gc") if cycle.success]
+    code_paths: Counter[str] = Counter()
+    for event in checker.select_events("code-path"):
+        code_paths[event["name"]] += event["count"]
     return {
         "machines": len({event.host for event in checker.events}),
         "users": len({operation["user"] for operation in checker.operations} - {"admin"}),
         "operations": len(checker.operations),
         "outcomes": outcomes,
         "faults": Counter(event["fault"] for event in checker.select_events("fault")),
+        "skipped_faults": Counter(event["fault"] for event in checker.select_events("skipped-fault")),
+        "code_paths": code_paths,
+        "effects": len(checker.select_events("effect")),
         "values_read": sum(len(read["values"]) for item in checker.operations for read in item.reads),
         "keys": len(checker.retentions),
         "saved_values": sum(map(len, checker.retentions.values())),

@@ -21,6 +21,8 @@ BACKGROUND_SAVE_SIZE = 4_500_000
 FIRST_LONG_TOPIC = 1_000_000
 LONG_SAMPLE_COUNT = 5000
 LONG_SAMPLE_DURATION = 0.1
+# With this many samples of this size, `transform_sample` uses a proxy queue on 4 to 8 store nodes.
+ROUTED_SAMPLE_COUNT, ROUTED_SAMPLE_SIZE = 32, 140_000
 # Every task result of this topic fits in its index entry, so publishing needs no upload.
 INLINE_TOPIC = 1
 # Executions block while the history's path with this suffix exists.
@@ -40,7 +42,9 @@ def log_event(kind, **fields):
 
 
 def generate_payload(key, nonce, size):
-    return hashlib.shake_128(f"{key}={nonce}".encode()).digest(size)
+    """Routed samples are compressible, so backups verify them by their seals."""
+    repeat_count = 100 if size == ROUTED_SAMPLE_SIZE else 1
+    return hashlib.shake_128(f"{key}={nonce}".encode()).digest(size // repeat_count) * repeat_count
 
 
 def wait_at_barrier():
@@ -64,6 +68,16 @@ def compute_key(name, inputs):
     return f"{name}<{hashlib.sha256(nonces.encode()).hexdigest()[:8]}" if inputs else name
 
 
+def is_routed_topic(topic):
+    return topic < FIRST_LONG_TOPIC and topic % 7 == 5
+
+
+def choose_sample_count(topic):
+    if topic >= FIRST_LONG_TOPIC:
+        return LONG_SAMPLE_COUNT
+    return ROUTED_SAMPLE_COUNT if is_routed_topic(topic) else SAMPLE_COUNT
+
+
 def choose_size(topic, index):
     if index == 0 and topic % 3 == 0:
         return MULTI_CHUNK_SIZE
@@ -78,7 +92,8 @@ def choose_state_size(topic):
 def draw_sample(index, topic):
     if topic >= FIRST_LONG_TOPIC:
         time.sleep(LONG_SAMPLE_DURATION)
-    return create_value(f"sample/{topic}/{index}", size=choose_size(topic, index))
+    size = max(choose_size(topic, index), ROUTED_SAMPLE_SIZE if is_routed_topic(topic) else 0)
+    return create_value(f"sample/{topic}/{index}", size=size)
 
 
 @recell.task

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.promises.file_user import EDIT_MODES, INPUT_MODES
 from tests.promises.history import read_events
 from tests.promises.operations import group_operations
 from tests.promises.workload import MAIN_SITE, PARTNER_SITE
@@ -52,7 +53,8 @@ def is_file_workload_covered(successes):
     kinds = {
         (item["action"], *(name for name in names if name in item.invocation.fields)) for item in successes
     }
-    return kinds >= {
+    modes = {item.invocation.fields.get("mode") for item in successes}
+    return modes >= {*INPUT_MODES, *EDIT_MODES} and kinds >= {
         *((action, "dataset", *zarr) for action in ("run", "kernel") for zarr in ((), ("output_directory",))),
         ("run", "output_directory"),
         ("run", "shared_path"),

@@ -11,6 +11,7 @@ from tests.promises.defects import WORKER_TMPDIR
 from tests.promises.scenarios import (
     block_first_attempt,
     check_rules,
+    count_code_path,
     count_events,
     create_barrier,
     save_results,
@@ -76,6 +77,22 @@ def test_inputs_change_between_runs(start_run, mode, uses_kernel, defect):
         files.rewrite_inputs()
         files.read_inputs(NAME, mode, 0)
     check_rules(run, defect, {"fresh-input"})
+
+
+@pytest.mark.parametrize("defect", [None, "ignore_tasks_behind_summaries"])
+def test_inputs_change_behind_two_summaries(start_run, defect):
+    run = start_run(defect, counts_paths=True)
+    run.workload.create_file_user("admin").edit_notebook(NAME, "tiles")
+    check_rules(run, defect, {"fresh-input"})
+    assert count_code_path(run, "tile tasks") > 0
+
+
+@pytest.mark.parametrize("defect", [None, "leak_speculative_effects"])
+def test_speculative_edit_of_changed_inputs(start_run, defect):
+    run = start_run(defect or "force_speculation", counts_paths=True)
+    run.workload.create_file_user("admin").edit_notebook(NAME, "effects")
+    check_rules(run, defect, {"fresh-input"})
+    assert defect or count_code_path(run, "speculations restarted") > 0
 
 
 @pytest.mark.parametrize("defect", [None, "trust_cache_files"])

@@ -17,7 +17,7 @@ from tests.support.cluster import RECELL_COMMAND
 OPERATION_TIMEOUT = 300
 CELLS = (
     "import json\nimport tasks",
-    "topic = {topic}\nindexes = range(tasks.SAMPLE_COUNT)",
+    "topic = {topic}\nindexes = range(tasks.choose_sample_count(topic))",
     "samples = tasks.draw_sample.map(indexes, topic=topic)",
     "state = tasks.create_value('state/%d' % topic, size=tasks.choose_state_size(topic))",
     "variant = {variant}",

@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.promises.file_user import INPUT_MODES, SHARING_MODES, FileUser
+from tests.promises.file_user import EDIT_MODES, INPUT_MODES, SHARING_MODES, FileUser
 from tests.promises.history import History, read_events
 from tests.promises.inspection import inspect_directory
 from tests.promises.operations import find_commits, group_operations
@@ -266,7 +266,7 @@ class RandomFileUser(RandomUser):
             steps += [
                 functools.partial(step, mode) for step in (self._change_inputs, self._change_kernel_inputs)
             ]
-        return steps
+        return steps + [functools.partial(self._edit_after_inputs, mode) for mode in EDIT_MODES]
 
     def _create_temporary_name(self) -> str:
         self._temporary_names.append(self._create_name())
@@ -302,6 +302,9 @@ class RandomFileUser(RandomUser):
             self._files.user.load_checkpoint(name, first_run["checkpoint"])
         if self._random.random() < 0.5:
             self._temporary_names.append(name)
+
+    def _edit_after_inputs(self, mode: str) -> None:
+        self._files.edit_notebook(self._create_temporary_name(), mode)
 
     def _change_kernel_inputs(self, mode: str) -> None:
         self._files.read_inputs_in_kernel(self._create_temporary_name(), mode, rewrite_count=2)

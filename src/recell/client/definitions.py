@@ -48,6 +48,8 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
     except SerializationError as error:
         raise SerializationError(f"A value that {task.name} uses: {error}") from None
     record_locators(snapshot.locators)
+    if previous is None or previous.snapshot is not snapshot:
+        view = session.get_view()  # Loading the globals may have imported a library that has options.
     # An upload is protected from GC only for the registration that made it.
     settings = (view, task.version, task.retries, task.timeout, task.cache, session.catalog.session)
     if previous and previous.snapshot is snapshot and previous.settings == settings:

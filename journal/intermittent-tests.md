@@ -75,6 +75,13 @@ Programs other than recell ignore the reservation, and it expires. The options f
 
 The S3 server and the proxy of the tests took ephemeral ports and released them, so any outgoing connection could get one. They now use the reservation.
 
+## A timeout that did not depend on load
+
+`test_connection_and_signal_wait_for_the_check` timed out in a loaded run of the suite at 25718bb, and then in 3 of 3 runs by itself. Its cell
+started a thread before reporting its progress. Since ccc89b5, starting a thread waits for the check, which the test pauses until that report.
+Commit d4a3111 had already replaced it by two tests without threads. The file's 51 tests then passed 9 runs, with 12 or 24 test processes on
+8 cores, and one run in which every held call was denied at once, as if the heartbeats had stalled.
+
 ## Other dependence on order and load
 
 - The shared cluster's fixture left `RECELL_CLUSTER` set. A test that did not request it used that cluster or the embedded one, according

@@ -64,6 +64,25 @@ expire. Native code can crash on outdated values before the check ends; each ver
 need no intercepted call are not held: a signal sent from C, or a use of a descriptor that the kernel had before the check.
 [A later review](speed-work-review.md) closed that gap for pipes opened by name and for the open files of task processes.
 
+## A suspected loss of overlap
+
+On real machines with MooseFS and an emptied inode cache, the xarray edit of 2,400 files took 2.8 to 2.9 s at 5b8a27d and 3.3 to 4.0 s at
+dc9ca96. The time outside cells rose from 0.45 s to between 1.1 and 1.7 s, which suggested that imports no longer overlapped the check.
+
+They still do. Commit ccc89b5 moved the imports for cell 5 from the save of cell 4 to the gap after it, which no cell's `wall_s` includes.
+Timelines of both versions have the same imports in the same order, also when the check is delayed by 1.2 s. The table has medians of ten
+alternating edits on one machine, with MooseFS, a grid of 8 by 8, 8 workers, warm caches and a load near 70. "Later" is main after ce821cb.
+
+| Files | Version | Wall time, s | Client CPU, s | Cell 4, s | Cell 5, s | Outside cells, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,200 | 5b8a27d | 3.11 (2.68-4.89) | 2.44 | 0.99 | 1.26 | 0.37 |
+| 1,200 | Later | 2.89 (2.54-3.98) | 2.35 | 0.22 | 1.12 | 1.24 |
+| 2,400 | 5b8a27d | 3.90 (2.69-4.91) | 2.61 | 1.02 | 1.63 | 0.46 |
+| 2,400 | Later | 3.73 (2.51-4.34) | 2.42 | 0.24 | 1.55 | 1.10 |
+
+So the longer total was not reproduced. A slower client would explain it, because the edit is bound by one core: in the second set of
+real runs, cell 1 took 19% longer, the plot 32% and the peer 10%. Only alternating both versions on the same machines can confirm that.
+
 ## Where the rest of a small edit goes
 
 An xarray edit of 2 members of the 40,000 files at load 36, which took 3.04 s and 2.81 s of CPU time:

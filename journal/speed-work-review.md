@@ -47,7 +47,10 @@ long wait would check the inputs twice for every edit that saves a figure.
 ## Seen and left
 
 - A task ignores the `matplotlibrc` of the notebook's directory if only the task imports matplotlib, and ignores `FSSPEC_*` variables if
-  its worker preloaded fsspec. Version 0.1.0 does both too.
+  its worker preloaded fsspec. Version 0.1.0 does both too. Options reach a task as the client's differences from the defaults, so the first
+  needs an import in the client that the notebook never made. The second needs separate fork servers by session variables, which differ
+  between all logins. Both are in [the limits](../docs/tasks.md#limits). Testing a workaround found a third case, which is fixed: after a
+  *restored* `import matplotlib`, the first task ignored the file, because its options were captured before its globals triggered the import.
 - A task that imports a local `statistics.py` by `import_module` fails, with a clear error, if its worker has loaded the standard module.
   With shared preloading, one task of any user is enough for that.
 - A kernel refuses a replay under `mock.patch`, and that of a cell that recreates a directory. Both errors name the cause.

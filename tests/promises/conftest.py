@@ -26,7 +26,7 @@ class LocalRun:
         """Kill every node, discard their unsynced writes and start them again."""
         self.workload.history.append("fault", fault="power loss")
         self.cluster.kill_nodes()
-        drop_unsynced_writes(self.cluster.path)
+        drop_unsynced_writes(self.cluster.path / "data")
         self.injector.start_nodes()
 
     def verify_history(self) -> Checker:

@@ -40,8 +40,8 @@ def patch_process(defect: str | None) -> None:
 
 
 def drop_unsynced_writes(data_directory: Path) -> None:
-    """Do to a killed node's packs what a power loss would."""
-    for marker in data_directory.rglob("*.pack.unsynced"):
+    """Do to the packs of killed store nodes what a power loss would."""
+    for marker in data_directory.glob("store-*/packs/*.pack.unsynced"):
         if marker.with_suffix("").exists():
             os.truncate(marker.with_suffix(""), int(os.readlink(marker)))
         marker.unlink()

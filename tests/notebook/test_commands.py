@@ -25,7 +25,9 @@ def test_unchanged_run_imports_no_library_and_commits_the_same_checkpoint(projec
     arguments = ("-X", "importtime", "-m", "recell", "run", project.notebook_path, "--name", project.name)
     process = project.run_python(*arguments, "-o", "results/output.ipynb")
     imported = {line.rpartition("|")[2].strip() for line in process.stderr.splitlines()}
-    assert imported.isdisjoint({"numpy", "IPython", "nbformat", "recell.fingerprint.values"})
+    assert imported.isdisjoint(
+        {"numpy", "IPython", "nbformat", "recell.fingerprint.values", "recell.notebook.planner"}
+    )
     assert process.stdout == "array([0, 1, 2])\n"
     assert run_json(project, "show", project.name)["checkpoint"] == first.report["checkpoint"]
     assert project.notebook_path.read_bytes() == original

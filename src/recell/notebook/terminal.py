@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
 
 REFRESH_INTERVAL = 0.1
+CELL_POLL_INTERVAL = 0.05
 # Seconds between progress lines when standard error is not a terminal.
 LOG_INTERVAL = 30.0
 # The first such line of a cell comes sooner if inputs are being checked or hashed.
@@ -36,6 +37,7 @@ class TerminalObserver:
         self._lock = threading.RLock()
         self._has_progress_line = self._has_partial_line = False
         self._start_progress(1, None)
+        threading.Thread(target=self._run_progress_loop, name="recell-progress", daemon=True).start()
 
     def handle_start(self, index: int, tasks: "TaskLog") -> None:
         self.stop_progress()
@@ -68,13 +70,18 @@ class TerminalObserver:
     def _start_progress(self, index: int, tasks: "TaskLog | None") -> None:
         """There are no `tasks` while the cell is looked up."""
         self._is_finished = threading.Event()
-        arguments = (index, tasks, self._is_finished)
-        threading.Thread(
-            target=self._show_progress, name="recell-progress", args=arguments, daemon=True
-        ).start()
+        self._progress_arguments = (index, tasks, time.monotonic(), self._is_finished)
 
-    def _show_progress(self, index: int, tasks: "TaskLog | None", is_finished: threading.Event) -> None:
-        is_terminal, start_time = self._stderr.isatty(), time.monotonic()
+    def _run_progress_loop(self) -> None:
+        """Poll for the current cell. Starting or waking a thread for each one would slow down restoring."""
+        while True:
+            self._show_progress(*self._progress_arguments)
+            time.sleep(CELL_POLL_INTERVAL)
+
+    def _show_progress(
+        self, index: int, tasks: "TaskLog | None", start_time: float, is_finished: threading.Event
+    ) -> None:
+        is_terminal = self._stderr.isatty()
         log_time, has_outage = start_time, False
         while not is_finished.wait(REFRESH_INTERVAL if is_terminal else ACTIVITY_LOG_DELAY):
             now, has_file_activity = time.monotonic(), bool(describe_file_activity())

@@ -29,9 +29,9 @@ class UneditedReruns:
 
     def check_plan(self) -> None:
         """Raise RerunLimitError at once if the cells that will certainly execute exceed the limit."""
-        from recell.notebook.planner import plan_cells
-
         if self._limit is not None:
+            from recell.notebook.planner import plan_cells
+
             plan = plan_cells(
                 self._engine, [source.text for source in self._sources[: len(self._saved_cells)]]
             )

@@ -45,6 +45,37 @@ logged, run once over the heatwave edits at a load of 34:
 It was dropped. An entry that one cell both creates and changes has no earlier copy, so every new entry would have to be a doubt, and an edit of the
 plot would then replay the cell above it. A call that changes an entry cannot be told from the library filling it.
 
+## Patches that a cell never calls
+
+Once intake was unlisted, rule 4 was too wide. intake-esm imports fastcore, which replaces `Path.__repr__` and adds functions to `pathlib` and
+`operator`. xarray reaches both, so every cheap xarray cell counted as a user of 25 libraries, and executed whenever an earlier one did.
+xarray's own backends were not the cause.
+
+| Option | Outcome |
+| --- | --- |
+| Count a patch only if user code names the attribute | Not built. Nothing names `__repr__`. |
+| A profile function | Not built. It slows every frame. |
+| Wrap the patch, or replace its code | Not built. The first changes its identity and stack, and the watch compares `__code__`. |
+| Count the calls of its code object | Chosen. Python 3.12 has `sys.monitoring`. In 3.11 the field `co_warmup` is read through ctypes, after a probe confirms its offset. |
+
+A cell now uses such a plugin only if a count changed. It still uses it after a fork, after 32,768 calls of one function, if 3.11 had already
+specialized the function, or if the host holds anything else of it. Callbacks given to setters and entry points are not counted, because a host
+such as `codecs` caches what they return.
+
+Counting alone left a cell that used xclim among the users of intake and polars, because xclim imports `pathlib` and `yaml`, which those imports
+had patched. The same counts now decide whether that link is followed. Changes that the watch sees still follow every link.
+
+A notebook of seven cells with intake-esm and xclim, in which cells 4, 6 and 7 have to execute:
+
+| Rule | Executed | Replayed |
+| --- | --- | --- |
+| Before | 4, 5, 6, 7 | 2 |
+| Counting the calls | 4, 6, 7 | 2, 5 |
+| Also for links between libraries | 4, 6, 7 | 2 |
+
+Cell 2, a cheap use of intake, is still replayed, since a call is known only after it has happened. One gap is new: the core keeps a callable or
+generator that a patch returned in an earlier cell, and that code reads state which the watch cannot see.
+
 ## Borrowed memory
 
 A pyarrow value that used an array's memory was first left to a replay, and only in cheap cells, so expensive ones missed a write. Replaying those

@@ -106,6 +106,44 @@ def test_library_whose_code_the_core_holds_counts_as_used(project, registration,
     assert project.check([start, "gauges.store(2)", reader + "\nprint()"]).texts[2] == "[2]\n\n"
 
 
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "pathlib.Path()",
+        "pathlib.Path().gain",
+        "import concurrent.futures as futures\n"
+        "futures.ThreadPoolExecutor().submit(repr, pathlib.Path()).result()",
+    ],
+    ids=["display", "property", "thread"],
+)
+def test_library_that_patches_the_core_is_used_only_by_the_callers_of_its_patch(project, reader):
+    patches = "Path.__repr__ = lambda self: str(fetch())\nPath.gain = property(lambda self: fetch())"
+    project.write_file("site-packages/gauges.py", f"from pathlib import Path{LIBRARY}{patches}")
+    start, unrelated = "import pathlib, gauges", "print(pathlib.Path('a.nc').suffix)"
+    project.run([start, "gauges.store(1)", unrelated, reader])
+    assert "[2]" in project.check([start, "gauges.store(2)", unrelated, reader], executed=[2, 4]).texts[3]
+    project.check([start, "gauges.store(2)", unrelated + "\nprint()", reader], executed=[3], replayed=[2])
+    project.check([start, "gauges.store(2)", unrelated, "print()\n" + reader], executed=[4], replayed=[2])
+
+
+@pytest.mark.parametrize(
+    ("patch", "executed", "replayed"),
+    [("lambda: fetch()", [2, 4], [3]), ("functools.partial(fetch)", [2, 3, 4], [])],
+    ids=["counted", "uncounted"],
+)
+def test_library_uses_the_patch_of_another_only_if_it_may_have_called_it(project, patch, executed, replayed):
+    imports = "import functools\nfrom pathlib import Path"
+    project.write_file("site-packages/gauges.py", f"{imports}{LIBRARY}Path.readers = {{'gain': {patch}}}")
+    project.write_file(
+        "site-packages/reports.py",
+        f"{imports}\ndef get_suffix(): return Path('a.nc').suffix\n"
+        "def get_gain(): return Path.readers['gain']()",
+    )
+    start, readers = "import gauges, reports", ["print(reports.get_suffix())", "print(reports.get_gain())"]
+    project.run([start, "gauges.store(1)", *readers])
+    assert project.check([start, "gauges.store(2)", *readers], executed, replayed).texts[3] == "[2]\n"
+
+
 def test_expensive_use_without_a_seen_change_is_neither_replayed_nor_invalidated(project):
     def list_cells(gain):
         return [

@@ -32,6 +32,7 @@ from recell.notebook.variables.live_variables import is_tracked_name
 from recell.tracing.environment.library_graph import take_imports
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.library_state.plugins import PluginCalls
 from recell.tracing.observations.resolution import Trace, observe_location, resolve_trace
 from recell.tracing.recording.access_log import AccessLog
 
@@ -73,6 +74,7 @@ class CellExecution:
         runtime.modules.reloaded_names.clear()
         self.tracker = AccessTracker(runtime.variables)
         self._duration = 0.0
+        self._plugin_calls = PluginCalls()
         self._changes = LibraryChanges(runtime.libraries.objects, runtime.shell.namespace.globals)
         runtime.running_cell = None if source.is_empty else InterruptedCell(runtime.shell, self._changes)
         self._imports = CellImports(state, runtime.libraries, self._changes)
@@ -111,6 +113,7 @@ class CellExecution:
             self.tracker.read_variables(self._state.list_library_classes())
         self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
         self._runtime.libraries.internal_writes.end_cell()
+        self.tracker.uncalled_plugins = self._plugin_calls.find_uncalled_plugins()
 
     def has_accessed_state(self) -> bool:
         return (

@@ -156,11 +156,13 @@ class CellLibraries:
         imported_modules = self._observed_imports - self._tracker.imports
         opaque_packages = {
             package
-            for package in libraries.find_packages_outside(used_modules | imported_modules, is_audited)
+            for package in libraries.find_packages_outside(
+                used_modules | imported_modules, is_audited, self._tracker.uncalled_plugins
+            )
             if libraries.watch.is_opaque(package) or self._runtime.modules.is_opaque(package)
         }
         record.used_libraries = libraries.list_untrusted_libraries(
-            used_modules | self._tracker.plugin_packages
+            used_modules | self._tracker.plugin_packages, self._tracker.uncalled_plugins
         )
         packages = (
             self._find_library_usage(self.modules).packages | self.local_modules | (self.modules & {"ctypes"})

@@ -19,7 +19,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.generators import NUMBA_GENERATORS
 from recell.libraries.packages import is_audited
 from recell.notebook.libraries.accessors import list_registered_accessors
-from recell.tracing.library_state.containers import Items
+from recell.tracing.library_state.containers import NAMESPACE, Items
 from recell.tracing.library_state.nodes import ATOM_TYPES, Node
 from recell.tracing.library_state.owners import find_singleton_name
 from recell.tracing.library_state.plugins import record_plugins
@@ -42,7 +42,8 @@ class LibraryObjects:
     def commit_changes(self, changes: list[Change], epoch: bytes) -> None:
         self.watch.commit_changes(changes, epoch)
         for change in itertools.filterfalse(list_registered_accessors, changes):
-            record_plugins(change.node.package, change.difference.assigned_items.values())
+            values = change.difference.assigned_items.values()
+            record_plugins(change.node.package, values, are_attributes=change.node.accessor is NAMESPACE)
         for change in changes if epoch != IMPORT_EPOCH else ():
             self._imported_items.setdefault(change.node, change.old_items)
             if _is_missing_in_tasks(change):

@@ -30,7 +30,13 @@ from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.hooks.entry_points import observe_entry_points
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.nodes import Node
-from recell.tracing.library_state.plugins import ANY_HOST, plugins_by_host, record_plugins
+from recell.tracing.library_state.plugins import (
+    ANY_HOST,
+    Plugin,
+    plugins_by_host,
+    record_import_patch,
+    record_plugins,
+)
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.setter_calls import install_setter_hooks, read_standard_library_settings
 from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch
@@ -126,7 +132,9 @@ class LibraryTracker:
     def has_used_unaudited_package(self) -> bool:
         return not all(map(is_audited, self._used_packages))
 
-    def find_reachable_packages(self, module_names: Iterable[str]) -> set[str]:
+    def find_reachable_packages(
+        self, module_names: Iterable[str], uncalled_plugins: Collection[Plugin] = ()
+    ) -> set[str]:
         """Return the packages of `module_names`, and the loaded ones that they use or reference."""
         reached, pending = set[str](), set(map(get_package, module_names))
         while pending:
@@ -134,7 +142,8 @@ class LibraryTracker:
             reached |= pending
             for package in list(pending):
                 pending |= self.watch.find_referenced_packages(package)
-                pending.update(self._patch_links.get(package, ()))
+                links = self._patch_links.get(package, ())
+                pending.update(link for link in links if (package, link) not in uncalled_plugins)
             pending -= reached | ENGINE_PACKAGES
         return reached - ENGINE_PACKAGES
 
@@ -142,10 +151,13 @@ class LibraryTracker:
         """Return the libraries whose state code of `module_names` can reach, also through local modules."""
         return set(map(get_library, self.find_reachable_packages(expand_local_imports(module_names))))
 
-    def list_untrusted_libraries(self, module_names: Iterable[str]) -> list[str]:
+    def list_untrusted_libraries(
+        self, module_names: Iterable[str], uncalled_plugins: Collection[Plugin] = ()
+    ) -> list[str]:
         """Return the libraries outside the core whose code `module_names` may run, their own first."""
         named = set(map(get_package, expand_local_imports(module_names)))
-        packages = self.find_packages_outside(named | self._find_plugins(named), is_trusted)
+        plugins = self._find_plugins(named).difference(uncalled_plugins)
+        packages = self.find_packages_outside(named | plugins, is_trusted, uncalled_plugins)
         # The data of a local module is saved like the notebook's variables.
         installed = (
             name for name in sorted(packages & named) + sorted(packages - named) if not is_local_module(name)
@@ -160,10 +172,15 @@ class LibraryTracker:
                 *map(get_use_setting, self.list_untrusted_libraries(module_names)),
             ]
 
-    def find_packages_outside(self, module_names: Iterable[str], is_known: Callable[[str], bool]) -> set[str]:
+    def find_packages_outside(
+        self,
+        module_names: Iterable[str],
+        is_known: Callable[[str], bool],
+        uncalled_plugins: Collection[Plugin] = (),
+    ) -> set[str]:
         """Return the packages that `module_names` reach without passing through one that `is_known`."""
         found = set(itertools.filterfalse(is_known, map(get_package, module_names))) - ENGINE_PACKAGES
-        reachable = self.find_reachable_packages(found)
+        reachable = self.find_reachable_packages(found, uncalled_plugins)
         known = frozenset(filter(is_known, reachable))
         pending = found | (reachable - find_usage(known).packages)
         while pending := pending - known:
@@ -253,6 +270,9 @@ class LibraryTracker:
                 self.objects.commit_changes([change], IMPORT_EPOCH)
             else:
                 patches.append(change)
+                items = change.difference.assigned_items
+                if not is_audited(package):
+                    record_import_patch(change.node.package, package, [*items, *items.values()])
                 self._patch_links.setdefault(change.node.package, set()).add(package)
                 self._patch_links.setdefault(package, set()).add(change.node.package)
         if accessors:

@@ -15,6 +15,7 @@ from recell.notebook.variables.live_variables import LiveVariables, is_tracked_n
 from recell.notebook.variables.namespace import Namespace
 from recell.notebook.variables.parts import PartReads
 from recell.tracing.library_state.owners import find_defining_package
+from recell.tracing.library_state.plugins import Plugin
 
 STATEMENT_ACCESS_BUDGET = 2000
 RESUMED_ACCESS_BUDGET = 200
@@ -61,6 +62,7 @@ class AccessTracker:
         self.used_names: set[str] = set()
         self.used_packages: set[str] = set()
         self.plugin_packages: set[str] = set()
+        self.uncalled_plugins: set[Plugin] = set()  # Assigned when the cell ends.
         self.parts = PartReads(variables.state)
         self.lists_names = False
         self.attributes: set[str] = set()

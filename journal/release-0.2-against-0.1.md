@@ -3,11 +3,161 @@
 The changes since 0.1.0 (9b181f8) were made for correctness and for shared file systems, and many add a check to a path that runs for
 every task or cell. T1 to T10 measure those paths on a local disk. Each had to stay within 10% of 0.1.0, or its loss had to buy something.
 
-At 6edba0e, the median of every measured row is within 10% of 0.1.0 or better. One of T8's twelve cells is not: an assignment takes
-24 ms instead of 21. Three runs do not resolve a few percent, and [CPU times](#what-costs-more-and-what-it-buys) show two more losses
-that the final wall times hide: about 10% for each no-op task, and 17% for an unchanged run.
+At 988f9ac, the medians of T4 and T5 lost more than 10%, and T1 lost 9%. [The profiles](#what-costs-more-and-what-it-buys) give the causes.
 
-## The final comparison (6edba0e)
+## The final comparison (988f9ac)
+
+The two commits ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with 3 store nodes and 12 workers
+(one for T8). Each had its own virtual environment with the same library versions and compiled bytecode. Every run had new clusters and
+new data, and every answer was checked. There was no warm-up run. The virtual CPUs waited under 1 s for the host in each run.
+
+To keep a run at two minutes, **T2, T3 with 16 KiB results, and T6 have 8,000 tasks or files instead of 40,000**.
+[The comparison at 6edba0e](#an-earlier-comparison-with-t2-and-t6-at-full-size-6edba0e) has them at full size, and lists what neither ran.
+
+Seconds, median (range). A loss of more than 10% is bold.
+
+| Work | 0.1.0 | 988f9ac | Ratio |
+| --- | --- | --- | --- |
+| T1, 40,000 no-op tasks | 0.74 (0.74–0.74) | 0.81 (0.81–0.82) | 1.09 |
+| T1, CPU time of the cluster | 7.62 (7.52–7.71) | 8.35 (8.21–8.56) | 1.10 |
+| T2, 8,000 tasks, time above the 6.67 s bound | 0.64 (0.56–0.82) | 0.65 (0.61–0.71) | 1.01 |
+| T3, no-op, unchanged | 0.22 (0.22–0.28) | 0.22 (0.22–0.26) | 1.00 |
+| T3, no-op, 1% changed | 0.27 (0.23–0.28) | 0.26 (0.24–0.28) | 0.97 |
+| T3, 8,000 × 16 KiB, unchanged | 0.27 (0.25–0.32) | 0.29 (0.26–0.29) | 1.04 |
+| T3, 8,000 × 16 KiB, 1% changed | 0.36 (0.29–0.36) | 0.35 (0.34–0.36) | 0.97 |
+| T4, unchanged notebook, 15 commands | 0.29 (0.25–0.33) | 0.33 (0.29–0.38) | **1.16** |
+| T5, checkpoint of 1 GB | 0.76 (0.72–1.71) | 0.91 (0.90–0.99) | **1.20** |
+| T5 with the fixed cost of a run | 1.27 (1.21–2.16) | 1.58 (1.49–1.60) | **1.25** |
+| T6, 8,000 files, overhead of the edit, 9 edits | 3.01 (2.53–3.40) | 2.37 (2.26–2.64) | 0.79 |
+| T6, first run of 16,800 tasks | 7.89 (7.77–8.03) | 7.67 (7.50–7.83) | 0.97 |
+| T6, unchanged, 9 commands | 0.37 (0.33–0.48) | 0.40 (0.34–0.46) | 1.08 |
+| T7, export of 1 GB | 1.40 (1.15–1.77) | 1.08 (1.07–1.15) | 0.77 |
+| T7, import of 1 GB | 1.80 (1.73–1.86) | 1.71 (1.69–1.76) | 0.95 |
+| T8, all 12 cells | 6.01 (5.88–6.96) | 5.22 (5.08–5.60) | 0.87 |
+| T9, anomaly, first run | 2.78 (2.61–2.95) | 2.89 (2.70–3.40) | 1.04 |
+| Its `compute` | 1.30 (1.26–1.37) | 1.44 (1.34–1.49) | **1.10** |
+| T9, threshold edit | 2.47 (2.37–2.51) | 2.36 (2.33–2.48) | 0.95 |
+| Its `compute` | 0.85 (0.84–0.87) | 0.90 (0.88–0.94) | 1.05 |
+| T10, three medians of 9 checks | 0.114 (0.112–0.131) | 0.119 (0.110–0.146) | 1.04 |
+
+T8 by cell, in milliseconds. ipykernel and the allowance are from the runs of 988f9ac.
+
+| Cell | 0.1.0 | 988f9ac | Ratio | ipykernel | Allowed |
+| --- | --- | --- | --- | --- | --- |
+| First cell | 45 (40–48) | 47 (37–56) | 1.04 | 34 (25–37) | 57 |
+| Imports | 1,143 (1,063–1,362) | 1,096 (978–1,292) | 0.96 | 773 (734–863) | 870: **missed** |
+| Assignment | 25 (20–28) | 25 (23–29) | 1.00 | 9 (9–9) | 30 |
+| Top-level loop | 766 (711–851) | 751 (736–809) | 0.98 | 714 (707–734) | 805 |
+| Loop over a function | 716 (651–775) | 729 (658–748) | 1.02 | 619 (598–630) | 701: **missed** |
+| Building a 64 MB frame | 286 (272–308) | 213 (184–262) | 0.74 | 56 (55–73) | 254 |
+| `groupby` | 238 (233–248) | 242 (232–294) | 1.02 | 218 (207–219) | 279 |
+| `iterrows` | 702 (691–1,064) | 620 (618–665) | 0.88 | 571 (564–653) | 667 |
+| 100,000 dictionaries | 249 (234–283) | 228 (205–264) | 0.92 | 242 (236–250) | 294 |
+| Writing 40 netCDF files | 1,199 (1,130–1,265) | 639 (625–723) | 0.53 | 664 (634–665) | 853 |
+| Reading them | 308 (288–314) | 255 (236–269) | 0.83 | 110 (110–115) | 152: **missed** |
+| Plot | 434 (396–471) | 371 (368–377) | 0.85 | 221 (210–254) | 282: **missed** |
+| Starting the kernel | 784 (762–828) | 701 (645–755) | 0.89 | 583 (549–598) | |
+
+The `os.stat` loop beside T10 took 0.114 s (0.113–0.153).
+
+### Repeating it
+
+With the two checkouts in `old/` and `new/`:
+
+```sh
+for checkout in old new; do
+    python -m venv $checkout/.venv
+    $checkout/.venv/bin/pip install -c new/constraints.txt -e "./$checkout[dev]"
+    $checkout/.venv/bin/python -m compileall -q $checkout/src
+done
+cd new
+for checkout in old new old new old new; do
+    RECELL_HOME=$(mktemp -d) ../$checkout/.venv/bin/python -m benchmarks.one_machine.single_pass
+done
+```
+
+Both use the newer benchmark code, except for T10, which calls internal functions. `--cpu-tasks 40000 --heatwave-files 40000` gives the full sizes.
+
+## What costs more, and what it buys
+
+These profiles come from a machine of the same size that other work shared, so they use CPU time where they can.
+
+### A task that is new to the store
+
+CPU seconds for T1, median (range) of 7 alternating runs at a load average of about 30. The last column is 80bddcf with the checks of
+misses disabled for the measurement.
+
+| Processes | 0.1.0 | 80bddcf | Without checks of misses |
+| --- | --- | --- | --- |
+| Store nodes | 1.04 (0.97–1.13) | 1.23 (1.12–1.28) | 1.11 (1.01–1.18) |
+| Workers | 0.67 (0.61–0.73) | 0.72 (0.63–0.75) | 0.69 (0.61–0.76) |
+| Task processes | 2.44 (2.34–2.57) | 2.70 (2.50–2.90) | 2.73 (2.56–2.90) |
+| Supervisors | 0.74 (0.74–0.79) | 0.80 (0.75–0.88) | 0.82 (0.76–0.88) |
+| Wall time | 0.56 (0.52–0.57) | 0.57 (0.55–0.62) | 0.58 (0.56–0.64) |
+
+A task costs 136 µs instead of 122.
+
+- **Store nodes, 5 µs.** The checks of misses take 3 µs: the primary and its backup verify the index rows on both sides of an absent key.
+  In 0.1.0 a damaged key read as a miss, so nondeterministic work got a second result ([damaged-replicas.md](damaged-replicas.md)).
+  Publishing also looks for archived variants now ([input-history.md](input-history.md)), which was not measured alone.
+- **Task processes, 6.5 µs.** No function stood out in a sampled profile. By the source, each task is now also checked for a modified file in
+  the worker's cache, for received files that its result refers to, and for a tracer, a profiler or a disabled collector that it left
+  behind. Each prevents a wrong or stale result, or state that leaks into the next task. They were not measured singly.
+- **Workers and supervisors, 3 µs.** Their ranges overlap those of 0.1.0.
+
+### An unchanged run
+
+An unchanged `recell run` of 15 small cells takes 0.32 s (0.22–0.39) of CPU time at 0.1.0 and 0.38 s (0.29–0.46) at 80bddcf, in 50
+alternating runs. Imports were four fifths of the difference in a profile: the command loaded 445 modules instead of 385, nearly all of
+the new ones at under 1 ms each. They hold the file checks for shared mounts, the identity of conda packages, input histories, accounts and
+the replay policy.
+
+One import bought nothing, and 0.1.0 had it too: packing the changed library options loaded the whole serializer even if no option had
+changed. 80bddcf removes it, and a test keeps it out. `-X importtime` charged it 16 ms, but **its own gain was not measurable**:
+5 ms, with a standard error of 7 ms, over 50 pairs.
+
+At 988f9ac the loss showed in wall time too: 16%. Timers around the stages, in 25 alternating runs at a load average of about 40,
+gave these medians in milliseconds:
+
+| Stage | 0.1.0 | Before 1e3c772 |
+| --- | --- | --- |
+| Importing the command (384 and 460 modules in the whole run) | 165 | 187 |
+| Opening the notebook, connecting | 50 | 52 |
+| Restoring 15 cells, with 16 lookups in both | 82 | 84 |
+| Printing their status lines | 2 | 12 |
+| Committing | 8 | 9 |
+| The whole command, without the interpreter's start | 318 | 367 |
+
+The status lines were slow because each started a thread to show the next cell's progress, and `Thread.start` waits until the thread runs.
+1e3c772 uses one thread for the run. **Its own gain is 10 ms** under that load: the stage takes 2 ms again. The imports are the largest
+part of what remains. No new module takes 1 ms, so no single deferred import would recover them.
+
+### A run that saves 1 GB
+
+T5 lost 20% at 988f9ac. It is a difference of four wall times, so 1e3c772 was timed by stage on the idle machine: six alternating runs,
+each with one notebook without data and then two with 1 GB. Seconds, median (range):
+
+| Stage | 0.1.0 | 1e3c772 |
+| --- | --- | --- |
+| Time added to plain Python's, with 1 GB | 1.38 (1.20–2.23) | 1.50 (1.25–1.86) |
+| The same without data | 0.59 (0.48–0.68) | 0.70 (0.60–0.76) |
+| Difference of the medians, which is T5 | 0.79 | 0.81 |
+| The ten cells of 83 MB that import no library | 1.28 (1.15–2.06) | 1.28 (1.15–1.59) |
+| Without data: the first cell, which starts the executor and imports NumPy and pandas | 0.61 (0.51–0.70) | 0.69 (0.60–0.77) |
+| Without data: the command's start and exit | 0.19 (0.17–0.22) | 0.23 (0.21–0.28) |
+
+Saving is as fast as it was. The loss is a fixed 0.1 s at the start of a run that executes a cell. The first cell's part of it was not
+split further.
+
+### An assignment in the kernel
+
+In three alternating sessions of 40 assignments, the median cell took 15.5, 16.0 and 22.0 ms at 0.1.0, and 18.1, 22.2 and 27.8 ms with
+the source of 6edba0e. Between the fastest sessions, the lookup grew from 1.4 to 2.2 ms, saving from 3.0 to 3.4 ms, capturing from 1.8 to 2.1 ms and
+entering the idle state from 1.5 to 1.7 ms. About 0.9 ms of the loss is outside the timed stages. A new cell's lookups are misses, which
+the backup now confirms. That is the likely cause of the largest part, but it was not isolated, and the rest is not explained.
+The cell stays within its allowance of 28 ms.
+
+## An earlier comparison, with T2 and T6 at full size (6edba0e)
 
 The two commits ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with 3 store nodes and 12 workers
 (one for T8). Each had its own virtual environment with compiled bytecode, and its own benchmark code. Every run had new clusters, and
@@ -82,52 +232,6 @@ Each follows `python -m benchmarks.`. T1 to T6 called the same functions from a 
 and the peers joblib, nbclient, marimo, dill and restic. [release-0.1-figures.md](release-0.1-figures.md) has their last figures, and
 the rooflines.
 
-## What costs more, and what it buys
-
-These profiles come from a machine of the same size that other work shared, so they use CPU time where they can.
-
-### A task that is new to the store
-
-CPU seconds for T1, median (range) of 7 alternating runs at a load average of about 30. The last column is 80bddcf with the checks of
-misses disabled for the measurement.
-
-| Processes | 0.1.0 | 80bddcf | Without checks of misses |
-| --- | --- | --- | --- |
-| Store nodes | 1.04 (0.97–1.13) | 1.23 (1.12–1.28) | 1.11 (1.01–1.18) |
-| Workers | 0.67 (0.61–0.73) | 0.72 (0.63–0.75) | 0.69 (0.61–0.76) |
-| Task processes | 2.44 (2.34–2.57) | 2.70 (2.50–2.90) | 2.73 (2.56–2.90) |
-| Supervisors | 0.74 (0.74–0.79) | 0.80 (0.75–0.88) | 0.82 (0.76–0.88) |
-| Wall time | 0.56 (0.52–0.57) | 0.57 (0.55–0.62) | 0.58 (0.56–0.64) |
-
-A task costs 136 µs instead of 122.
-
-- **Store nodes, 5 µs.** The checks of misses take 3 µs: the primary and its backup verify the index rows on both sides of an absent key.
-  In 0.1.0 a damaged key read as a miss, so nondeterministic work got a second result ([damaged-replicas.md](damaged-replicas.md)).
-  Publishing also looks for archived variants now ([input-history.md](input-history.md)), which was not measured alone.
-- **Task processes, 6.5 µs.** No function stood out in a sampled profile. By the source, each task is now also checked for a modified file in
-  the worker's cache, for received files that its result refers to, and for a tracer, a profiler or a disabled collector that it left
-  behind. Each prevents a wrong or stale result, or state that leaks into the next task. They were not measured singly.
-- **Workers and supervisors, 3 µs.** Their ranges overlap those of 0.1.0.
-
-### An unchanged run
-
-An unchanged `recell run` of 15 small cells takes 0.32 s (0.22–0.39) of CPU time at 0.1.0 and 0.38 s (0.29–0.46) at 80bddcf, in 50
-alternating runs. Imports were four fifths of the difference in a profile: the command loaded 445 modules instead of 385, nearly all of
-the new ones at under 1 ms each. They hold the file checks for shared mounts, the identity of conda packages, input histories, accounts and
-the replay policy.
-
-One import bought nothing, and 0.1.0 had it too: packing the changed library options loaded the whole serializer even if no option had
-changed. 80bddcf removes it, and a test keeps it out. `-X importtime` charged it 16 ms, but **its own gain was not measurable**:
-5 ms, with a standard error of 7 ms, over 50 pairs.
-
-### An assignment in the kernel
-
-In three alternating sessions of 40 assignments, the median cell took 15.5, 16.0 and 22.0 ms at 0.1.0, and 18.1, 22.2 and 27.8 ms with
-the source of 6edba0e. Between the fastest sessions, the lookup grew from 1.4 to 2.2 ms, saving from 3.0 to 3.4 ms, capturing from 1.8 to 2.1 ms and
-entering the idle state from 1.5 to 1.7 ms. About 0.9 ms of the loss is outside the timed stages. A new cell's lookups are misses, which
-the backup now confirms. That is the likely cause of the largest part, but it was not isolated, and the rest is not explained.
-The cell stays within its allowance of 28 ms.
-
 ## An earlier comparison (5f3e4ba)
 
 The same method, with smaller inputs and at most 6 s of waiting for the host in any run. It selected what to profile.
@@ -160,3 +264,5 @@ The same method, with smaller inputs and at most 6 s of waiting for the host in 
 - Compiling regular expressions was 18% of an unchanged run under `cProfile`. Without the profiler it is about 10 ms.
 - The backup's check of neighboring rows is one of three for each new task, so dropping it might save 1 µs. It stays, because without it a
   damaged backup would confirm a false miss.
+- Under `py-spy` at 500 Hz, an unchanged run seemed to have lost 48%, most of it in lookups. Timers show no such loss there. The profile
+  did point at the progress threads.

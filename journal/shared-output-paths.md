@@ -38,3 +38,18 @@ it is also compared at each read. Hashing whole files would make a loop of appen
 With two MooseFS mounts and a rewrite 150 ms after the cell's write, 30 of 30 races were detected, and none of 30 undisturbed runs was rejected. A
 remote write before the `close` is handled remains unseen. A lock file beside each output would exclude other cells, for about three more round
 trips per file and a rerun after each killed machine. It was not built.
+
+## Merged events
+
+The promise check found a restored answer with another run's text, in one of ten local runs. inotify merges equal consecutive events that are
+unread, so two `close` calls looked like the cell's own. In 9,000 races within 3 ms, with 12 processes on two cores:
+
+| Also watched, to separate the two events | Losers that were not told |
+| --- | --- |
+| Nothing | 2,090 |
+| Opens | 529 |
+| Writes (chosen) | 188; 166 in a repeat |
+| Both | 201 |
+
+The rest presumably have both writes before both `close` calls. A second watch on the file itself would separate those, but a new file does
+not exist when its `open` is intercepted. The cost of the added events was not measured by itself.

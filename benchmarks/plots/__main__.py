@@ -4,11 +4,13 @@ import json
 import statistics
 from pathlib import Path
 
+import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 SAMPLES_PATH = Path(__file__).with_name("samples.json")
 IMAGE_DIRECTORY = Path(__file__).parents[2] / "docs" / "images"
+DESIGNED_INPUT_GB = 6000
 
 
 def plot_rates(axes: Axes, rates: dict[str, list[float]], node_label: str, title: str) -> None:
@@ -48,8 +50,48 @@ def draw_wait_distribution(samples: dict, notebook_axes: Axes, storm_axes: Axes)
     storm_axes.legend(loc="lower center")
 
 
+def draw_group_day(samples: dict, healthy_axes: Axes, fault_axes: Axes) -> None:
+    for axes, group, title, p99_target in (
+        (healthy_axes, "healthy", "T29: a group's day", 10),
+        (fault_axes, "disturbed", "With faults or maintenance", 15),
+    ):
+        for label, waits in samples["group_day_wait_seconds"][group].items():
+            axes.ecdf(waits, label=f"{label} ({len(waits):,} edits)")
+        axes.axvline(p99_target, color="C3", linestyle="--", label="Target for p99")
+        axes.set(title=title, xlabel="Wait, s", ylabel="Cumulative share of edits", xscale="log")
+        axes.set(xlim=(2, 200), xticks=(2, 3, 5, 10, 20, 50, 100))
+        axes.xaxis.set_major_formatter("{x:g}")
+        axes.legend(loc="lower right", fontsize="x-small")
+
+
+def draw_edit_scaling(samples: dict, measured_axes: Axes, extrapolated_axes: Axes) -> None:
+    """The extrapolation continues the line through the medians of the two largest sizes."""
+    for system, waits_by_size in samples["edit_seconds_by_input_gb"].items():
+        sizes = list(map(float, waits_by_size))
+        medians = list(map(statistics.median, waits_by_size.values()))
+        color = measured_axes.plot(sizes, medians, label=system)[0].get_color()
+        for size, waits in zip(sizes, waits_by_size.values(), strict=True):
+            measured_axes.plot([size] * len(waits), waits, ".", color=color)
+        slope, intercept = statistics.linear_regression(sizes[-2:], medians[-2:])
+        larger_sizes = np.geomspace(sizes[-1], DESIGNED_INPUT_GB)
+        extrapolated_axes.plot(sizes, medians, "o-", color=color)
+        extrapolated_axes.plot(larger_sizes, intercept + slope * larger_sizes, ":", color=color)
+    measured_axes.set(title="T23, T25: measured on 72 slots", xlim=0, ylim=0)
+    measured_axes.legend()
+    extrapolated_axes.set(title="Dotted: extrapolated to 6 TB, not run", xscale="log", yscale="log")
+    for axes in (measured_axes, extrapolated_axes):
+        axes.set(xlabel="Input, GB", ylabel="Wait for the threshold edit, s")
+
+
+FIGURES = {
+    "throughput": draw_throughput,
+    "wait-distribution": draw_wait_distribution,
+    "group-day": draw_group_day,
+    "edit-scaling": draw_edit_scaling,
+}
+
 if __name__ == "__main__":
-    for name, draw_axes in (("throughput", draw_throughput), ("wait-distribution", draw_wait_distribution)):
+    for name, draw_axes in FIGURES.items():
         figure = Figure(figsize=(10, 3.6), layout="constrained")
         draw_axes(json.loads(SAMPLES_PATH.read_text()), *figure.subplots(1, 2))
         figure.savefig(IMAGE_DIRECTORY / f"{name}.png")

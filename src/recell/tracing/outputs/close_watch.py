@@ -6,8 +6,11 @@ saved as its own. Detecting that needs the file's version at the moment when the
 `close` would slow down every read, so inotify reports that moment instead. A later change from any machine
 then shows as another version.
 
-Without inotify no version is known, and nothing is detected. Neither is a process on another machine that
-writes into the same inode while the cell still has it open, or before its `close` is handled.
+inotify merges equal consecutive events that are still unread, so another process's `close` could pass for the
+cell's own. Writes are therefore watched too, only so that their events separate the two.
+
+Without inotify no version is known, and nothing is detected. A process that writes into the same inode while
+the cell still has it open can be missed, and so can one on another machine until the `close` is handled.
 """
 
 import contextlib
@@ -34,7 +37,8 @@ SAMPLE_SIZE = 2**20
 
 _EVENT_HEADER = struct.Struct("iIII")  # watch descriptor, mask, cookie, size of the name
 _IN_ATTRIB, _IN_CLOSE_WRITE, _IN_MOVED_FROM, _IN_MOVED_TO = 0x4, 0x8, 0x40, 0x80
-_IN_CREATE, _IN_DELETE, _IN_Q_OVERFLOW = 0x100, 0x200, 0x4000
+_IN_MODIFY, _IN_CREATE, _IN_DELETE, _IN_Q_OVERFLOW = 0x2, 0x100, 0x200, 0x4000
+_HANDLED_EVENTS = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_MOVED_FROM | _IN_MOVED_TO | _IN_CREATE | _IN_DELETE
 
 # Inode, size, a digest if times are whole seconds, and modification time. The change time would also differ
 # after the cell's own rename or chmod.
@@ -127,6 +131,8 @@ class CloseWatch:
         return self._overwritten_paths, versions
 
     def handle_event(self, watch_descriptor: int, mask: int, name: str) -> None:
+        if mask == _IN_MODIFY:
+            return
         if mask & _IN_Q_OVERFLOW:
             self._files.clear()
         path = os.path.join(self._directories.get(watch_descriptor, ""), name)
@@ -162,7 +168,7 @@ class CloseWatch:
                 oldest = self._watches.pop(next(iter(self._watches)))
                 self._directories.pop(oldest, None)
                 libc.inotify_rm_watch(descriptor, oldest)
-            mask = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_MOVED_FROM | _IN_MOVED_TO | _IN_CREATE | _IN_DELETE
+            mask = _HANDLED_EVENTS | _IN_MODIFY
             if (watch_descriptor := libc.inotify_add_watch(descriptor, os.fsencode(directory), mask)) >= 0:
                 self._watches[directory], self._directories[watch_descriptor] = watch_descriptor, directory
         return directory in self._watches

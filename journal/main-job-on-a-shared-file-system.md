@@ -39,7 +39,7 @@ The reading cell takes 1.76, 0.99 and 1.04 times the bare loop. That loop has fi
 its median machine, which a balanced loop would approach, the ratios are 2.6, 1.6 and 1.5. I did not find why set 1 was slow.
 
 Only the client's inode cache was emptied before an edit. The workers were long-lived, so their inode caches and result caches were
-warm. Edits with new workers, and at four times the data, were not run on these machines.
+warm.
 
 ## Before and after that commit
 
@@ -62,6 +62,37 @@ cause of the slower first run, but it is one sample. The heatwave reading cell t
 | The threshold's cell and the plot | 0.5–0.6 | matplotlib; the peer pays it too |
 
 Half of the peer's wait is 3.6 s, and the edit takes 0.58 to 0.60 of that wait. The task API takes 0.48 to 0.53.
+
+## With tiles, proxies and execution during the check
+
+One set of 43 machines for each commit. 0.1.0 was not run again. The designs and their own gains are in [block-tiles.md](block-tiles.md),
+[proxy-queues.md](proxy-queues.md), [speculative-edits.md](speculative-edits.md) and [xarray-first-run.md](xarray-first-run.md).
+
+| Commit and data | Order | First run: xarray; tasks; Dask | xarray edits | Task edits | Dask edits |
+| --- | --- | --- | --- | --- | --- |
+| 5b8a27d, 16 GB | xarray, tasks, Dask | 35.6; 15.3; 53.5 | 2.80, 2.85, 2.93 | 2.89, 2.69, 2.62 | 5.81, 6.00, 6.69 |
+| dc9ca96, 16 GB | xarray, tasks, Dask | 39.0; 16.6; 65.7 | 4.01, 3.65, 3.26 | 2.97, 3.06, 2.71 | 6.71, 6.53, 9.79 |
+| New data | Dask, xarray, tasks | 31.0; 14.7; 67.1 | 3.91, 4.22, 3.86 | 3.21, 3.35, 2.97 | 7.85, 6.69, 6.75 |
+| New data | Tasks, Dask, xarray | 25.0; 19.8; 71.1 | 3.97, 3.77, 3.53 | 3.34, 3.28, 3.19 | 8.04, 7.68, 7.96 |
+| 4 GB | xarray, tasks, Dask | 12.8; 7.8; 18.7 | 3.48, 3.24, 3.46 | 2.91, 2.39, 2.72 | 4.47, 4.59, 5.21 |
+| 64 GB, with one copy in MooseFS | xarray, tasks, Dask | 116; 49.6; 310 | 5.89, 4.57, 4.77 | 5.85, 3.73, 4.00 | 18.4, 23.6, 14.9 |
+
+**The order matters to xarray's first run, and not to the peer's.** It takes 0.59, 0.46 and 0.35 of the peer's wait as the first, second and
+third reader. A later reader probably finds files in the workers' page caches, and the very first run also starts the task processes. So
+the median meets the aim of a half, but the case that a user has does not.
+
+The xarray edit takes 0.503 of the peer's wait, and 0.26 at four times the data. At 5b8a27d it took 0.48. Alternating the two commits
+on one machine showed no loss, and the second client was slower in cells that did not change, but they were not alternated on these
+machines. From 4 to 16 GB the edit grows by only 0.4 s: it is the client's imports, plot and start-up. Run All in a new kernel took 4.75,
+4.78 and 4.69 s; the kernel waits for the check.
+
+Other layouts of 4 GB, once each, with one copy in MooseFS:
+
+| Layout | First run: xarray; Dask | Edit: xarray; Dask |
+| --- | --- | --- |
+| zlib | 12.7; 19.6 | 3.44; 4.88 |
+| Deep tree | 13.5; 18.8 | 2.93; 4.63 |
+| Zarr | 13.6; 19.1 | 4.97; 4.92 |
 
 ## 400 workers
 

@@ -41,7 +41,14 @@ not know whether it is hedged reads or tasks that moved after their download. Th
 | The inputs of a lease share their requests (055812c) | With 2 store nodes, 331 to 362 reads instead of 596 to 607, and 68 to 79 rounds of tracker requests instead of 190. The event loops' CPU time did not change. |
 | After a burst of 4, only 3% of the reads are hedged within their first second | 142 to 154 MB/s instead of 118 to 147, but the load fell meanwhile, and the bytes received did not. |
 
-Only the first two were in the run on real machines.
+Only the first two were in the run above. With all four, dc9ca96 gave this on other machines of the same sizes, whose TCP was faster too:
+
+| Edit | Fraction of TCP | MB/s | TCP, MB/s | GB received | Whole edit, s |
+| --- | --- | --- | --- | --- | --- |
+| Tasks | 0.59, 0.42, 0.50 | 1,387, 1,108, 1,464 | 2,357, 2,654, 2,915 | 3.5, 3.9, 3.5 | 5.5, 6.4, 5.5 |
+| xarray | 0.56, 0.49, 0.48 | 1,432, 1,308, 1,402 | 2,538, 2,695, 2,923 | 3.5 | 6.1, 6.1, 6.0 |
+
+The excess is gone in two of three task edits. In the other, tasks moved after their download.
 
 Counting hedged reads towards the mean duration failed its test: each one raised the threshold for the next, so 20 concurrent
 reads from a silent node were not all hedged within a minute.

@@ -2,14 +2,17 @@
 
 ## Problem
 
-`benchmarks.archive` has 2,400 netCDF files of 6.6 MB. The aim is half the wait of its Dask peer. It is missed, at 0.67 of that wait.
-Seconds on 43 machines with MooseFS and 72 slots, as single runs. Each row had other machines.
+`benchmarks.archive` has 2,400 netCDF files of 6.6 MB. The aim is half the wait of its Dask peer. On files that nobody has read it is
+missed, at 0.59 to 0.67 of that wait.
+Seconds on 43 machines with MooseFS and 72 slots, as single runs. Each commit had other machines.
 
 | Commit | `open_mfdataset` | `compute` | Whole run | Task API | Peer |
 | --- | --- | --- | --- | --- | --- |
 | 3210b08 | 29.2 | 31.5 | 64 | 15.7 | 74 |
 | 0a6433c | 21.2 | 24.5 | 50 | 15 | 69–82 |
 | 5b8a27d | 13.7 | 18.5 | 35.6 | 15.3 | 53.5 |
+| dc9ca96 | 16.4 | 18.5 | 39.0 | 16.6 | 65.7 |
+| The same machines, after one and after two other systems had read the files | 12.5; 11.4 | 17.1; 12.1 | 31.0; 25.0 | 14.7; 19.8 | 67.1; 71.1 |
 
 Before the second row, 74cc112 made the tasks of one file prefer one worker, loaded results while later tasks ran, and removed one task
 per file. Those changes were not measured separately. The third row has the next two sections' changes.

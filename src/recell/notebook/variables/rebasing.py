@@ -62,6 +62,8 @@ def rebase_record(
         earlier: dict[str, Any] = {}
         for group, names in record.earlier_groups:
             earlier |= _load_members(group, names, variables, store)
+        if not base_names <= earlier.keys():
+            return None
         others = _move_unread_members(
             others,
             [_select_values(values, base_names) for values in (present, earlier)],

@@ -95,7 +95,9 @@ class Session:
     def evaluator(self) -> "Evaluator":
         from recell.client.evaluator import Evaluator
 
-        return Evaluator(self)
+        # cached_property has no lock since Python 3.12. A second evaluator would take the first's outcomes.
+        evaluator: Evaluator = vars(self).setdefault("evaluator", Evaluator(self))
+        return evaluator
 
     def get_view(self) -> View:
         """Return the present view. It is the same object for as long as nothing changes."""

@@ -87,3 +87,12 @@ Commit d4a3111 had already replaced it by two tests without threads. The file's 
 - The shared cluster's fixture left `RECELL_CLUSTER` set. A test that did not request it used that cluster or the embedded one, according
   to the tests before it. It is now hidden from those tests.
 - Three property tests kept Hypothesis's health check on generation time, which a loaded machine can fail.
+
+## A run that waited forever on Python 3.12
+
+One `recell run` under conda stopped at 10 of 12 tasks, although the queues had finished every call that they had received. The live process had
+two matching threads, so it had two evaluators. `functools.cached_property` has had no lock since Python 3.12, and the progress thread can
+use `Session.evaluator` while the first submit is still creating it. The second queue client then replaces the first one's handler.
+
+Forcing a second evaluator reproduced the wait, and also gave one map the other's results, because both number their batches from zero.
+ba8d53a keeps whichever is stored first. The other cached properties were judged by name only: they appear to be pure, or used by one thread.

@@ -3,9 +3,64 @@
 `baseline` (3437137) and main ran alternately, three times each, on an idle 32-core AMD EPYC machine with 3 stores and
 12 workers. Both used main's benchmark code, with new data and a new cluster for each run, and every answer was checked.
 
-## The final comparison (01c8489 and c39c261)
+## Release 0.2.0 (d3dee00)
 
-Seconds, median (range). The fixes of wrong answers that followed c39c261, from bbd10ff on, were not timed.
+The command was `python -m benchmarks.one_machine.single_pass`, run [as against 0.1.0](release-0.2-against-0.1.md#repeating-it).
+T2, T3 with 16 KiB results, and T6 have 8,000 tasks or files instead of 40,000. The baseline has no bundles (T7) and no benchmark for T10.
+The virtual CPUs waited 39 s for the host in the first baseline run, which has most of the baseline's maxima, and under 2 s in the others.
+Two small fixes followed d3dee00, up to ba8d53a. They were not timed against the baseline.
+
+Seconds, median (range). A loss of more than 10% is bold.
+
+| Work | Baseline | d3dee00 | Ratio |
+| --- | --- | --- | --- |
+| T1, 40,000 no-op tasks | 1.79 (1.72–1.81) | 0.80 (0.78–0.82) | 0.45 |
+| T1, CPU time of the cluster | 20.20 (19.35–20.36) | 8.15 (7.80–8.42) | 0.40 |
+| T2, 8,000 tasks, time above the 6.67 s bound | 0.93 (0.84–1.29) | 0.63 (0.54–0.64) | 0.68 |
+| T3, no-op, unchanged | 0.21 (0.20–0.25) | 0.24 (0.21–0.25) | **1.14** |
+| T3, no-op, 1% changed | 0.26 (0.24–0.27) | 0.25 (0.24–0.31) | 0.95 |
+| T3, 8,000 × 16 KiB, unchanged | 0.51 (0.47–0.64) | 0.28 (0.26–0.28) | 0.55 |
+| T3, 8,000 × 16 KiB, 1% changed | 0.64 (0.55–0.79) | 0.34 (0.33–0.38) | 0.52 |
+| T4, unchanged notebook, 15 commands | 0.27 (0.21–0.37) | 0.28 (0.26–0.38) | 1.03 |
+| T5, checkpoint of 1 GB | 2.73 (2.18–5.25) | 0.87 (0.75–0.98) | 0.32 |
+| T5 with the fixed cost of a run | 3.59 (2.88–6.27) | 1.40 (1.38–1.44) | 0.39 |
+| T6, 8,000 files, overhead of the edit, 9 edits | 4.07 (3.80–5.60) | 2.65 (2.40–2.95) | 0.65 |
+| T6, first run of 16,800 tasks | 19.37 (17.86–21.95) | 8.03 (7.00–8.06) | 0.41 |
+| T6, unchanged, 9 commands | 0.32 (0.29–0.40) | 0.41 (0.34–0.49) | **1.26** |
+| T7, export of 1 GB | Not supported | 1.15 (1.09–1.16) | |
+| T7, import of 1 GB | Not supported | 1.80 (1.62–1.88) | |
+| T8, all 12 cells | 7.08 (6.70–7.79) | 5.20 (5.19–5.33) | 0.73 |
+| T9, anomaly, first run | 12.26 (12.06–14.11) | 2.84 (2.75–2.91) | 0.23 |
+| Its `compute` | 10.30 (10.11–11.96) | 1.40 (1.39–1.53) | 0.14 |
+| T9, threshold edit | 3.86 (3.75–4.16) | 2.30 (2.15–2.35) | 0.60 |
+| Its `compute` | 1.91 (1.78–2.17) | 0.84 (0.82–0.86) | 0.44 |
+| T10, three medians of 9 checks | Not supported | 0.120 (0.113–0.129) | |
+
+T8 by cell, in milliseconds. ipykernel and the allowance are from the runs of d3dee00.
+
+| Cell | Baseline | d3dee00 | Ratio | ipykernel | Allowed |
+| --- | --- | --- | --- | --- | --- |
+| First cell | 153 (152–154) | 41 (41–42) | 0.27 | 33 (26–36) | 56 |
+| Imports | 1,148 (1,052–1,311) | 1,074 (1,069–1,174) | 0.94 | 803 (767–848) | 903: **missed** |
+| Assignment | 30 (20–32) | 25 (22–32) | 0.83 | 9 (8–11) | 30 |
+| Top-level loop | 682 (651–775) | 718 (689–742) | 1.05 | 682 (632–683) | 770 |
+| Loop over a function | 636 (610–639) | 692 (643–811) | 1.09 | 600 (591–606) | 680: **missed** |
+| Building a 64 MB frame | 322 (309–350) | 215 (202–223) | 0.67 | 54 (52–54) | 252 |
+| `groupby` | 262 (229–278) | 240 (237–268) | 0.92 | 212 (210–244) | 272 |
+| `iterrows` | 646 (604–799) | 626 (622–660) | 0.97 | 580 (547–584) | 677 |
+| 100,000 dictionaries | 1,222 (1,186–1,285) | 215 (208–216) | 0.18 | 214 (201–231) | 264 |
+| Writing 40 netCDF files | 1,079 (1,038–1,175) | 711 (669–766) | 0.66 | 621 (614–651) | 806 |
+| Reading them | 234 (213–272) | 261 (228–262) | **1.12** | 105 (105–112) | 147: **missed** |
+| Plot | 652 (631–738) | 355 (352–365) | 0.54 | 210 (208–214) | 270: **missed** |
+| Starting the kernel | 647 (586–698) | 709 (645–753) | 1.10 | 576 (548–638) | |
+
+- **Unchanged runs have not gained.** T4 is level by its medians, but the baseline's quietest run took 0.21 to 0.24 s, which d3dee00 never
+  reached. The unchanged heatwave run lost 84 ms, of which 53 ms [came after 0.1.0](release-0.2-against-0.1.md).
+- Reading 40 netCDF files lost 27 ms. The ranges overlap, and it was not profiled.
+
+## Release 0.1.0 (01c8489 and c39c261)
+
+Seconds, median (range). The fixes of wrong answers between c39c261 and 0.1.0, from bbd10ff on, were not timed here.
 
 01c8489, `one_machine --suites state fanout --repeats 1`. The virtual CPUs waited for the host for 535 s in the first baseline run,
 which has every baseline maximum but T4's, and for at most 11 s in the others.
@@ -66,7 +121,7 @@ main's, so the ratios may favour main.
 | All cells | 4,383 (4,225–7,269) | 5,758 (5,670–6,309) | |
 | Starting the kernel | 576 (551–840) | 924 (874–1,156) | |
 
-## The previous comparison (a18fad8)
+## An earlier comparison (a18fad8)
 
 Seconds, median (range), from `one_machine --suites state fanout --repeats 1` and `edit_overhead --edits 5`:
 

@@ -3,9 +3,10 @@
 The changes since 0.1.0 (9b181f8) were made for correctness and for shared file systems, and many add a check to a path that runs for
 every task or cell. T1 to T10 measure those paths on a local disk. Each had to stay within 10% of 0.1.0, or its loss had to buy something.
 
-At 988f9ac, the medians of T4 and T5 lost more than 10%, and T1 lost 9%. [The profiles](#what-costs-more-and-what-it-buys) give the causes.
+At d3dee00, the main figure of each of T1 to T10 is within 10% of 0.1.0 or better. Five secondary figures are not, and follow the tables.
+Three runs do not resolve a few percent: at 988f9ac, T1 lost 9%, T4 16% and T5 20%.
 
-## The final comparison (988f9ac)
+## The final comparison (d3dee00)
 
 The two commits ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with 3 store nodes and 12 workers
 (one for T8). Each had its own virtual environment with the same library versions and compiled bytecode. Every run had new clusters and
@@ -16,49 +17,56 @@ To keep a run at two minutes, **T2, T3 with 16 KiB results, and T6 have 8,000 ta
 
 Seconds, median (range). A loss of more than 10% is bold.
 
-| Work | 0.1.0 | 988f9ac | Ratio |
+| Work | 0.1.0 | d3dee00 | Ratio |
 | --- | --- | --- | --- |
-| T1, 40,000 no-op tasks | 0.74 (0.74–0.74) | 0.81 (0.81–0.82) | 1.09 |
-| T1, CPU time of the cluster | 7.62 (7.52–7.71) | 8.35 (8.21–8.56) | 1.10 |
-| T2, 8,000 tasks, time above the 6.67 s bound | 0.64 (0.56–0.82) | 0.65 (0.61–0.71) | 1.01 |
-| T3, no-op, unchanged | 0.22 (0.22–0.28) | 0.22 (0.22–0.26) | 1.00 |
-| T3, no-op, 1% changed | 0.27 (0.23–0.28) | 0.26 (0.24–0.28) | 0.97 |
-| T3, 8,000 × 16 KiB, unchanged | 0.27 (0.25–0.32) | 0.29 (0.26–0.29) | 1.04 |
-| T3, 8,000 × 16 KiB, 1% changed | 0.36 (0.29–0.36) | 0.35 (0.34–0.36) | 0.97 |
-| T4, unchanged notebook, 15 commands | 0.29 (0.25–0.33) | 0.33 (0.29–0.38) | **1.16** |
-| T5, checkpoint of 1 GB | 0.76 (0.72–1.71) | 0.91 (0.90–0.99) | **1.20** |
-| T5 with the fixed cost of a run | 1.27 (1.21–2.16) | 1.58 (1.49–1.60) | **1.25** |
-| T6, 8,000 files, overhead of the edit, 9 edits | 3.01 (2.53–3.40) | 2.37 (2.26–2.64) | 0.79 |
-| T6, first run of 16,800 tasks | 7.89 (7.77–8.03) | 7.67 (7.50–7.83) | 0.97 |
-| T6, unchanged, 9 commands | 0.37 (0.33–0.48) | 0.40 (0.34–0.46) | 1.08 |
-| T7, export of 1 GB | 1.40 (1.15–1.77) | 1.08 (1.07–1.15) | 0.77 |
-| T7, import of 1 GB | 1.80 (1.73–1.86) | 1.71 (1.69–1.76) | 0.95 |
-| T8, all 12 cells | 6.01 (5.88–6.96) | 5.22 (5.08–5.60) | 0.87 |
-| T9, anomaly, first run | 2.78 (2.61–2.95) | 2.89 (2.70–3.40) | 1.04 |
-| Its `compute` | 1.30 (1.26–1.37) | 1.44 (1.34–1.49) | **1.10** |
-| T9, threshold edit | 2.47 (2.37–2.51) | 2.36 (2.33–2.48) | 0.95 |
-| Its `compute` | 0.85 (0.84–0.87) | 0.90 (0.88–0.94) | 1.05 |
-| T10, three medians of 9 checks | 0.114 (0.112–0.131) | 0.119 (0.110–0.146) | 1.04 |
+| T1, 40,000 no-op tasks | 0.79 (0.76–0.80) | 0.80 (0.80–0.81) | 1.01 |
+| T1, CPU time of the cluster | 7.81 (7.66–8.05) | 8.21 (8.03–8.32) | 1.05 |
+| T2, 8,000 tasks, time above the 6.67 s bound | 0.62 (0.59–0.84) | 0.61 (0.60–0.65) | 0.99 |
+| T3, no-op, unchanged | 0.26 (0.23–0.26) | 0.21 (0.21–0.27) | 0.82 |
+| T3, no-op, 1% changed | 0.26 (0.22–0.26) | 0.24 (0.23–0.31) | 0.94 |
+| T3, 8,000 × 16 KiB, unchanged | 0.30 (0.23–0.31) | 0.28 (0.26–0.29) | 0.92 |
+| T3, 8,000 × 16 KiB, 1% changed | 0.32 (0.31–0.34) | 0.36 (0.35–0.38) | **1.12** |
+| T4, unchanged notebook, 15 commands | 0.27 (0.25–0.35) | 0.28 (0.28–0.32) | 1.05 |
+| T5, checkpoint of 1 GB | 0.91 (0.80–1.34) | 0.84 (0.76–0.86) | 0.92 |
+| T5 with the fixed cost of a run | 1.46 (1.29–1.92) | 1.34 (1.32–1.46) | 0.92 |
+| T6, 8,000 files, overhead of the edit, 9 edits | 2.59 (2.42–3.02) | 2.38 (2.20–2.75) | 0.92 |
+| T6, first run of 16,800 tasks | 7.28 (7.22–7.88) | 7.36 (7.12–7.49) | 1.01 |
+| T6, unchanged, 9 commands | 0.33 (0.31–0.38) | 0.39 (0.34–0.42) | **1.16** |
+| T7, export of 1 GB | 1.23 (1.08–1.92) | 1.08 (1.06–1.11) | 0.88 |
+| T7, import of 1 GB | 1.69 (1.65–1.71) | 1.69 (1.68–1.74) | 1.00 |
+| T8, all 12 cells | 5.72 (5.45–6.29) | 5.28 (5.10–5.66) | 0.92 |
+| T9, anomaly, first run | 2.69 (2.65–2.75) | 2.84 (2.71–2.95) | 1.06 |
+| Its `compute` | 1.25 (1.24–1.31) | 1.39 (1.33–1.45) | **1.11** |
+| T9, threshold edit | 2.31 (2.24–2.33) | 2.34 (2.29–2.60) | 1.01 |
+| Its `compute` | 0.80 (0.80–0.82) | 0.85 (0.83–0.86) | 1.06 |
+| T10, three medians of 9 checks | 0.114 (0.103–0.120) | 0.115 (0.104–0.130) | 1.01 |
 
-T8 by cell, in milliseconds. ipykernel and the allowance are from the runs of 988f9ac.
+T8 by cell, in milliseconds. ipykernel and the allowance are from the runs of d3dee00.
 
-| Cell | 0.1.0 | 988f9ac | Ratio | ipykernel | Allowed |
+| Cell | 0.1.0 | d3dee00 | Ratio | ipykernel | Allowed |
 | --- | --- | --- | --- | --- | --- |
-| First cell | 45 (40–48) | 47 (37–56) | 1.04 | 34 (25–37) | 57 |
-| Imports | 1,143 (1,063–1,362) | 1,096 (978–1,292) | 0.96 | 773 (734–863) | 870: **missed** |
-| Assignment | 25 (20–28) | 25 (23–29) | 1.00 | 9 (9–9) | 30 |
-| Top-level loop | 766 (711–851) | 751 (736–809) | 0.98 | 714 (707–734) | 805 |
-| Loop over a function | 716 (651–775) | 729 (658–748) | 1.02 | 619 (598–630) | 701: **missed** |
-| Building a 64 MB frame | 286 (272–308) | 213 (184–262) | 0.74 | 56 (55–73) | 254 |
-| `groupby` | 238 (233–248) | 242 (232–294) | 1.02 | 218 (207–219) | 279 |
-| `iterrows` | 702 (691–1,064) | 620 (618–665) | 0.88 | 571 (564–653) | 667 |
-| 100,000 dictionaries | 249 (234–283) | 228 (205–264) | 0.92 | 242 (236–250) | 294 |
-| Writing 40 netCDF files | 1,199 (1,130–1,265) | 639 (625–723) | 0.53 | 664 (634–665) | 853 |
-| Reading them | 308 (288–314) | 255 (236–269) | 0.83 | 110 (110–115) | 152: **missed** |
-| Plot | 434 (396–471) | 371 (368–377) | 0.85 | 221 (210–254) | 282: **missed** |
-| Starting the kernel | 784 (762–828) | 701 (645–755) | 0.89 | 583 (549–598) | |
+| First cell | 35 (34–39) | 46 (43–47) | **1.31** | 27 (26–28) | 50 |
+| Imports | 1,185 (986–1,366) | 1,106 (1,083–1,188) | 0.93 | 831 (794–1,028) | 934: **missed** |
+| Assignment | 21 (21–23) | 27 (25–29) | **1.29** | 8 (7–11) | 29 |
+| Top-level loop | 698 (635–750) | 715 (704–719) | 1.02 | 664 (615–678) | 750 |
+| Loop over a function | 670 (655–718) | 690 (653–700) | 1.03 | 636 (609–694) | 720 |
+| Building a 64 MB frame | 272 (253–298) | 211 (207–226) | 0.78 | 54 (54–54) | 252 |
+| `groupby` | 239 (224–291) | 255 (254–260) | 1.07 | 212 (212–212) | 272 |
+| `iterrows` | 604 (597–833) | 618 (603–621) | 1.02 | 579 (569–603) | 676 |
+| 100,000 dictionaries | 235 (227–276) | 236 (222–242) | 1.00 | 242 (204–298) | 294 |
+| Writing 40 netCDF files | 1,127 (1,004–1,176) | 707 (643–908) | 0.63 | 688 (614–702) | 879 |
+| Reading them | 268 (266–296) | 284 (275–323) | 1.06 | 120 (110–121) | 163: **missed** |
+| Plot | 368 (361–411) | 395 (363–414) | 1.07 | 248 (232–269) | 312: **missed** |
+| Starting the kernel | 721 (656–781) | 785 (738–794) | 1.09 | 578 (573–708) | |
 
-The `os.stat` loop beside T10 took 0.114 s (0.113–0.153).
+The losses of more than 10% at d3dee00:
+
+- **T6, unchanged: 53 ms.** It is [an unchanged run](#an-unchanged-run), which imports more modules. In three alternating series of 15
+  commands on a loaded machine, the imports took 169 ms (160–170) against 149 (146–165), and restoring the cells with their file checks
+  132 ms (101–141) against 134 (123–135). That explains 20 ms, and the loss was 29 ms at 988f9ac. The rest did not reproduce.
+- **T8's assignment and first cell: 6 and 11 ms.** See [An assignment in the kernel](#an-assignment-in-the-kernel). Both are within their allowances.
+- **T3, 16 KiB, 1% changed: 38 ms.** Probably noise: the ratio was 0.97 at 988f9ac, when 0.1.0 itself took 0.36 s.
+- **T9's `compute` in the first run: 0.14 s.** It lost 10% at 6edba0e and 988f9ac too, so it is real. It was not profiled.
 
 ### Repeating it
 
@@ -156,6 +164,50 @@ the source of 6edba0e. Between the fastest sessions, the lookup grew from 1.4 to
 entering the idle state from 1.5 to 1.7 ms. About 0.9 ms of the loss is outside the timed stages. A new cell's lookups are misses, which
 the backup now confirms. That is the likely cause of the largest part, but it was not isolated, and the rest is not explained.
 The cell stays within its allowance of 28 ms.
+
+## An earlier comparison (988f9ac)
+
+The same command, on an equally quiet host.
+
+| Work | 0.1.0 | 988f9ac | Ratio |
+| --- | --- | --- | --- |
+| T1, 40,000 no-op tasks | 0.74 (0.74–0.74) | 0.81 (0.81–0.82) | 1.09 |
+| T1, CPU time of the cluster | 7.62 (7.52–7.71) | 8.35 (8.21–8.56) | 1.10 |
+| T2, 8,000 tasks, time above the 6.67 s bound | 0.64 (0.56–0.82) | 0.65 (0.61–0.71) | 1.01 |
+| T3, no-op, unchanged | 0.22 (0.22–0.28) | 0.22 (0.22–0.26) | 1.00 |
+| T3, no-op, 1% changed | 0.27 (0.23–0.28) | 0.26 (0.24–0.28) | 0.97 |
+| T3, 8,000 × 16 KiB, unchanged | 0.27 (0.25–0.32) | 0.29 (0.26–0.29) | 1.04 |
+| T3, 8,000 × 16 KiB, 1% changed | 0.36 (0.29–0.36) | 0.35 (0.34–0.36) | 0.97 |
+| T4, unchanged notebook, 15 commands | 0.29 (0.25–0.33) | 0.33 (0.29–0.38) | **1.16** |
+| T5, checkpoint of 1 GB | 0.76 (0.72–1.71) | 0.91 (0.90–0.99) | **1.20** |
+| T5 with the fixed cost of a run | 1.27 (1.21–2.16) | 1.58 (1.49–1.60) | **1.25** |
+| T6, 8,000 files, overhead of the edit, 9 edits | 3.01 (2.53–3.40) | 2.37 (2.26–2.64) | 0.79 |
+| T6, first run of 16,800 tasks | 7.89 (7.77–8.03) | 7.67 (7.50–7.83) | 0.97 |
+| T6, unchanged, 9 commands | 0.37 (0.33–0.48) | 0.40 (0.34–0.46) | 1.08 |
+| T7, export of 1 GB | 1.40 (1.15–1.77) | 1.08 (1.07–1.15) | 0.77 |
+| T7, import of 1 GB | 1.80 (1.73–1.86) | 1.71 (1.69–1.76) | 0.95 |
+| T8, all 12 cells | 6.01 (5.88–6.96) | 5.22 (5.08–5.60) | 0.87 |
+| T9, anomaly, first run | 2.78 (2.61–2.95) | 2.89 (2.70–3.40) | 1.04 |
+| Its `compute` | 1.30 (1.26–1.37) | 1.44 (1.34–1.49) | **1.10** |
+| T9, threshold edit | 2.47 (2.37–2.51) | 2.36 (2.33–2.48) | 0.95 |
+| Its `compute` | 0.85 (0.84–0.87) | 0.90 (0.88–0.94) | 1.05 |
+| T10, three medians of 9 checks | 0.114 (0.112–0.131) | 0.119 (0.110–0.146) | 1.04 |
+
+| Cell | 0.1.0 | 988f9ac | Ratio | ipykernel | Allowed |
+| --- | --- | --- | --- | --- | --- |
+| First cell | 45 (40–48) | 47 (37–56) | 1.04 | 34 (25–37) | 57 |
+| Imports | 1,143 (1,063–1,362) | 1,096 (978–1,292) | 0.96 | 773 (734–863) | 870: **missed** |
+| Assignment | 25 (20–28) | 25 (23–29) | 1.00 | 9 (9–9) | 30 |
+| Top-level loop | 766 (711–851) | 751 (736–809) | 0.98 | 714 (707–734) | 805 |
+| Loop over a function | 716 (651–775) | 729 (658–748) | 1.02 | 619 (598–630) | 701: **missed** |
+| Building a 64 MB frame | 286 (272–308) | 213 (184–262) | 0.74 | 56 (55–73) | 254 |
+| `groupby` | 238 (233–248) | 242 (232–294) | 1.02 | 218 (207–219) | 279 |
+| `iterrows` | 702 (691–1,064) | 620 (618–665) | 0.88 | 571 (564–653) | 667 |
+| 100,000 dictionaries | 249 (234–283) | 228 (205–264) | 0.92 | 242 (236–250) | 294 |
+| Writing 40 netCDF files | 1,199 (1,130–1,265) | 639 (625–723) | 0.53 | 664 (634–665) | 853 |
+| Reading them | 308 (288–314) | 255 (236–269) | 0.83 | 110 (110–115) | 152: **missed** |
+| Plot | 434 (396–471) | 371 (368–377) | 0.85 | 221 (210–254) | 282: **missed** |
+| Starting the kernel | 784 (762–828) | 701 (645–755) | 0.89 | 583 (549–598) | |
 
 ## An earlier comparison, with T2 and T6 at full size (6edba0e)
 

@@ -74,3 +74,31 @@ The generator now also has Dask calls that mutate, library caches, cftime axes a
 - The second: the Jupyter kernel merged equal classes of two different cells.
 - Four other seeds of the second campaign stopped because IPython printed that its shared history database was locked. Seed 15024
   stopped on extra output, probably the same message. Each notebook now has its own history, and all five passed their 20 edits.
+
+## After the work on refused replays
+
+Two campaigns with `--opaque` followed [that work](refused-replays.md). Each machine had 8 cores and its own cluster, and took new seeds until it was
+stopped. With a fixed share of seeds, the machines of an earlier campaign had finished after 3 to 8 minutes.
+
+| | d3dee00 | ba8d53a |
+| --- | --- | --- |
+| Machines; seconds | 21; 291 | 13; 333 |
+| Seeds started | 864 of 60000–61004 | 589 of 70000–70699 |
+| Edits checked | 14,368 | 10,141 |
+| Notebooks that finished; their edits | 611; 12,220 | 443; 8,860 |
+| Of those notebooks, in Jupyter | 59 | 48 |
+| Needless, of their executed cells | 322 of 15,881 | 198 of 11,474 |
+| Wrong answers | 0 | 0 |
+| Notebooks that ended with an error | 1 | 3 |
+
+Every error was reproduced on one machine, with `python -m tests.fuzzing.campaign SEED 1 --edits EDIT --opaque`.
+
+| Seed, edit | Error | State |
+| --- | --- | --- |
+| 60277, 8 | `recell run` crashed with a `KeyError` while it rebased a cell that had read only a part of a variable. | Fixed in ad8db85. The seed passes at ba8d53a. |
+| 70263, 17 | `recell run` executed a cell four times and then failed: it "cannot be replayed, because sqlite3 may have changed since it ran". The cell writes a Dask array to a temporary NetCDF file and opens a connection. | Open, not diagnosed |
+| 70129, 10 | Jupyter refused a replay that "gives other values each time". The cell calls `apply_ufunc` with a lambda on a Dask array. | Open, not diagnosed |
+| 70139, 5 | The same refusal, for a cell that sets a plot's title and assigns a file handle to another name. | Open, not diagnosed |
+
+Stopping at a fixed time favours quick notebooks: Jupyter has a fifth of the seeds, but a tenth of the finished notebooks. No unfinished one had been
+silent for more than 23 s. The inputs were few and on a local disk, and each cluster had 3 store nodes, so neither campaign used a speculative edit or a proxy queue.

@@ -261,3 +261,64 @@ that leaves a key (2eb5124), and waiting `gc` commands share a cycle (5f3e4ba). 
 | Violations | 0 |
 
 The planned replacement of a store disk was skipped because partitions were still recovering, so this run says nothing about it.
+
+## Speculative edits, proxies, seals and tiles
+
+The workload would have passed while hardly using these four. Its edits repeated three variants, and only a new source is executed speculatively.
+Its maps were too small for a proxy, its payloads did not compress and so had no seal, and it reduced no saved Dask blocks. Commit 820d55b added:
+
+- topics of 32 compressible samples of 140 kB, on which users race as on the others;
+- two notebooks that get new edits, one of them right after a rewrite. One has effects in a cell and a task, which `fresh-input` now judges too.
+  The other reduces blocks behind two summaries;
+- a seeded defect for each notebook, and counters in the history, because a node's own metrics do not survive a kill.
+
+Forcing every call through a proxy, as the short test does, would not race proxied calls with others. Each worker machine ran three
+worker nodes of two slots instead, 27 in all. Each column ran once, with its own seeds.
+
+| | 24 machines, d3dee00 | One machine with MooseFS, d3dee00 | 24 machines, ba8d53a |
+| --- | --- | --- | --- |
+| Users; seconds | 60; 300 | 6; 180 | 60; 300 |
+| Operations; values read | 7,848; 255,421 | 964; 24,474 | 8,872; 294,424 |
+| Executions; saved values | 28,603; 27,617 | 6,916; 6,911 | 29,191; 28,315 |
+| Output files inspected; datasets read | 5,009; 991 | 912; 192 | 5,905; 1,159 |
+| Speculations: confirmed; restarted | 108; 115 | 18; 22 | 117; 139 |
+| Cells finished during a check; speculative calls | 74; 393 | 14; 104 | 88; 568 |
+| Proxied calls; reservations; conflicts | 2,457; 1,787; 244 | 736; 529; 0 | 3,246; 2,335; 377 |
+| Blobs verified by a seal | 2,377 | 1,061 | 2,467 |
+| Tile tasks; rows copied between summaries | 208; 780 | 42; 164 | 229; 876 |
+| Replaced disks: store; etcd | 1; 1 | 1; 0 | 1; 1 |
+| Entries reclaimed | 9 | 1,914 | 1,197 |
+| `gc` commands that overlapped the flapping: finished; still waiting | 15; 11 | | 10; 9 |
+| Checkpoints loaded after the power loss | 1,129 | | 1,365 |
+| Violations | 0 | 0 | 0 |
+
+The runs on 24 machines had the earlier kinds of fault, and a map of 5,000 tasks on which two machines raced. The disk is now replaced before
+the flapping, whose recovery had prevented it. In the first run that was at 38 s, and almost nothing was reclaimed. The second left the store
+nodes alone for 110 s, and shortened the flapping from 70 to 40 s. No node log has a traceback. The second run left one 4.5 MB file in a
+hidden handoff directory. With [the fuzzer](differential-fuzzing.md) beside them, they cost 33.4 and 27.1 core-hours.
+
+The table counts each cycle once. The summary's `reclaimed_entries` counts a shared cycle for every command: 69 and 11,231 here. The 1,768 at 6edba0e
+are probably too high for the same reason.
+
+Not covered on several machines: reclamation while store nodes fail, a slow disk, clock steps, and an invalidation of 40,000 fingerprints at once.
+No fault damages a blob between its primary and its backup, so the runs do not test the rejection of a wrong seal. A tile had 8 blocks.
+
+### Further findings
+
+12. **inotify merged two users' closes of one file.** One local run of the short test violated `own-write`: a run restored the other
+    user's text. The kernel merges an event with an identical unread one. If the reading thread was late, the cell saw one close, and took the other
+    writer's version for its own. Holding that thread reproduces it. Another kind of event between the closes keeps them apart:
+
+    | Further events watched | None | Open | Modify (4f2ced8) | Both |
+    | --- | --- | --- | --- | --- |
+    | Undetected, of 9,000 races within 3 ms, with 12 processes on 2 cores | 2,090 | 529 | 188 | 201 |
+
+    I first took the open event for a complete fix, because it passed the reproduction. The gap is only narrower: presumably both processes
+    write before either closes. It is a documented limit, and the short test can still meet it.
+13. **`gc` starves while different store nodes fail, and `gc-progress` does not see it.** No cycle of the main cluster finished in the first run's last
+    195 s, or the second's last 150 s. In the first, a cycle took about 23 s under load. An `fsck` held the queue until 134 s, and no later interval between
+    a store node's failure or return and the next exceeded 23 s. Locally, a cycle slowed to 12 s, with a restart every 8 s, ended after 88 s, once the
+    restarts had stopped. The rule counts only commands that ended, so it reported 15 of 15 and 10 of 10. The run at 6edba0e also had 11 interrupted
+    commands. Neither GC nor the rule has changed.
+14. **The simulated power loss once failed before it restarted the nodes.** Its search for unsynced packs also walked the workers' `TMPDIR`, and `rglob` on
+    Python 3.11 raises an error if a directory disappears. That cause is inferred, because the traceback was not kept. Commit 88d760b searches only the packs.

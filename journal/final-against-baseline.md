@@ -56,7 +56,8 @@ T8 by cell, in milliseconds. ipykernel and the allowance are from the runs of d3
 
 - **Unchanged runs have not gained.** T4 is level by its medians, but the baseline's quietest run took 0.21 to 0.24 s, which d3dee00 never
   reached. The unchanged heatwave run lost 84 ms, of which 53 ms [came after 0.1.0](release-0.2-against-0.1.md).
-- Reading 40 netCDF files lost 27 ms. The ranges overlap, and it was not profiled.
+- T3's unchanged no-op tasks lost 30 ms, reading 40 netCDF files 27 ms, and starting the kernel 62 ms. Their ranges overlap the baseline's,
+  and none was profiled.
 
 ## Release 0.1.0 (01c8489 and c39c261)
 

@@ -3,10 +3,11 @@
 The changes since 0.1.0 (9b181f8) were made for correctness and for shared file systems, and many add a check to a path that runs for
 every task or cell. T1 to T10 measure those paths on a local disk. Each had to stay within 10% of 0.1.0, or its loss had to buy something.
 
-At d3dee00, the main figure of each of T1 to T10 is within 10% of 0.1.0 or better. Five secondary figures are not, and follow the tables.
-Three runs do not resolve a few percent: at 988f9ac, T1 lost 9%, T4 16% and T5 20%.
+At ba8d53a, T4 lost 13%, which is mostly imports, and T3 with 1% of its tasks changed lost 17 to 19%, which is not explained. The main
+figures of the other rows, and T3 unchanged, are within 10% of 0.1.0 or better. Three runs do not resolve a few percent: in three
+comparisons of nearly the same source, T1's ratio was 1.09, 1.01 and 1.09, T4's 1.16, 1.05 and 1.13, and T5's 1.20, 0.92 and 0.89.
 
-## The final comparison (d3dee00)
+## The final comparison (ba8d53a)
 
 The two commits ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with 3 store nodes and 12 workers
 (one for T8). Each had its own virtual environment with the same library versions and compiled bytecode. Every run had new clusters and
@@ -17,56 +18,57 @@ To keep a run at two minutes, **T2, T3 with 16 KiB results, and T6 have 8,000 ta
 
 Seconds, median (range). A loss of more than 10% is bold.
 
-| Work | 0.1.0 | d3dee00 | Ratio |
+| Work | 0.1.0 | ba8d53a | Ratio |
 | --- | --- | --- | --- |
-| T1, 40,000 no-op tasks | 0.79 (0.76–0.80) | 0.80 (0.80–0.81) | 1.01 |
-| T1, CPU time of the cluster | 7.81 (7.66–8.05) | 8.21 (8.03–8.32) | 1.05 |
-| T2, 8,000 tasks, time above the 6.67 s bound | 0.62 (0.59–0.84) | 0.61 (0.60–0.65) | 0.99 |
-| T3, no-op, unchanged | 0.26 (0.23–0.26) | 0.21 (0.21–0.27) | 0.82 |
-| T3, no-op, 1% changed | 0.26 (0.22–0.26) | 0.24 (0.23–0.31) | 0.94 |
-| T3, 8,000 × 16 KiB, unchanged | 0.30 (0.23–0.31) | 0.28 (0.26–0.29) | 0.92 |
-| T3, 8,000 × 16 KiB, 1% changed | 0.32 (0.31–0.34) | 0.36 (0.35–0.38) | **1.12** |
-| T4, unchanged notebook, 15 commands | 0.27 (0.25–0.35) | 0.28 (0.28–0.32) | 1.05 |
-| T5, checkpoint of 1 GB | 0.91 (0.80–1.34) | 0.84 (0.76–0.86) | 0.92 |
-| T5 with the fixed cost of a run | 1.46 (1.29–1.92) | 1.34 (1.32–1.46) | 0.92 |
-| T6, 8,000 files, overhead of the edit, 9 edits | 2.59 (2.42–3.02) | 2.38 (2.20–2.75) | 0.92 |
-| T6, first run of 16,800 tasks | 7.28 (7.22–7.88) | 7.36 (7.12–7.49) | 1.01 |
-| T6, unchanged, 9 commands | 0.33 (0.31–0.38) | 0.39 (0.34–0.42) | **1.16** |
-| T7, export of 1 GB | 1.23 (1.08–1.92) | 1.08 (1.06–1.11) | 0.88 |
-| T7, import of 1 GB | 1.69 (1.65–1.71) | 1.69 (1.68–1.74) | 1.00 |
-| T8, all 12 cells | 5.72 (5.45–6.29) | 5.28 (5.10–5.66) | 0.92 |
-| T9, anomaly, first run | 2.69 (2.65–2.75) | 2.84 (2.71–2.95) | 1.06 |
-| Its `compute` | 1.25 (1.24–1.31) | 1.39 (1.33–1.45) | **1.11** |
-| T9, threshold edit | 2.31 (2.24–2.33) | 2.34 (2.29–2.60) | 1.01 |
-| Its `compute` | 0.80 (0.80–0.82) | 0.85 (0.83–0.86) | 1.06 |
-| T10, three medians of 9 checks | 0.114 (0.103–0.120) | 0.115 (0.104–0.130) | 1.01 |
+| T1, 40,000 no-op tasks | 0.75 (0.68–0.78) | 0.82 (0.80–0.91) | 1.09 |
+| T1, CPU time of the cluster | 7.72 (7.26–7.88) | 8.39 (8.04–9.19) | 1.09 |
+| T2, 8,000 tasks, time above the 6.67 s bound | 0.67 (0.60–0.81) | 0.66 (0.61–0.79) | 1.00 |
+| T3, no-op, unchanged | 0.24 (0.21–0.25) | 0.24 (0.24–0.27) | 1.00 |
+| T3, no-op, 1% changed | 0.24 (0.22–0.24) | 0.29 (0.26–0.32) | **1.19** |
+| T3, 8,000 × 16 KiB, unchanged | 0.28 (0.27–0.29) | 0.28 (0.28–0.29) | 1.03 |
+| T3, 8,000 × 16 KiB, 1% changed | 0.33 (0.32–0.37) | 0.38 (0.34–0.40) | **1.17** |
+| T4, unchanged notebook, 15 commands | 0.28 (0.26–0.35) | 0.32 (0.27–0.35) | **1.13** |
+| T5, checkpoint of 1 GB | 0.98 (0.89–1.66) | 0.87 (0.64–0.89) | 0.89 |
+| T5 with the fixed cost of a run | 1.40 (1.36–2.16) | 1.47 (1.44–1.49) | 1.05 |
+| T6, 8,000 files, overhead of the edit, 9 edits | 2.86 (2.59–3.23) | 2.50 (2.36–2.74) | 0.87 |
+| T6, first run of 16,800 tasks | 8.17 (7.64–8.21) | 7.68 (6.93–8.26) | 0.94 |
+| T6, unchanged, 9 commands | 0.36 (0.33–0.39) | 0.38 (0.36–0.43) | 1.06 |
+| T7, export of 1 GB | 1.33 (1.28–1.99) | 1.15 (1.08–1.29) | 0.86 |
+| T7, import of 1 GB | 1.82 (1.73–1.92) | 1.82 (1.75–1.99) | 1.00 |
+| T8, all 12 cells | 5.90 (5.90–6.30) | 5.50 (5.23–6.26) | 0.93 |
+| T9, anomaly, first run | 2.82 (2.81–2.99) | 2.91 (2.86–3.45) | 1.03 |
+| Its `compute` | 1.34 (1.27–1.48) | 1.48 (1.43–1.63) | **1.10** |
+| T9, threshold edit | 2.50 (2.41–2.60) | 2.41 (2.30–2.45) | 0.97 |
+| Its `compute` | 0.88 (0.85–0.91) | 0.85 (0.84–0.85) | 0.96 |
+| T10, three medians of 9 checks | 0.113 (0.105–0.114) | 0.113 (0.111–0.129) | 1.00 |
 
-T8 by cell, in milliseconds. ipykernel and the allowance are from the runs of d3dee00.
+T8 by cell, in milliseconds. ipykernel and the allowance are from the runs of ba8d53a.
 
-| Cell | 0.1.0 | d3dee00 | Ratio | ipykernel | Allowed |
+| Cell | 0.1.0 | ba8d53a | Ratio | ipykernel | Allowed |
 | --- | --- | --- | --- | --- | --- |
-| First cell | 35 (34–39) | 46 (43–47) | **1.31** | 27 (26–28) | 50 |
-| Imports | 1,185 (986–1,366) | 1,106 (1,083–1,188) | 0.93 | 831 (794–1,028) | 934: **missed** |
-| Assignment | 21 (21–23) | 27 (25–29) | **1.29** | 8 (7–11) | 29 |
-| Top-level loop | 698 (635–750) | 715 (704–719) | 1.02 | 664 (615–678) | 750 |
-| Loop over a function | 670 (655–718) | 690 (653–700) | 1.03 | 636 (609–694) | 720 |
-| Building a 64 MB frame | 272 (253–298) | 211 (207–226) | 0.78 | 54 (54–54) | 252 |
-| `groupby` | 239 (224–291) | 255 (254–260) | 1.07 | 212 (212–212) | 272 |
-| `iterrows` | 604 (597–833) | 618 (603–621) | 1.02 | 579 (569–603) | 676 |
-| 100,000 dictionaries | 235 (227–276) | 236 (222–242) | 1.00 | 242 (204–298) | 294 |
-| Writing 40 netCDF files | 1,127 (1,004–1,176) | 707 (643–908) | 0.63 | 688 (614–702) | 879 |
-| Reading them | 268 (266–296) | 284 (275–323) | 1.06 | 120 (110–121) | 163: **missed** |
-| Plot | 368 (361–411) | 395 (363–414) | 1.07 | 248 (232–269) | 312: **missed** |
-| Starting the kernel | 721 (656–781) | 785 (738–794) | 1.09 | 578 (573–708) | |
+| First cell | 41 (38–43) | 47 (42–51) | **1.15** | 37 (32–42) | 61 |
+| Imports | 1,157 (1,142–1,248) | 1,079 (1,007–1,193) | 0.93 | 874 (789–889) | 981: **missed** |
+| Assignment | 29 (25–29) | 30 (26–33) | 1.03 | 9 (7–11) | 30: **missed** |
+| Top-level loop | 816 (741–854) | 820 (689–857) | 1.00 | 707 (656–780) | 798: **missed** |
+| Loop over a function | 687 (635–702) | 670 (654–690) | 0.98 | 676 (657–759) | 764 |
+| Building a 64 MB frame | 283 (267–316) | 213 (205–229) | 0.75 | 56 (55–59) | 254 |
+| `groupby` | 263 (260–272) | 245 (240–289) | 0.93 | 225 (210–262) | 287 |
+| `iterrows` | 627 (613–738) | 661 (637–835) | 1.05 | 582 (552–586) | 679 |
+| 100,000 dictionaries | 274 (255–286) | 262 (244–347) | 0.96 | 269 (234–276) | 324 |
+| Writing 40 netCDF files | 1,119 (1,099–1,180) | 763 (762–943) | 0.68 | 647 (621–699) | 834 |
+| Reading them | 309 (242–324) | 321 (279–359) | 1.04 | 127 (115–129) | 171: **missed** |
+| Plot | 389 (359–443) | 446 (384–450) | **1.15** | 224 (221–280) | 286: **missed** |
+| Starting the kernel | 699 (695–763) | 708 (680–722) | 1.01 | 624 (602–742) | |
 
-The losses of more than 10% at d3dee00:
+The losses of more than 10% follow. A pooled ratio includes the runs of d3dee00, whose source differs by five lines.
 
-- **T6, unchanged: 53 ms.** It is [an unchanged run](#an-unchanged-run), which imports more modules. In three alternating series of 15
-  commands on a loaded machine, the imports took 169 ms (160–170) against 149 (146–165), and restoring the cells with their file checks
-  132 ms (101–141) against 134 (123–135). That explains 20 ms, and the loss was 29 ms at 988f9ac. The rest did not reproduce.
-- **T8's assignment and first cell: 6 and 11 ms.** See [An assignment in the kernel](#an-assignment-in-the-kernel). Both are within their allowances.
-- **T3, 16 KiB, 1% changed: 38 ms.** Probably noise: the ratio was 0.97 at 988f9ac, when 0.1.0 itself took 0.36 s.
-- **T9's `compute` in the first run: 0.14 s.** It lost 10% at 6edba0e and 988f9ac too, so it is real. It was not profiled.
+- **T4: 36 ms; pooled 1.08.** [An unchanged run](#an-unchanged-run) imports 76 more modules. T6's unchanged run pays for them too (pooled 1.15).
+- **T3 with 1% changed: 46 and 56 ms; pooled 1.14 and 1.15.** Not profiled. [The checks of new tasks](#a-task-that-is-new-to-the-store) account
+  for 6 ms of CPU time at most. Both ratios were 0.97 at 988f9ac, and d3dee00 took 0.25 and 0.34 s [beside the baseline](final-against-baseline.md),
+  as 0.1.0 does here, so it may be noise.
+- **T8's first cell: 6 ms; pooled 1.21.** Probably [the cost of each new cell](#an-assignment-in-the-kernel). It is within its allowance.
+- **T8's plot: 57 ms; pooled 1.07.** The ranges overlap, and the ratio was 0.85 at 988f9ac.
+- **T9's `compute` in the first run: 0.14 s; pooled 1.11.** It recurs in every comparison, and was not profiled. The whole run lost 3%.
 
 ### Repeating it
 
@@ -164,6 +166,59 @@ the source of 6edba0e. Between the fastest sessions, the lookup grew from 1.4 to
 entering the idle state from 1.5 to 1.7 ms. About 0.9 ms of the loss is outside the timed stages. A new cell's lookups are misses, which
 the backup now confirms. That is the likely cause of the largest part, but it was not isolated, and the rest is not explained.
 The cell stays within its allowance of 28 ms.
+
+## An earlier comparison (d3dee00)
+
+The same command, on an equally quiet host.
+
+| Work | 0.1.0 | d3dee00 | Ratio |
+| --- | --- | --- | --- |
+| T1, 40,000 no-op tasks | 0.79 (0.76–0.80) | 0.80 (0.80–0.81) | 1.01 |
+| T1, CPU time of the cluster | 7.81 (7.66–8.05) | 8.21 (8.03–8.32) | 1.05 |
+| T2, 8,000 tasks, time above the 6.67 s bound | 0.62 (0.59–0.84) | 0.61 (0.60–0.65) | 0.99 |
+| T3, no-op, unchanged | 0.26 (0.23–0.26) | 0.21 (0.21–0.27) | 0.82 |
+| T3, no-op, 1% changed | 0.26 (0.22–0.26) | 0.24 (0.23–0.31) | 0.94 |
+| T3, 8,000 × 16 KiB, unchanged | 0.30 (0.23–0.31) | 0.28 (0.26–0.29) | 0.92 |
+| T3, 8,000 × 16 KiB, 1% changed | 0.32 (0.31–0.34) | 0.36 (0.35–0.38) | **1.12** |
+| T4, unchanged notebook, 15 commands | 0.27 (0.25–0.35) | 0.28 (0.28–0.32) | 1.05 |
+| T5, checkpoint of 1 GB | 0.91 (0.80–1.34) | 0.84 (0.76–0.86) | 0.92 |
+| T5 with the fixed cost of a run | 1.46 (1.29–1.92) | 1.34 (1.32–1.46) | 0.92 |
+| T6, 8,000 files, overhead of the edit, 9 edits | 2.59 (2.42–3.02) | 2.38 (2.20–2.75) | 0.92 |
+| T6, first run of 16,800 tasks | 7.28 (7.22–7.88) | 7.36 (7.12–7.49) | 1.01 |
+| T6, unchanged, 9 commands | 0.33 (0.31–0.38) | 0.39 (0.34–0.42) | **1.16** |
+| T7, export of 1 GB | 1.23 (1.08–1.92) | 1.08 (1.06–1.11) | 0.88 |
+| T7, import of 1 GB | 1.69 (1.65–1.71) | 1.69 (1.68–1.74) | 1.00 |
+| T8, all 12 cells | 5.72 (5.45–6.29) | 5.28 (5.10–5.66) | 0.92 |
+| T9, anomaly, first run | 2.69 (2.65–2.75) | 2.84 (2.71–2.95) | 1.06 |
+| Its `compute` | 1.25 (1.24–1.31) | 1.39 (1.33–1.45) | **1.11** |
+| T9, threshold edit | 2.31 (2.24–2.33) | 2.34 (2.29–2.60) | 1.01 |
+| Its `compute` | 0.80 (0.80–0.82) | 0.85 (0.83–0.86) | 1.06 |
+| T10, three medians of 9 checks | 0.114 (0.103–0.120) | 0.115 (0.104–0.130) | 1.01 |
+
+| Cell | 0.1.0 | d3dee00 | Ratio | ipykernel | Allowed |
+| --- | --- | --- | --- | --- | --- |
+| First cell | 35 (34–39) | 46 (43–47) | **1.31** | 27 (26–28) | 50 |
+| Imports | 1,185 (986–1,366) | 1,106 (1,083–1,188) | 0.93 | 831 (794–1,028) | 934: **missed** |
+| Assignment | 21 (21–23) | 27 (25–29) | **1.29** | 8 (7–11) | 29 |
+| Top-level loop | 698 (635–750) | 715 (704–719) | 1.02 | 664 (615–678) | 750 |
+| Loop over a function | 670 (655–718) | 690 (653–700) | 1.03 | 636 (609–694) | 720 |
+| Building a 64 MB frame | 272 (253–298) | 211 (207–226) | 0.78 | 54 (54–54) | 252 |
+| `groupby` | 239 (224–291) | 255 (254–260) | 1.07 | 212 (212–212) | 272 |
+| `iterrows` | 604 (597–833) | 618 (603–621) | 1.02 | 579 (569–603) | 676 |
+| 100,000 dictionaries | 235 (227–276) | 236 (222–242) | 1.00 | 242 (204–298) | 294 |
+| Writing 40 netCDF files | 1,127 (1,004–1,176) | 707 (643–908) | 0.63 | 688 (614–702) | 879 |
+| Reading them | 268 (266–296) | 284 (275–323) | 1.06 | 120 (110–121) | 163: **missed** |
+| Plot | 368 (361–411) | 395 (363–414) | 1.07 | 248 (232–269) | 312: **missed** |
+| Starting the kernel | 721 (656–781) | 785 (738–794) | 1.09 | 578 (573–708) | |
+
+The losses of more than 10% at d3dee00:
+
+- **T6, unchanged: 53 ms.** It is [an unchanged run](#an-unchanged-run), which imports more modules. In three alternating series of 15
+  commands on a loaded machine, the imports took 169 ms (160–170) against 149 (146–165), and restoring the cells with their file checks
+  132 ms (101–141) against 134 (123–135). That explains 20 ms, and the loss was 29 ms at 988f9ac. The rest did not reproduce.
+- **T8's assignment and first cell: 6 and 11 ms.** See [An assignment in the kernel](#an-assignment-in-the-kernel). Both are within their allowances.
+- **T3, 16 KiB, 1% changed: 38 ms.** It looked like noise, since the ratio was 0.97 at 988f9ac, but it recurred at ba8d53a.
+- **T9's `compute` in the first run: 0.14 s.** It lost 10% at 6edba0e and 988f9ac too, so it is real. It was not profiled.
 
 ## An earlier comparison (988f9ac)
 

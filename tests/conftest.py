@@ -12,6 +12,8 @@ from tests.support.cluster import LocalCluster
 
 # Otherwise every process that imports numpy spins one idle OpenBLAS thread per core for 0.1 s.
 os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
+# Users do not set this, and it would hide the bugs that need a __pycache__.
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 # A shell starts a background job with SIGINT ignored, which the tested processes would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 # Property tests use the same examples in every run, and do not fail on a loaded machine.

@@ -1,0 +1,47 @@
+"""An etcd member votes with an old copy of its disk. A committed name is lost, and `gc` deletes its data.
+
+Trigger: etcd-2 is down while a notebook commits. After a power loss, etcd-0 starts from a copy of its disk that
+precedes the commit, and etcd-1 boots last.
+Cause: `server/etcd_member.py::prepare_member` accepts any WAL, and store nodes do not notice the rollback.
+Control: etcd-0 keeps its present disk.
+"""
+
+import shutil
+import time
+
+from harness import Cluster, get_last_line, require_condition, run_scenario, wait_until, write_notebook
+
+LOAD = "import recell; print(recell.load_checkpoint('second')['value'][:4].hex())"
+
+
+def check_commits(root, is_control):
+    cluster = Cluster(root).start_cluster()
+    cluster.require_command("run", write_notebook(root / "project" / "a.ipynb", ["value = 1"]), "--name", "first")
+    cluster.kill_nodes("etcd-0", "etcd-2")
+    shutil.copytree(cluster.get_data_directory("etcd-0"), root / "old-disk")
+    cluster.start_nodes("etcd-0")
+    path = write_notebook(root / "project" / "b.ipynb", ["import os\nvalue = os.urandom(100_000)"])
+    cluster.require_command("run", path, "--name", "second")
+    expected = (cluster.list_notebooks(), cluster.require_python(LOAD))
+    cluster.kill_nodes(*cluster.list_nodes())
+    if not is_control:
+        shutil.rmtree(cluster.get_data_directory("etcd-0"))
+        (root / "old-disk").rename(cluster.get_data_directory("etcd-0"))
+    cluster.start_nodes("etcd-0")
+    time.sleep(8)
+    cluster.start_nodes(*(node for node in cluster.list_nodes() if node != "etcd-1"))
+    time.sleep(15)
+
+    def restart_and_poll():
+        cluster.start_nodes()  # As systemd does with Restart=always.
+        return cluster.is_recovered()
+
+    require_condition(wait_until(restart_and_poll, 120, 2), "the cluster did not recover")
+    time.sleep(8)
+    print({node: status["state"] for node, status in cluster.get_statuses().items()})
+    print(cluster.collect_garbage())
+    actual = (cluster.list_notebooks(), get_last_line(cluster.run_python(LOAD)))
+    return actual == expected, expected, actual
+
+
+run_scenario(check_commits)

@@ -1,6 +1,7 @@
 """A worker's use of disk, descriptors, processes and memory, on real clusters."""
 
 import contextlib
+import contextlib
 import os
 import resource
 import shutil
@@ -64,6 +65,13 @@ class WorkerHarness:
     def list_cache_files(self):
         return sorted(self.scratch.glob("*/*.recell-content"))
 
+    def measure_cache_size(self):
+        size = 0
+        for path in self.list_cache_files():
+            with contextlib.suppress(FileNotFoundError):  # The worker evicts files concurrently.
+                size += path.stat().st_blocks * 512
+        return size
+
 
 @pytest.fixture
 def harness(create_cluster, tmp_path):
@@ -124,7 +132,7 @@ def test_tasks_succeed_when_cache_files_cannot_be_written(harness):
 def test_cache_stays_within_its_capacity(harness):
     harness.start_worker("--cache-size", "8M")
     harness.run_script("check_blocks('first', 20)")
-    wait_until(lambda: 0 < sum(path.stat().st_blocks * 512 for path in harness.list_cache_files()) <= 2**23)
+    wait_until(lambda: 0 < harness.measure_cache_size() <= 2**23)
 
 
 def test_reduction_has_more_inputs_than_descriptors(harness):

@@ -1,7 +1,6 @@
 """A worker's use of disk, descriptors, processes and memory, on real clusters."""
 
 import contextlib
-import contextlib
 import os
 import resource
 import shutil

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from recell.cluster import catalog_service
-from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
+from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind, SessionRecord
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.catalog_tables import PINS, RUNS, SESSIONS
 from recell.cluster.gc import collector, guard, messages, roots
@@ -418,7 +418,10 @@ GUARDS = {
         (Roots, "compute_horizon", lambda self, epoch: epoch),
     ),
     "refusal_below_horizon": (Races.publish_after_expiry, (GcGuard, "check_epoch", do_nothing)),
-    "commit_needs_session": (Races.commit_after_expiry, (catalog_service, "_check_session", do_nothing)),
+    "commit_needs_session": (
+        Races.commit_after_expiry,
+        (catalog_service, "_require_session", lambda *arguments: SessionRecord("admin", 1)),
+    ),
     "commit_condition": (
         Races.expire_during_commit,
         (CatalogService, "_write_if_unchanged", write_unconditionally),

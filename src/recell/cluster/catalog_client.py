@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+from collections.abc import AsyncIterator
 from typing import Protocol
 
 from recell.cluster import catalog_messages as messages
@@ -36,7 +37,7 @@ class CatalogTransport(Protocol):
 
 
 class CatalogClient:
-    """Every operation is idempotent, so the transport may repeat it on another store node."""
+    """Every change belongs to a session and takes effect at most once, so the transport may repeat it."""
 
     def __init__(self, store: CatalogTransport) -> None:
         self.session: SessionToken | None = None
@@ -44,6 +45,7 @@ class CatalogClient:
         self._renewal: asyncio.Task[None] | None = None
         self._client_id = os.urandom(8).hex()
         self._commit_numbers = itertools.count(1)
+        self._commit_lock = asyncio.Lock()
 
     async def open_session(self) -> None:
         """Register a session, keep it alive and set the store's `gc_epoch`.
@@ -51,7 +53,7 @@ class CatalogClient:
         GC spares what the store client writes or confirms from now until the session closes or expires.
         After SessionExpiredError, call this again and reconfirm everything that a commit will reference.
         """
-        session = await self.transport.call_any(messages.OPEN_SESSION, os.urandom(16).hex())
+        session = await self._register_session(protects_content=True)
         previous = self._replace_session(session)
         await self._unregister_session(previous)
 
@@ -72,14 +74,14 @@ class CatalogClient:
         The open session must have written or confirmed all that `checkpoint` references; if it is no longer
         registered, this raises SessionExpiredError. `import_record` is saved in the same transaction.
         """
-        if self.session is None:
+        if (session := self.session) is None:
             raise SessionExpiredError(f"Committing {name!r} needs an open session")
-        run = Run(
-            name, run_id, checkpoint, namespace, self._client_id, next(self._commit_numbers), cell_outcomes
-        )
-        await self.transport.call_any(
-            messages.COMMIT, messages.CommitRequest(self.session, run, import_record)
-        )
+        async with self._commit_lock:  # The catalog ignores a commit that a later one has overtaken.
+            number = next(self._commit_numbers)
+            run = Run(name, run_id, checkpoint, namespace, self._client_id, number, cell_outcomes)
+            await self.transport.call_any(
+                messages.COMMIT, messages.CommitRequest(session, run, import_record)
+            )
 
     async def check_writable(self, name: str) -> None:
         """Raise the error that a commit would raise if `name` is invalid or belongs to another user."""
@@ -105,7 +107,9 @@ class CatalogClient:
         """Drop all but the last `keep_count` runs and return how many were dropped. 0 deletes `name`."""
         if await self.get_head(name) is None:
             raise NotebookNotFoundError(f"There is no notebook named {name!r}; see `recell list`")
-        return await self.transport.call_any(messages.PRUNE, messages.PruneRequest(name, keep_count))
+        async with self._open_request_session() as session:
+            request = messages.PruneRequest(session, name, keep_count)
+            return await self.transport.call_any(messages.PRUNE, request)
 
     async def pin(
         self, pin_id: str, kind: PinKind, name: str, checkpoint: Content = NO_CONTENT, location: str = ""
@@ -114,13 +118,14 @@ class CatalogClient:
 
         Raises NotebookNotFoundError unless a run of `name` still has that checkpoint.
         """
-        return await self.transport.call_any(
-            messages.PIN, messages.PinRequest(pin_id, kind, name, checkpoint, location)
-        )
+        async with self._open_request_session() as session:
+            request = messages.PinRequest(session, pin_id, kind, name, checkpoint, location)
+            return await self.transport.call_any(messages.PIN, request)
 
     async def unpin(self, pin_id: str, outcome: str = "finished") -> None:
         """Remove a pin if it exists. `outcome` goes into an export's audit event."""
-        await self.transport.call_any(messages.UNPIN, messages.UnpinRequest(pin_id, outcome))
+        async with self._open_request_session() as session:
+            await self.transport.call_any(messages.UNPIN, messages.UnpinRequest(session, pin_id, outcome))
 
     async def list_pins(self) -> list[Pin]:
         return await self.transport.call_any(messages.LIST_PINS, None)
@@ -131,6 +136,21 @@ class CatalogClient:
     async def list_audit_events(self) -> list[AuditEvent]:
         """Return the recorded deletions, exports, imports and GC cycles, oldest first."""
         return await self.transport.call_any(messages.LIST_AUDIT_EVENTS, None)
+
+    async def _register_session(self, *, protects_content: bool) -> SessionToken:
+        request = messages.OpenSessionRequest(os.urandom(16).hex(), protects_content)
+        return await self.transport.call_any(messages.OPEN_SESSION, request)
+
+    @contextlib.asynccontextmanager
+    async def _open_request_session(self) -> AsyncIterator[SessionToken]:
+        """Yield a session for exactly one change."""
+        session = await self._register_session(protects_content=False)
+        renewal = asyncio.create_task(self._renew_session(session))
+        try:
+            yield session
+        finally:
+            renewal.cancel()
+            await self._unregister_session(session)
 
     def _replace_session(self, session: SessionToken | None) -> SessionToken | None:
         if self._renewal is not None:

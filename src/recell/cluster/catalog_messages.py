@@ -21,6 +21,8 @@ class NotebookNotFoundError(InvalidInputError):
 class SessionToken(msgspec.Struct, frozen=True):
     session_id: str
     epoch: int
+    nonce: bytes = b""
+    """Distinguishes the session from one that a delayed request opens under its id after it has closed."""
 
 
 class SessionRecord(msgspec.Struct, frozen=True):
@@ -28,6 +30,11 @@ class SessionRecord(msgspec.Struct, frozen=True):
     epoch: int
     is_expired: bool = False
     """A renewal clears this. The session stays valid until a GC cycle removes it."""
+    nonce: bytes = b""
+    request_number: int = 0
+    """The number of the session's last finished change. No request with this or a lower number executes."""
+    response: bytes = b""
+    """The encoded response to that change."""
 
 
 class Run(msgspec.Struct, frozen=True):
@@ -95,6 +102,12 @@ class AuditEvent(msgspec.Struct, frozen=True):
     detail: str
 
 
+class OpenSessionRequest(msgspec.Struct):
+    session_id: str
+    protects_content: bool
+    """If False, the session has NO_SESSION_EPOCH and does not hold back GC."""
+
+
 class CommitRequest(msgspec.Struct):
     session: SessionToken
     run: Run
@@ -102,6 +115,7 @@ class CommitRequest(msgspec.Struct):
 
 
 class PinRequest(msgspec.Struct):
+    session: SessionToken
     pin_id: str
     kind: PinKind
     name: str
@@ -110,16 +124,18 @@ class PinRequest(msgspec.Struct):
 
 
 class UnpinRequest(msgspec.Struct):
+    session: SessionToken
     pin_id: str
     outcome: str
 
 
 class PruneRequest(msgspec.Struct):
+    session: SessionToken
     name: str
     keep_count: int
 
 
-OPEN_SESSION = Method("catalog.open_session", str, SessionToken)
+OPEN_SESSION = Method("catalog.open_session", OpenSessionRequest, SessionToken)
 RENEW_SESSION = Method("catalog.renew_session", SessionToken, None)
 CLOSE_SESSION = Method("catalog.close_session", str, None)
 COMMIT = Method("catalog.commit", CommitRequest, None)

@@ -1,14 +1,16 @@
 """Serves the catalog from the coordinator. It keeps no state, so any store node can answer.
 
-Each change reads a snapshot and writes conditionally on it, and repeats if the snapshot is outdated.
+Each change reads a snapshot and writes conditionally on it, and repeats if the snapshot is outdated. The
+same transaction records the request in its session, so a repeated or delayed copy has no second effect.
 """
 
+import os
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 import msgspec
-from msgspec.msgpack import encode
+from msgspec.msgpack import decode, encode
 
 from recell.cluster import catalog_messages as messages
 from recell.cluster.catalog_messages import (
@@ -32,14 +34,16 @@ from recell.cluster.catalog_tables import (
     make_audit_write,
 )
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Snapshot
-from recell.cluster.gc.guard import GC_STATE_KEY, decode_gc_state
+from recell.cluster.gc.guard import GC_STATE_KEY, NO_SESSION_EPOCH, decode_gc_state
 from recell.formats.content import NO_CONTENT
 from recell.formats.errors import InvalidInputError, PermissionDeniedError, SessionExpiredError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 
-# Leaves room in a transaction for the notebook's ref and an audit event.
-_RUNS_PER_TRANSACTION = MAX_OPERATIONS - 2
+# Leaves room in a transaction for the notebook's ref, an audit event, the session and the node's marker.
+_RUNS_PER_TRANSACTION = MAX_OPERATIONS - 4
+# The number of a request that has a session of its own.
+_SINGLE_REQUEST_NUMBER = 1
 
 T = TypeVar("T")
 
@@ -67,21 +71,21 @@ class CatalogService:
         server.register(messages.LIST_IMPORTS, self._create_list_handler(IMPORTS))
         server.register(messages.LIST_AUDIT_EVENTS, self._create_list_handler(AUDIT_EVENTS))
 
-    async def _open_session(self, session_id: str, peer: Connection) -> SessionToken:
+    async def _open_session(self, request: messages.OpenSessionRequest, peer: Connection) -> SessionToken:
+        key = SESSIONS.make_key(request.session_id)
         while True:
-            snapshot = await self._coordinator.read(GC_STATE_KEY)
-            epoch = decode_gc_state(snapshot.get_value(GC_STATE_KEY)).epoch
-            writes = {SESSIONS.make_key(session_id): encode(SessionRecord(peer.identity.user, epoch))}
-            if await self._write_if_unchanged(snapshot, [GC_STATE_KEY], writes):
-                return SessionToken(session_id, epoch)
+            snapshot = await self._coordinator.read(GC_STATE_KEY, key)
+            if (record := SESSIONS.get_record(snapshot, key)) is None:
+                state = decode_gc_state(snapshot.get_value(GC_STATE_KEY))
+                epoch = state.epoch if request.protects_content else NO_SESSION_EPOCH
+                record = SessionRecord(peer.identity.user, epoch, nonce=os.urandom(8))
+                if not await self._write_if_unchanged(snapshot, [GC_STATE_KEY, key], {key: encode(record)}):
+                    continue
+            return SessionToken(request.session_id, record.epoch, record.nonce)
 
     async def _renew_session(self, session: SessionToken, peer: Connection) -> None:
-        key = SESSIONS.make_key(session.session_id)
-        snapshot = await self._coordinator.read(key)
-        _check_session(snapshot, session)
-        await self._write_if_unchanged(
-            snapshot, [key], {key: encode(SessionRecord(peer.identity.user, session.epoch))}
-        )
+        snapshot = await self._read_with_session(session)
+        await self._write_in_session(snapshot, session, [], {})
 
     async def _close_session(self, session_id: str, peer: Connection) -> None:
         await self._coordinator.transact({}, {SESSIONS.make_key(session_id): None})
@@ -89,7 +93,6 @@ class CatalogService:
     async def _commit_checkpoint(self, request: messages.CommitRequest, peer: Connection) -> None:
         run = msgspec.structs.replace(request.run, user=peer.identity.user, committed_at=self._get_time())
         ref_key, run_key = NOTEBOOKS.make_key(run.name), RUNS.make_key(run.name, run.run_id)
-        session_key = SESSIONS.make_key(request.session.session_id)
         writes: dict[str, bytes | None] = {run_key: encode(run)}
         if record := request.import_record:
             record = msgspec.structs.replace(record, checkpoint=record.checkpoint or run.checkpoint)
@@ -97,7 +100,7 @@ class CatalogService:
             action = "import attached" if record.is_attached else "import finished"
             writes |= self._make_audit_write(peer, action, run.name, record.location)
         while True:
-            snapshot = await self._coordinator.read(session_key, ref_key, run_key)
+            snapshot = await self._read_with_session(request.session, ref_key, run_key)
             owner = _authorize_change(snapshot, run.name, peer)
             previous = RUNS.get_record(snapshot, run_key)
             if (
@@ -105,10 +108,11 @@ class CatalogService:
                 and previous.client_id == run.client_id
                 and previous.commit_number >= run.commit_number
             ):
-                return  # A repeated or delayed request.
-            _check_session(snapshot, request.session)
+                return  # The commit took effect, even if its session has expired since.
+            if _require_session(snapshot, request.session).request_number >= run.commit_number:
+                return
             writes[ref_key] = encode(NotebookRef(owner, run))
-            if await self._write_if_unchanged(snapshot, [session_key, ref_key], writes):
+            if await self._write_in_session(snapshot, request.session, [ref_key], writes, run.commit_number):
                 return
 
     async def _check_writable(self, name: str, peer: Connection) -> None:
@@ -128,24 +132,32 @@ class CatalogService:
         ref_key = NOTEBOOKS.make_key(request.name)
         dropped_count = 0
         while True:
-            snapshot = await self._coordinator.read(ref_key, RUNS.make_key(request.name))
+            snapshot = await self._read_with_session(request.session, ref_key, RUNS.make_key(request.name))
+            if response := _require_session(snapshot, request.session).response:
+                return decode(response, type=int)
             _authorize_change(snapshot, request.name, peer)
             run_keys = list(RUNS.get_records(snapshot))
-            if len(run_keys) <= request.keep_count:
-                return dropped_count
-            dropped_keys = run_keys[: min(len(run_keys) - request.keep_count, _RUNS_PER_TRANSACTION)]
-            action = "prune" if request.keep_count else "delete"
-            writes = self._make_audit_write(peer, action, request.name, f"runs dropped: {len(dropped_keys)}")
-            writes |= dict.fromkeys([*dropped_keys, ref_key] if dropped_keys == run_keys else dropped_keys)
-            if await self._write_if_unchanged(snapshot, [ref_key], writes):
-                dropped_count += len(dropped_keys)
-                if len(run_keys) - len(dropped_keys) == request.keep_count:
+            excess_keys = run_keys[: max(len(run_keys) - request.keep_count, 0)]
+            keys = excess_keys[:_RUNS_PER_TRANSACTION]
+            writes: dict[str, bytes | None] = {}
+            if keys:
+                action = "prune" if request.keep_count else "delete"
+                writes = self._make_audit_write(peer, action, request.name, f"runs dropped: {len(keys)}")
+                writes |= dict.fromkeys([*keys, ref_key] if keys == run_keys else keys)
+            finished_number = _SINGLE_REQUEST_NUMBER if keys == excess_keys else None
+            if await self._write_in_session(
+                snapshot, request.session, [ref_key], writes, finished_number, dropped_count + len(keys)
+            ):
+                dropped_count += len(keys)
+                if finished_number:
                     return dropped_count
 
     async def _add_pin(self, request: messages.PinRequest, peer: Connection) -> Pin:
         pin_key = PINS.make_key(request.pin_id)
         while True:
-            snapshot = await self._coordinator.read(pin_key, RUNS.make_key(request.name))
+            snapshot = await self._read_with_session(request.session, pin_key, RUNS.make_key(request.name))
+            if response := _require_session(snapshot, request.session).response:
+                return decode(response, type=Pin)
             if replaced_pin := PINS.get_record(snapshot, pin_key):
                 _authorize_pin_change(replaced_pin, peer)
             runs = RUNS.get_records(snapshot)
@@ -169,20 +181,25 @@ class CatalogService:
             writes: dict[str, bytes | None] = {pin_key: encode(pin)}
             if pin.kind is PinKind.EXPORT:
                 writes |= self._make_audit_write(peer, "export started", request.name, pin.location)
-            if await self._write_if_unchanged(snapshot, [pin_key, run_keys[-1]], writes):
+            if await self._write_in_session(
+                snapshot, request.session, [pin_key, run_keys[-1]], writes, _SINGLE_REQUEST_NUMBER, pin
+            ):
                 return pin
 
     async def _remove_pin(self, request: messages.UnpinRequest, peer: Connection) -> None:
         key = PINS.make_key(request.pin_id)
-        snapshot = await self._coordinator.read(key)
-        pin = PINS.get_record(snapshot, key)
-        if pin is None:
-            return
-        _authorize_pin_change(pin, peer)
-        writes: dict[str, bytes | None] = {key: None}
-        if pin.kind is PinKind.EXPORT:
-            writes |= self._make_audit_write(peer, f"export {request.outcome}", pin.run.name, pin.location)
-        await self._write_if_unchanged(snapshot, [key], writes)
+        while True:
+            snapshot = await self._read_with_session(request.session, key)
+            if _require_session(snapshot, request.session).response:
+                return
+            writes: dict[str, bytes | None] = {key: None}
+            if pin := PINS.get_record(snapshot, key):
+                _authorize_pin_change(pin, peer)
+                if pin.kind is PinKind.EXPORT:
+                    action = f"export {request.outcome}"
+                    writes |= self._make_audit_write(peer, action, pin.run.name, pin.location)
+            if await self._write_in_session(snapshot, request.session, [key], writes, _SINGLE_REQUEST_NUMBER):
+                return
 
     def _create_list_handler(
         self, table: CatalogTable[T]
@@ -191,6 +208,30 @@ class CatalogService:
             return list(table.get_records(await self._coordinator.read(table.prefix)).values())
 
         return list_records
+
+    async def _read_with_session(self, session: SessionToken, *prefixes: str) -> Snapshot:
+        return await self._coordinator.read(SESSIONS.make_key(session.session_id), *prefixes)
+
+    async def _write_in_session(
+        self,
+        snapshot: Snapshot,
+        session: SessionToken,
+        keys: list[str],
+        writes: Mapping[str, bytes | None],
+        finished_number: int | None = None,
+        response: object = None,
+    ) -> bool:
+        """Renew `session` and apply `writes`, unless its record or `keys` have changed since `snapshot`.
+
+        `finished_number` is the number of the request that this transaction finishes with `response`.
+        """
+        key = SESSIONS.make_key(session.session_id)
+        record = msgspec.structs.replace(_require_session(snapshot, session), is_expired=False)
+        if finished_number is not None:
+            record = msgspec.structs.replace(
+                record, request_number=finished_number, response=encode(response)
+            )
+        return await self._write_if_unchanged(snapshot, [key, *keys], {**writes, key: encode(record)})
 
     async def _write_if_unchanged(
         self, snapshot: Snapshot, keys: list[str], writes: Mapping[str, bytes | None]
@@ -204,10 +245,11 @@ class CatalogService:
         return make_audit_write(AuditEvent(self._get_time(), peer.identity.user, action, name, detail))
 
 
-def _check_session(snapshot: Snapshot, session: SessionToken) -> None:
+def _require_session(snapshot: Snapshot, session: SessionToken) -> SessionRecord:
     record = SESSIONS.get_record(snapshot, SESSIONS.make_key(session.session_id))
-    if record is None or record.epoch != session.epoch:
+    if record is None or (record.epoch, record.nonce) != (session.epoch, session.nonce):
         raise SessionExpiredError(f"Session {session.session_id} of GC epoch {session.epoch} has expired")
+    return record
 
 
 def _authorize_pin_change(pin: Pin, peer: Connection) -> None:

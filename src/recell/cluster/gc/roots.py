@@ -6,7 +6,7 @@ from recell.cluster.catalog_messages import ImportRecord, PinKind, Run
 from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, PINS, RUNS, SESSIONS
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Snapshot
 from recell.cluster.gc import marks
-from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
+from recell.cluster.gc.guard import GC_STATE_KEY, NO_SESSION_EPOCH, GcState, decode_gc_state
 from recell.formats.batches import split_by_length
 from recell.formats.errors import ClusterUnavailableError
 
@@ -26,7 +26,8 @@ class Roots:
             *(pin.run for pin in PINS.get_records(snapshot).values()),
         ]
         self.imports = list(IMPORTS.get_records(snapshot).values())
-        self.session_epochs = [session.epoch for session in SESSIONS.get_records(snapshot).values()]
+        sessions = SESSIONS.get_records(snapshot).values()
+        self.session_epochs = [session.epoch for session in sessions if session.epoch != NO_SESSION_EPOCH]
         self.attached_namespaces = {record.namespace for record in self.imports if record.is_attached}
 
     def compute_horizon(self, epoch: int) -> int:

@@ -37,7 +37,6 @@ STAGES = {
     "notebook.executor:Executor.capture_cell": "save_cells",
     "notebook.executor:Executor.build_cell": "save_cells",
     "notebook.engine:Engine.store_cell": "save_cells",
-    "notebook.saving.background_saves:BackgroundSaves.finish_saves": "save_cells",
     "notebook.executor:Executor.append_cell": "save_cells",
     "notebook.runner:NotebookRunner._commit_steps": "commit",
 }

@@ -65,7 +65,6 @@ def find_changes(self, observations, original=Validator.find_changes):
     return original(self, observations)
 
 Validator.find_changes = find_changes
-Validator.is_slow_to_check = lambda self, frames: False
 Validator._count_shared_files = lambda self, frames: b"data/" in bytes(frames[0]) and not print("remote")
 main()
 """

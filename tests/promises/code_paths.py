@@ -12,13 +12,6 @@ from recell.libraries.import_hooks import call_after_import
 
 # For each function, how to derive counts from its result and positional arguments.
 COUNTERS = {
-    "notebook.speculation:Speculation._confirm_checks": lambda is_confirmed, *_: {
-        "speculations confirmed" if is_confirmed else "speculations restarted": 1
-    },
-    "notebook.speculation:Speculation.defer_publication": lambda is_deferred, *_: {
-        "cells finished during a check": is_deferred
-    },
-    "client.speculative_tasks:SpeculativeCalls.__init__": lambda _, self, count: {"speculative calls": count},
     "execution.queue.task_queue:TaskQueue.reserve_tasks": lambda conflicts, self, peer, task_ids: {
         "proxy reservations": len(task_ids) - len(conflicts),
         "proxy conflicts": len(conflicts),
@@ -37,7 +30,6 @@ COUNTERS = {
 
 
 def install_counters(history_path: str) -> None:
-    # A write to an open descriptor is not intercepted, so counting does not delay a speculative cell.
     descriptor = os.open(history_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
     for target, get_counts in COUNTERS.items():
         module_name, _, function_path = target.partition(":")

@@ -1,9 +1,7 @@
 """Seeded defects in the handling of files. `defects.patch_process` applies one to every Python process."""
 
-import copy
 import os
 import shutil
-import time
 
 
 def publish_from_workers() -> None:
@@ -69,38 +67,6 @@ def ignore_tasks_behind_summaries() -> None:
         )
 
     call_after_import("recell.client.dask.summaries.extension", patch_module)
-
-
-def force_speculation() -> None:
-    """Not a defect: an edit executes during the check of local files, which takes a second as on MooseFS."""
-    from recell.tracing.observations.validation import Validator
-
-    assume_files = Validator.assume_files
-
-    def assume_with_delay(self, frames):
-        is_unchanged = assume_files(self, frames)
-        return is_unchanged and (lambda: time.sleep(1) or is_unchanged())
-
-    Validator.is_slow_to_check, Validator.assume_files = lambda *_: True, assume_with_delay
-
-
-def leak_speculative_effects() -> None:
-    """Effects are released at once, and a run with changed inputs restarts only after its last cell."""
-    from recell.libraries.import_hooks import call_after_import
-
-    def add_check(self, is_unchanged, progress, shown_count):
-        if not is_unchanged():
-            self.restart_progress = copy.deepcopy(progress)
-
-    def restart_if_changed(self, *_):
-        if hasattr(self, "restart_progress"):
-            self._restarter.replace_process(self.restart_progress)
-
-    def patch_module(module):
-        module.Speculation.add_check, module.Speculation.__exit__ = add_check, restart_if_changed
-
-    force_speculation()
-    call_after_import("recell.notebook.speculation", patch_module)
 
 
 def trust_cache_files() -> None:

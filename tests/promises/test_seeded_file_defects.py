@@ -87,12 +87,10 @@ def test_inputs_change_behind_two_summaries(start_run, defect):
     assert count_code_path(run, "tile tasks") > 0
 
 
-@pytest.mark.parametrize("defect", [None, "leak_speculative_effects"])
-def test_speculative_edit_of_changed_inputs(start_run, defect):
-    run = start_run(defect or "force_speculation", counts_paths=True)
+def test_edit_with_effects_after_changed_inputs(start_run):
+    run = start_run(None)
     run.workload.create_file_user("admin").edit_notebook(NAME, "effects")
-    check_rules(run, defect, {"fresh-input"})
-    assert defect or count_code_path(run, "speculations restarted") > 0
+    check_rules(run, None, {"fresh-input"})
 
 
 @pytest.mark.parametrize("defect", [None, "trust_cache_files"])

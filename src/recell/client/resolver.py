@@ -16,7 +16,6 @@ from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
 from recell.client.private_worker import PrivateWorker
-from recell.client.speculative_tasks import SpeculativeCalls, make_speculative_group
 from recell.cluster.imports import wait_for_task_entries
 from recell.execution.messages import Call, Failure, Outcomes, TaskGroup
 from recell.execution.queue_client import QueueClient
@@ -131,23 +130,6 @@ class Resolver:
                 for part in self._abandoned.split_calls(batch, indices, calls):
                     self._submit_calls(batch, *part)
 
-    def _submit_calls(self, batch: Batch, group: TaskGroup, indices: list[int], calls: list[Call]) -> None:
-        if self._session.confirmation.done():
-            self._start_submission(batch, group, indices, calls)
-        else:
-            speculation = self._submit_speculatively(batch, group, indices, calls)
-            self._background.start_producer(speculation, [(batch, indices)])
-
-    async def _submit_speculatively(
-        self, batch: Batch, group: TaskGroup, indices: list[int], calls: list[Call]
-    ) -> None:
-        attempt = SpeculativeCalls(len(calls))
-        if batch.pending_count and (speculative_group := make_speculative_group(group)):
-            attempt.submission = self._start_submission(batch, speculative_group, indices, calls, attempt)
-        await attempt.wait_for_end(self._session.confirmation)
-        misses = {indices[item]: tuple(calls[item].rejected_variants) for item in sorted(attempt.unanswered)}
-        await self._enqueue_misses({batch: misses})
-
     async def _upload_arguments(self, batches: list[Batch]) -> None:
         uploaded = self._uploaded_functions
         trees = [tree for batch in batches for tree in batch.trees if tree.content not in uploaded]
@@ -168,18 +150,9 @@ class Resolver:
         if indices:
             self._background.start_producer(submit_tasks(), [(batch, indices)])
 
-    def _start_submission(
-        self,
-        batch: Batch,
-        group: TaskGroup,
-        indices: list[int],
-        calls: list[Call],
-        attempt: SpeculativeCalls | None = None,
-    ) -> Submission:
+    def _submit_calls(self, batch: Batch, group: TaskGroup, indices: list[int], calls: list[Call]) -> None:
         def receive_outcomes(outcomes: Outcomes) -> None:
-            self._apply_outcomes(
-                batch, indices, calls, attempt.filter_outcomes(outcomes) if attempt else outcomes
-            )
+            self._apply_outcomes(batch, indices, calls, outcomes)
             if not submission.pending_count:
                 submissions.discard(submission)
 
@@ -188,7 +161,6 @@ class Resolver:
         submissions = self._submissions.setdefault(batch, set())
         submission = self._queue.submit(group, calls, receive_outcomes, fail_tasks, self._session.notify)
         submissions.add(submission)
-        return submission
 
     def _apply_outcomes(
         self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes

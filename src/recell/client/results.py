@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeAlias
 
-from recell.client.current_session import find_session
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.input_binding import InputBinding
 from recell.formats.content import NO_CONTENT, Content
@@ -112,8 +111,6 @@ Segment: TypeAlias = tuple[ResultColumn, range]
 
 def wait_for_segments(segments: Iterable[Segment], timeout: float | None) -> bool:
     """Block until all `segments` are finished. Return False after `timeout` seconds."""
-    if timeout and (session := find_session()):
-        session.wait_for_confirmation()  # A task with an effect cannot start earlier.
     deadline = None if timeout is None else time.monotonic() + timeout
     return all(
         column.wait(indices, None if deadline is None else max(deadline - time.monotonic(), 0))

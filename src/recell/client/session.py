@@ -1,15 +1,12 @@
 """This process's connection to a cluster."""
 
-import asyncio
 import collections
 import contextlib
 import functools
 import os
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -37,7 +34,6 @@ from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import InvalidInputError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
-from recell.tracing.effect_gate import pass_effect_gate
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.files.snapshot import FileSnapshot
@@ -55,15 +51,9 @@ if TYPE_CHECKING:
 
 
 class Session:
-    """Tasks resolve relative paths in `directory`. `namespace` is that of the import in use, if any.
-
-    `confirmation` is pending while a run assumes that files are unchanged (notebook/speculation.py).
-    `blocked_since` is the monotonic time at which work first had to wait for it.
-    """
+    """Tasks resolve relative paths in `directory`. `namespace` is that of the import in use, if any."""
 
     def __init__(self, config: ClusterConfig, directory: str) -> None:
-        if (context := get_task_context()) and context.view.is_speculative:
-            pass_effect_gate()  # This raises at once, whereas a denied connection would be retried.
         self.config = config
         self.user = config.credential.user
         self.directory = os.path.realpath(directory)
@@ -78,9 +68,6 @@ class Session:
         self.digests = FileDigests(self.store, ClusterFileWorkers(self.store))
         self.files = FileSnapshot(self.digests)
         self._registration = Registration(self.store, self.catalog)
-        self.confirmation: Future[None] = Future()
-        self.confirmation.set_result(None)
-        self.blocked_since: float | None = None
         self._superseded = SupersededResults(self.store)
         self._log: TaskLog | None = None
         self.definitions: dict[str, CapturedDefinition] = {}
@@ -117,12 +104,6 @@ class Session:
     def create_validator(self, view: View | None = None) -> Validator:
         return Validator(view or self.get_view(), self.files, self.assumed_inputs)
 
-    def wait_for_confirmation(self) -> None:
-        """Call this before any effect that other processes can see."""
-        if not self.confirmation.done():
-            self.blocked_since = self.blocked_since or time.monotonic()
-            self.confirmation.result()
-
     def install_effects(
         self, effects: Sequence[FileEffect], view: View | None = None, is_fresh: bool = False
     ) -> None:
@@ -130,7 +111,6 @@ class Session:
         from recell.client.private_worker import authorize_nested_publication
         from recell.tracing.outputs.effects import install_effects
 
-        self.wait_for_confirmation()
         view = view or self.get_view()
         if get_task_context():
             authorize_nested_publication(view, effects[0].path)
@@ -166,7 +146,6 @@ class Session:
     async def commit(
         self, name: str, checkpoint: Content, run_id: str, cell_outcomes: tuple[tuple[str, str], ...] = ()
     ) -> None:
-        await asyncio.shield(asyncio.wrap_future(self.confirmation))
         await self._registration.commit_checkpoint(name, checkpoint, run_id, self.namespace, cell_outcomes)
 
     def resume(self) -> None:
@@ -237,15 +216,13 @@ class Session:
                 sys.stdout.write(batch.effects[index].stdout)
                 replay_stderr(batch.effects[index].stderr, can_raise)
 
-    def cancel_tasks(self) -> None:
-        if "evaluator" in vars(self):
-            self._collect_pending_tasks().cancel()
-
     def close(self, should_wait: bool = False) -> None:
         """Disconnect. Unless `should_wait` is set, unfinished tasks are cancelled."""
         try:
             if "evaluator" in vars(self):
-                self._collect_pending_tasks().wait() if should_wait else self.cancel_tasks()
+                pending = TaskLog(self)
+                pending.batches = list(self.evaluator.pending_batches)
+                pending.wait() if should_wait else pending.cancel()
                 self.evaluator.resolver.private_worker.stop()
                 self.print_task_output()
                 failure_lists = list(self.evaluator.resolver.unlogged_failures.values())
@@ -254,11 +231,6 @@ class Session:
         finally:
             self.release()
             self.store.close()
-
-    def _collect_pending_tasks(self) -> TaskLog:
-        pending = TaskLog(self)
-        pending.batches = list(self.evaluator.pending_batches)
-        return pending
 
     def _install_file_resolver(self) -> None:
         if get_task_context() is None:

@@ -15,7 +15,7 @@ NativeGuard = Callable[[list[str]], contextlib.AbstractContextManager[Any]]
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 # The audit events, besides `open`, that change a file or start a program that can.
-WRITE_EVENTS = frozenset(
+_WRITE_EVENTS = frozenset(
     {"os.chmod", "os.chown", "os.link", "os.remove", "os.rename", "os.rmdir", "os.symlink", "os.truncate"}
     | {"os.utime", "os.posix_spawn", "os.system", "subprocess.Popen"}
 )
@@ -56,16 +56,16 @@ def _install_audit_hook() -> None:
 
 
 def _check_event(event: str, arguments: tuple[Any, ...]) -> None:
-    if _active_ids and is_write_event(event, arguments) and id(attempts := _attempts.get()) in _active_ids:
+    if _active_ids and _is_write(event, arguments) and id(attempts := _attempts.get()) in _active_ids:
         target = str(arguments[0])
         if attempts is not None:
             attempts.append(target)
         raise PermissionError(f"Loading a saved value must not write to {target}")
 
 
-def is_write_event(event: str, arguments: tuple[Any, ...]) -> bool:
+def _is_write(event: str, arguments: tuple[Any, ...]) -> bool:
     if event == "open":
         return (
             bool(arguments[2] & _WRITE_FLAGS) and type(arguments[0]) is not int and arguments[0] != os.devnull
         )
-    return not os.path.isdir(arguments[0]) if event == "os.mkdir" else event in WRITE_EVENTS
+    return not os.path.isdir(arguments[0]) if event == "os.mkdir" else event in _WRITE_EVENTS

@@ -5,8 +5,8 @@ import time
 _start_times: list[float] = []
 
 
-def record_command_start(start_time: float | None = None) -> None:
-    _start_times[:] = [start_time or time.monotonic()]
+def record_command_start() -> None:
+    _start_times[:] = [time.monotonic()]
 
 
 def take_command_start() -> float:

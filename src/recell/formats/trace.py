@@ -54,7 +54,6 @@ class View(msgspec.Struct, frozen=True):
     `replaced_variables` has the previous value of each variable that a library set while it was imported.
     `options` has the changed options of libraries, by package.
     `staging_directory`, if set, is where tasks stage their files instead of the worker's TMPDIR.
-    A task whose view `is_speculative` fails if it attempts any effect (tracing/effect_gate.py).
     """
 
     directory: str
@@ -69,7 +68,6 @@ class View(msgspec.Struct, frozen=True):
     account: Account | None = None
     staging_directory: str = ""
     sandbox: Sandbox | None = None
-    is_speculative: bool = False
 
 
 class ObservationKind(enum.IntEnum):

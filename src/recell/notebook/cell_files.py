@@ -16,7 +16,6 @@ from typing import Any
 
 from recell.client.session import Session
 from recell.formats.errors import ContentMissingError
-from recell.formats.idle_work import run_idle_work
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell
@@ -44,7 +43,6 @@ class CellFiles:
         from recell.tracing.outputs.effects import collapse_effects
         from recell.tracing.outputs.trees import list_kept_paths, list_removals
 
-        run_idle_work(self._session.confirmation.done)  # Installing the files waits for the confirmation.
         entries, deleted_trees = collapse_effects(self._load_effects([cell]), self._create_mapper())
         kept_paths = list_kept_paths(entries)
         removals = list_removals(deleted_trees, kept_paths)

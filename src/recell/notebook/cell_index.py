@@ -22,7 +22,7 @@ from recell.client.history import (
 from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import NO_CONTENT, Content
-from recell.formats.digest import Buffer, Digest
+from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
@@ -119,8 +119,6 @@ class CellIndex:
 
     Changes to the paths in `pending_paths` are not counted, for a caller that does not install effects.
     `on_wait` is called while subprocesses check the inputs of a cell.
-    `assume_inputs` receives the digest of a source, its newest entry and that entry's encoded observations.
-    If it returns True, they count as unchanged.
     """
 
     def __init__(self, session: Session) -> None:
@@ -128,7 +126,6 @@ class CellIndex:
         self.used_assumptions: set[Observation] = set()
         self.lookups: dict[Digest, Lookup] = {}
         self.on_wait: Callable[[], object] = lambda: None
-        self.assume_inputs: Callable[[Digest, Entry, list[Buffer]], bool] = lambda *arguments: False
         self._session = session
         self._prefetched: dict[Digest, list[Example]] = {}
 
@@ -140,21 +137,11 @@ class CellIndex:
     def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
         """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""
         examples = self._prefetched.pop(code, [])
-        newest_entries: dict[Content, Entry] = {}
-
-        @functools.cache
-        def find_changes(observations: Content) -> list[Observation]:
-            entry = newest_entries.get(observations)
-            return self._find_changes(
-                observations, functools.partial(self.assume_inputs, code, entry) if entry else None
-            )
-
+        find_changes = functools.cache(self._find_changes)
         observe = functools.partial(self._observe_present, find_changes)
         while True:
             lookup = Lookup(state, [_resolve_example(code, state, example) for example in examples], set())
-            reads_entries, candidates = self._lookup_both_phases(
-                code, lookup.read_sets, observe, newest_entries
-            )
+            reads_entries, candidates = self._lookup_both_phases(code, lookup.read_sets, observe)
             # Another kernel may have executed the cell since the prefetch.
             if reads_entries == [entry for entry, _ in examples]:
                 self.lookups[code] = lookup
@@ -224,16 +211,11 @@ class CellIndex:
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
         return self._find_changes(entry.observations)
 
-    def _find_changes(
-        self, observations: Content, assume: Callable[[list[Buffer]], bool] | None = None
-    ) -> list[Observation]:
+    def _find_changes(self, observations: Content) -> list[Observation]:
         if not observations:
             return []
-        (frames,) = self._session.store.get([observations])
-        if assume and assume(frames):
-            return []
         validator = self._session.create_validator()
-        changes = validator.find_record_changes(frames, self.on_wait)
+        changes = validator.find_record_changes(self._session.store.get([observations])[0], self.on_wait)
         if not changes:
             self.used_assumptions |= validator.used_assumptions
         return [item for item in changes if item.subject not in self.pending_paths]
@@ -268,11 +250,7 @@ class CellIndex:
         return states
 
     def _lookup_both_phases(
-        self,
-        code: Digest,
-        read_sets: list[ReadSet],
-        observe: Observer,
-        newest_entries: dict[Content, Entry] | None = None,
+        self, code: Digest, read_sets: list[ReadSet], observe: Observer
     ) -> tuple[list[Entry], list[Candidate]]:
         """Return the present CELL_READS entries of `code`, and the executions that `read_sets` find."""
         pairs = [(item.entry, item.fingerprint) for item in read_sets]
@@ -280,7 +258,6 @@ class CellIndex:
         reads_entries, *entry_lists = self._lookup_entries(
             [(EntryKind.CELL_READS, code), *((EntryKind.CELL, fingerprint) for _, fingerprint in pairs)],
             observe,
-            newest_entries,
         )
         return reads_entries, [
             create_candidate(code, *pair, entry)
@@ -329,16 +306,10 @@ class CellIndex:
         return [[(entry, next(examples)) for entry in entries] for entries in entry_lists]
 
     def _lookup_entries(
-        self,
-        names: list[tuple[EntryKind, Digest]],
-        observe: Observer | None = None,
-        newest_entries: dict[Content, Entry] | None = None,
+        self, names: list[tuple[EntryKind, Digest]], observe: Observer | None = None
     ) -> list[list[Entry]]:
-        """The last entry of each key is added to `newest_entries`, by its observations, before `observe`."""
         keys = [make_key(*name, namespace) for namespace in self._list_namespaces() for name in names]
         lists, count = self._session.store.lookup(keys) if keys else [], len(names)
-        if newest_entries is not None:
-            newest_entries.update((entries[-1].observations, entries[-1]) for entries in lists if entries)
         if observe:
             archive_histories(self._session.store, keys, lists)
             lists = expand_histories(self._session.store, keys, lists, observe)

@@ -6,21 +6,17 @@ import functools
 import itertools
 import os
 import re
-import sys
 import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
-from recell.formats.command_start import record_command_start
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
-from recell.formats.digest import Buffer, Digest
-from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.idle_work import use_idle_work
-from recell.notebook.cell_index import LOST_RESULTS, Miss, SavedCell, create_unindexed_cell
+from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
@@ -35,17 +31,14 @@ from recell.notebook.replay.restart import ProcessRestarter, RunProgress
 from recell.notebook.report import CellReport, RunReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.reporting.reruns import UneditedReruns
-from recell.notebook.saving.background_saves import BackgroundSaves
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.saving.commit_pacing import is_commit_due
-from recell.notebook.speculation import DeferredCalls, Speculation, claim_speculation
 from recell.notebook.state import State
 from recell.notebook.widget_state import build_widget_metadata
 from recell.tracing.locations.paths import format_subject
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
-    from recell.notebook.cell_execution import CellCapture
     from recell.notebook.executor import Executor, RunningCell
     from recell.notebook.ipython.headless_shell import HeadlessShell
     from recell.notebook.replay.replayer import Replay
@@ -99,9 +92,7 @@ class NotebookRunner:
             CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
         ]
         self._file_name, self._notebook = os.path.basename(path), document.encode()
-        self._observer: RunObserver = (deferred_calls := DeferredCalls(observer))
-        self._speculation = Speculation(session, deferred_calls, self._restarter)
-        self._may_speculate = False
+        self._observer = observer
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
         self._messages: dict[int, list[Message]] = {}
         self._commit_time = 0.0
@@ -109,13 +100,10 @@ class NotebookRunner:
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
         session.on_notice = self._handle_notice
-        if self.progress.last_change_time:
-            record_command_start(self.progress.last_change_time)
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
         self._engine.required_executions = self.progress.required_executions
         self._engine.completed_work = self.progress.completed_work
         self._writer = CheckpointWriter(session, name)
-        self._saves = BackgroundSaves(self._engine)
         self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
         self._guarded_files = GuardedFiles(self._engine)
         self._reruns = UneditedReruns(self._engine, self._sources, path, options.max_rerun)
@@ -132,11 +120,9 @@ class NotebookRunner:
         if self._continuation is None:
             self._reruns.check_plan()
         engine.files.postpones_deletions = True
-        if self._new_codes and sys.stdin and not (self._restarter.progress or engine.session.assumed_inputs):
-            self._may_speculate, engine.index.assume_inputs = True, self._assume_inputs
         try:
-            with self._speculation:
-                self._run_remaining_cells()
+            while len(engine.steps) < self._last_index and self._run_next_cell():
+                pass
             engine.files.apply_deletions()
         finally:
             self._writer.stop_delaying()
@@ -162,10 +148,6 @@ class NotebookRunner:
         if "_executor" in vars(self):
             self._executor.runtime.prepare_exit(engine.state)
 
-    def close(self) -> None:
-        """Finish the uploads."""
-        self._saves.close()
-
     def has_volatile_cells(self) -> bool:
         return any(step.cell.record.volatile_reasons for step in self._engine.steps)
 
@@ -185,29 +167,12 @@ class NotebookRunner:
         )
         return continuation
 
-    def _run_remaining_cells(self) -> None:
-        steps, has_failed = self._engine.steps, False
-        while True:
-            step_count = len(steps)
-            is_last = has_failed or step_count == self._last_index
-            if not is_last:
-                self._import_for_next_cell()
-            self._saves.finish_saves(None if is_last else self._sources[step_count].predict_names()[0])
-            if is_last and len(steps) == step_count:
-                return
-            has_failed = not self._run_next_cell()
-
     def _run_next_cell(self) -> bool:
         index, start_time = len(self._engine.steps) + 1, time.monotonic()
         source = self._sources[index - 1]
         earlier_report = self.report.cells[index - 1]
         report = self.report.cells[index - 1] = CellReport(index)
         step: Step | Miss
-        if self.progress.is_interrupted and index > self.progress.shown_count:
-            raise KeyboardInterrupt
-        if source.is_forced:  # Its lookup invalidates the saved execution.
-            self._may_speculate = False
-            self._engine.session.wait_for_confirmation()
         if self._continuation and index < self._first_index:
             step, differences = self._continuation.take_next_cell(source)
             report.reason = differences and f"taken from the checkpoint despite: {differences}"
@@ -219,7 +184,6 @@ class NotebookRunner:
             with use_idle_work(self._import_for_new_cells):
                 step = self._engine.restore_cell(index, source)
         if isinstance(step, Miss) and step.rebase_candidate:
-            self._engine.session.wait_for_confirmation()  # Rebasing publishes a record.
             executor = self._executor
             with self._shell.capture_streams():
                 step = executor.rebase_cell(index, source, step)
@@ -251,35 +215,6 @@ class NotebookRunner:
                 self._handle_notice(notice)
         return report.status != "failed"
 
-    def _assume_inputs(self, code: Digest, entry: Entry, observations: list[Buffer]) -> bool:
-        """Start checking the encoded `observations` in the background, if that is likely to save time."""
-        engine = self._engine
-        if not self._may_speculate:
-            return False
-        validator = engine.session.create_validator()
-        if not validator.is_slow_to_check(observations):
-            return False
-        # If the last run used an older entry, the inputs have probably returned to that entry's state.
-        variants = {cell.entry.variant for cell in engine.list_previous_cells() if cell.record.code == code}
-        if (variants and entry.variant not in variants) or not self._is_first_speculation:
-            return False
-        if is_unchanged := validator.assume_files(observations):
-            self._speculation.add_check(is_unchanged, self.progress, len(engine.steps))
-        return is_unchanged is not None
-
-    @functools.cached_property
-    def _is_first_speculation(self) -> bool:
-        return claim_speculation(self.report.name, [source.digest for source in self._sources])
-
-    def _import_for_next_cell(self) -> None:
-        """After a speculative execution, which is being saved, the next cell will probably execute too."""
-        engine, is_confirmed = self._engine, self._engine.session.confirmation.done
-        if not is_confirmed() and engine.steps and engine.steps[-1].reason:
-            with self._shell.capture_streams():
-                self._executor.import_libraries(
-                    [self._sources[len(engine.steps)]], engine.state, is_confirmed
-                )
-
     def _import_for_new_cells(self, is_finished: Callable[[], bool]) -> None:
         """The first cell that has never executed will execute, and probably those below it."""
         remaining = self._sources[len(self._engine.steps) :]
@@ -290,7 +225,7 @@ class NotebookRunner:
                 executor.import_libraries(sources, state, is_finished)
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
-        executor, self._may_speculate = self._executor, False
+        executor = self._executor
         self._report_undone_updates(self._engine.completed_work.prepare_execution(report.index))
         cell, error = self._run_source(report.index)
         self._messages[report.index] = self._shell.output_recorder.get_messages()
@@ -324,44 +259,14 @@ class NotebookRunner:
             if cell is None or capture is None or (error is not None and not is_expected):
                 self._handle_failure(cell, error, report)
                 return
-            step = self._save_cell(cell, capture)
+            saved_cell = self._engine.store_cell(executor.build_cell(capture, cell))
+            step = executor.append_cell(cell.index, cell.source.text, capture, saved_cell)
             cell.report_tasks(report)
         self._messages[report.index], report.status = step.messages, "executed"
         step.reason = report.reason = explain_execution(step.cell.record, report.reason)
         step.task_reuse = report.tasks.describe_reuse()
         if report.index < len(self._sources) and is_commit_due(report.index, self._commit_time):
             self._commit_steps()
-
-    def _save_cell(self, cell: "RunningCell", capture: "CellCapture") -> Step:
-        executor = self._executor
-        unsaved = executor.build_cell(capture, cell)
-        if not self._engine.session.confirmation.done() and (
-            step := self._defer_publication(cell, capture, unsaved)
-        ):
-            return step
-        if not self._saves.can_defer(unsaved):
-            return executor.append_cell(
-                cell.index, cell.source.text, capture, self._engine.store_cell(unsaved)
-            )
-        step = executor.append_cell(cell.index, cell.source.text, capture, unsaved)
-        self._saves.start_save(step)
-        return step
-
-    def _defer_publication(
-        self, cell: "RunningCell", capture: "CellCapture", unsaved: SavedCell
-    ) -> Step | None:
-        """Append `unsaved`, which is published when the check ends. Return None if that has just ended."""
-        publication = self._engine.prepare_save(unsaved)
-        publication.upload_contents()  # Later cells may change the memory of its values.
-
-        def publish_cell() -> bool:
-            winner = publication.save_cell(is_background=True)
-            unsaved.index_entries, unsaved.unsaved_trees = winner.index_entries, winner.unsaved_trees
-            return winner.entry == unsaved.entry
-
-        if not self._speculation.defer_publication(publish_cell):
-            return None
-        return self._executor.append_cell(cell.index, cell.source.text, capture, unsaved)
 
     def _run_source(self, index: int) -> tuple["RunningCell | None", BaseException | None]:
         from recell.notebook.ipython.headless_cells import run_cell
@@ -382,7 +287,6 @@ class NotebookRunner:
         """Report `error`. If it is due to lost values, go back to the cell that produces them instead."""
         if isinstance(error, KeyboardInterrupt):
             raise error
-        self._engine.session.wait_for_confirmation()
         if isinstance(error, ContentMissingError):
             if cell is not None:
                 self._executor.discard_cell(cell)
@@ -401,7 +305,6 @@ class NotebookRunner:
                 self._observer.handle_message(message)
 
     def _find_restart_index(self, error: ContentMissingError) -> int:
-        self._saves.finish_saves()
         step_count = len(self._engine.steps)
         if isinstance(error, ReplayError):
             return min([step_count, *(origin.position for origin in error.origins)]) + 1
@@ -447,7 +350,7 @@ class NotebookRunner:
 
     def _commit_steps(self, is_final: bool = False) -> None:
         self._commit_time = time.monotonic()
-        if (steps := self._engine.list_saved_steps()) or is_final:
+        if (steps := self._engine.steps) or is_final:
             commit = self._writer.commit_steps(steps, self._file_name, self._notebook)
             if is_final:
                 self.report.checkpoint = get_digest(commit.result()).hex()
@@ -473,11 +376,8 @@ class NotebookRunner:
     def _executor(self) -> "Executor":
         shell = self._shell
         from recell.notebook.executor import Executor
-        from recell.tracing.tracer import start_tracer
 
         executor = Executor(self._engine, shell, self._supervisor)
-        self._speculation.attach_gate(gate := start_tracer().effect_gate)
-        self._may_speculate &= gate is not None
         executor.runtime.replayer.on_notice = self._handle_notice
         executor.runtime.replayer.on_replay = self._report_replay
         # Releasing the notebook's values flushes their files. The exit handlers of cells run before this one.

@@ -11,7 +11,6 @@ from typing import Protocol
 from recell.fingerprint.write_guard import set_native_guard
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
-from recell.tracing.effect_gate import EffectGate
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.identity import install_identity_hooks
@@ -69,17 +68,12 @@ class Tracer:
         self.transport = transport
         self.fallback_reason = fallback_reason
         self.log: AccessLog | None = None
-        self.effect_gate: EffectGate | None = None
         self._backend = backend
         self._staging_root = staging_root
         self._staging_prefix = ""
         self._view: View | None = None
         self._open_handles = OpenHandles()
         self._early_threads = EarlyThreads()
-
-    def can_deny_effects(self) -> bool:
-        """Writing to a file or a connection that earlier work left open needs no intercepted call."""
-        return self.effect_gate is not None and not self._open_handles.handles
 
     def observe(self, view: View, stage_writes: bool = False) -> "Tracer":
         """Return a context that records the accesses of this process and its children.
@@ -194,7 +188,6 @@ def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tr
         )
         transport = TransportKind.PTRACE if backend.ptrace_reason else TransportKind.NOTIFICATION
         tracer = Tracer(backend, supervisor.staging_root, transport, backend.ptrace_reason)
-        tracer.effect_gate = backend.effect_gate
     except OSError as error:
         from recell.tracing.recording.unobserved import UnobservedBackend
 

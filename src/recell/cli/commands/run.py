@@ -98,7 +98,6 @@ def command(
         )
         raise click.exceptions.Exit(1) from None
     finally:
-        runner.close()
         runner.report.wall_s = time.monotonic() - min(start_time, runner.progress.start_time)
         if output:
             write_file_atomically(output, document.encode())

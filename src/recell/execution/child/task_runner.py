@@ -38,7 +38,6 @@ from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.staging_area import moved_directories
 from recell.tracing.outputs.update_gate import UpdateGate, process_gates
 from recell.tracing.recording.access_log import AccessLog, NoteKind
-from recell.tracing.recording.open_handles import has_writable_file
 from recell.tracing.sandbox.clock import is_clock_shifted, shift_clock
 from recell.tracing.sandbox.tasks import prepare_task
 from recell.tracing.scope import state
@@ -105,10 +104,6 @@ class TaskRunner:
         if group.view.sandbox and group.view.sandbox.shifts_clock:
             shift_clock()
         self._state = ProcessState(group)
-        # Speculative tasks cannot open a file for writing, so this holds until the next group.
-        self._has_unguarded_effects = group.view.is_speculative and (
-            has_writable_file() or not self._tracer.can_deny_effects()
-        )
 
     def run_task(self, inputs: BatchInputs, arguments: Sequence[Argument]) -> TaskRecord:
         group, tracer = self.group, self._tracer
@@ -128,8 +123,6 @@ class TaskRunner:
         posix.umask(self._umask)
         try:
             with tracer.observe(group.view, stage_writes=True):
-                if self._has_unguarded_effects:
-                    raise RecellError(f"This process cannot run task {group.name} speculatively")
                 if group.view.sandbox:
                     prepare_task(group.view, self._store, self._store)
                 if self._function is None:
@@ -173,8 +166,7 @@ class TaskRunner:
         if self._random_use.detect_use():
             record.flags |= NONDETERMINISTIC
         self._state.restore_warning_filters()
-        has_denied_effect = details.log and details.log.has_denied_effect  # A library may remember the error.
-        if has_denied_effect or context.finalizers or self._state.has_changed() or is_clock_shifted():
+        if context.finalizers or self._state.has_changed() or is_clock_shifted():
             self.is_reusable = False
         elif details.log and details.log.touched_files:
             value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.

@@ -18,8 +18,6 @@ def find_abandonment(group: TaskGroup, log: AccessLog | None, is_saved: bool) ->
     """
     if log is None:
         return None
-    if log.has_denied_effect:
-        return Failure(f"Task {group.name} attempted an effect while it was speculative")
     view, denied_path = group.view, log.denied_path or ("" if is_saved else log.unverified_path)
     if not denied_path and not is_saved and is_foreign(view.account):
         denied_path = find_denied_input(log.inputs, view.account)

@@ -12,7 +12,7 @@ from recell.notebook.report import RunReport
 from recell.tracing.outputs.accounts import capture_account
 
 _DESCRIPTOR_VARIABLE = "_RECELL_RESTART_DESCRIPTOR"
-# A cell may be running until the `exec`, so only another program can restore what the command inherited.
+# A cell's threads may run until the `exec`, so only another program can restore what the command inherited.
 _RESTORING_PROGRAM = """\
 import os, sys
 for target in range(3):
@@ -29,8 +29,6 @@ class RunProgress(msgspec.Struct):
 
     `required_executions` and `completed_work` are the Engine's. The cells up to `shown_count` were printed.
     `restart_counts` says, by index, how often the run went back to a cell.
-    If the run `is_interrupted`, the next process only reports the cells that were printed.
-    If there is a `last_change_time`, the run has changed no file since.
     """
 
     report: RunReport
@@ -38,8 +36,6 @@ class RunProgress(msgspec.Struct):
     completed_work: CompletedWork = msgspec.field(default_factory=CompletedWork)
     restart_counts: dict[int, int] = {}
     shown_count: int = 0
-    is_interrupted: bool = False
-    last_change_time: float | None = None
     continued_checkpoint: str | None = None
     start_time: float = msgspec.field(default_factory=time.monotonic)
 
@@ -57,7 +53,7 @@ class ProcessRestarter:
         self._umask = capture_account().umask
 
     def replace_process(self, progress: RunProgress) -> None:
-        """Run the same command again in place of this process. Any thread may call it. It does not return."""
+        """Run the same command again in place of this process. It does not return."""
         from recell.tracing.unfiltered_thread import call_unfiltered
 
         with open(create_anonymous_file("recell-progress"), "r+b") as file:

@@ -16,7 +16,6 @@ class Stopwatch:
     def __init__(self) -> None:
         self._excluded_duration = 0.0
         self._depth = 0
-        self._exit_time = 0.0
         self._statistics_descriptor = -1
         with contextlib.suppress(OSError):
             self._statistics_descriptor = os.open("/proc/self/schedstat", os.O_RDONLY)
@@ -30,11 +29,6 @@ class Stopwatch:
             queue_duration = 0.0
         return time.monotonic() - queue_duration - self._excluded_duration
 
-    def exclude_since(self, start_time: float) -> None:
-        """Leave out a wait that began at the monotonic `start_time`. Any thread may call this."""
-        if not self._depth:
-            self._excluded_duration += time.monotonic() - max(start_time, self._exit_time)
-
     def __enter__(self) -> None:
         if threading.current_thread() is threading.main_thread():
             if not self._depth:
@@ -46,7 +40,6 @@ class Stopwatch:
             self._depth -= 1
             if not self._depth:
                 self._excluded_duration += self.read_clock() - self._start_time
-                self._exit_time = time.monotonic()
 
 
 # Is entered while libraries are imported or first watched, values are loaded and cells are replayed.

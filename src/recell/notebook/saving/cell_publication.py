@@ -51,17 +51,14 @@ class CellPublication:
         self._own = create_candidate(record.code, reads_entry, fingerprint, entry)
         self._is_published = False
 
-    def upload_contents(self) -> None:
-        self._store.put_trees(self._unsaved_trees)
-        self._unsaved_trees.clear()
-
     def save_cell(self, is_background: bool = False) -> SavedCell:
         """Store the cell's contents, index it unless it is volatile, and return the winner.
 
         If `is_background`, this may raise UndecidedRaceError. The main thread then calls it again.
         """
         record, own = self._record, SavedCell(self._record, self._entry)
-        self.upload_contents()
+        self._store.put_trees(self._unsaved_trees)
+        self._unsaved_trees.clear()
         winner = own if record.volatile_reasons else self._publish_cell(is_background)
         # Another kernel's widgets and temporary directories are of no use in this one.
         return (

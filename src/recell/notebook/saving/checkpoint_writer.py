@@ -57,7 +57,7 @@ class CheckpointWriter:
         )
         outcomes = tuple(map(_describe_outcome, steps))
         if self._latest is None or not self._latest.cancel():
-            self._executor.submit(self._delay_commit)
+            self._executor.submit(self._is_urgent.wait, COMMIT_DELAY)
         self._latest = self._executor.submit(self._commit_checkpoint, cells, source, outcomes)
         return self._latest
 
@@ -68,10 +68,6 @@ class CheckpointWriter:
     def finish_commits(self) -> None:
         self.stop_delaying()
         self._executor.shutdown()
-
-    def _delay_commit(self) -> None:
-        self._session.confirmation.result()  # A speculative cell gets its index entries only then.
-        self._is_urgent.wait(COMMIT_DELAY)
 
     def _commit_checkpoint(
         self, cells: list[SavedCell], source: NotebookSource, outcomes: tuple[tuple[str, str], ...]

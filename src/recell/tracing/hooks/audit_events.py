@@ -4,20 +4,16 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-_handlers: dict[str, dict[str, Callable[..., None]]] = {}
+_handlers: dict[str, Callable[..., None]] = {}
 
 
-def set_audit_handler(event: str, handler: Callable[..., None], owner: str = "") -> None:
-    """Call `handler` with the arguments of each `event`. The frame that raised it is at depth 2.
-
-    It replaces the previous handler of the same `owner`.
-    """
+def set_audit_handler(event: str, handler: Callable[..., None]) -> None:
+    """Call `handler` with the arguments of each `event`. The frame that raised it is at depth 2."""
     if not _handlers:
         sys.addaudithook(_dispatch_event)
-    _handlers[event] = _handlers.get(event, {}) | {owner: handler}
+    _handlers[event] = handler
 
 
 def _dispatch_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event in _handlers:
-        for handler in _handlers[event].values():
-            handler(*arguments)
+        _handlers[event](*arguments)

@@ -13,7 +13,6 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from recell.libraries.import_hooks import call_after_import
-from recell.tracing.effect_gate import pass_effect_gate
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.observations.urls import (
     DELIMITED_EXTENT,
@@ -101,7 +100,6 @@ async def _send_aiohttp_request(
 
 def _account_request(method: str, url: str) -> AbstractContextManager[None]:
     """Judge a request by its URL: on a pooled connection it makes no system call that is traced."""
-    pass_effect_gate()
     is_immutable_read = method.upper() in ("GET", "HEAD") and _is_immutable(url)
     if (
         not (is_network_accounted.get() or is_immutable_read or url.startswith(("file:", "data:")))

@@ -13,29 +13,16 @@ import signal
 from typing import Any
 
 from recell.formats.system_calls import libc
-from recell.tracing.effect_gate import pass_effect_gate
 from recell.tracing.hooks.patching import Function, wrap_function
 
 _UNRETRIED_FUNCTIONS = (
     *("stat", "lstat", "listdir", "scandir", "readlink", "getcwd", "chdir"),
     *("mkdir", "rmdir", "unlink", "remove", "rename", "replace", "link", "chmod", "utime"),
 )
-# These reach other processes, or last beyond an `exec`, without an intercepted system call.
-_GATED_FUNCTIONS = (
-    *(("os", "kill"), ("os", "killpg"), ("signal", "alarm"), ("signal", "setitimer")),
-    *(("resource", "setrlimit"), ("resource", "prlimit")),
-)
 
 
 def install_signal_hooks() -> None:
     wrap_function("signal", "signal", _set_handler)
-    for module_name, name in _GATED_FUNCTIONS:
-        wrap_function(module_name, name, _call_after_gate)
-
-
-def _call_after_gate(original: Function, /, *args: Any) -> Any:
-    pass_effect_gate()
-    return original(*args)
 
 
 def _set_handler(original: Function, signalnum: int, handler: Any) -> Any:

@@ -100,20 +100,6 @@ def _list_descriptors() -> list[tuple[int, os.stat_result]]:
     return descriptors
 
 
-def _list_writable_files() -> list[tuple[int, os.stat_result]]:
-    files = []
-    for descriptor, status in _list_descriptors():
-        with contextlib.suppress(OSError):
-            if stat.S_ISREG(status.st_mode) and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
-                files.append((descriptor, status))
-    return files
-
-
-def has_writable_file() -> bool:
-    """Return whether a named file is open for writing, even an ignored one or one that an import opened."""
-    return any(status.st_nlink for _, status in _list_writable_files())
-
-
 def _may_be_open(location: str) -> bool:
     """Linux grants a read lease only on a file that no process has open for writing."""
     with contextlib.suppress(AttributeError, OSError):
@@ -130,7 +116,11 @@ def _may_be_open(location: str) -> bool:
 
 def _find_open_files(paths_by_location: dict[str, str]) -> dict[int, str]:
     """Return the descriptors that are open for writing on the given files, with their paths."""
-    descriptors = {(status.st_dev, status.st_ino): item for item, status in _list_writable_files()}
+    descriptors = {}
+    for descriptor, status in _list_descriptors():
+        with contextlib.suppress(OSError):
+            if stat.S_ISREG(status.st_mode) and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
+                descriptors[status.st_dev, status.st_ino] = descriptor
     open_files = {}
     for location, path in paths_by_location.items() if descriptors else ():
         with contextlib.suppress(OSError, KeyError):

@@ -68,7 +68,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
 
     `program_directories` are the entries of PATH that are outside the roots. Below
     `application_prefixes`, such as ~/.cache, the files of installed libraries are ignored, except data.
-    `account`, `staging_directory` and `is_speculative` are those of the view.
+    `account` and `staging_directory` are those of the view.
     """
 
     change_feed_path: str
@@ -83,7 +83,6 @@ class PathPolicy(msgspec.Struct, frozen=True):
     account: Account | None = None
     staging_directory: str = ""
     has_sandbox: bool = False
-    is_speculative: bool = False
 
     def is_tracked(self, path: str) -> bool:
         path += "/"
@@ -168,7 +167,6 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         account=view.account,
         staging_directory=view.staging_directory,
         has_sandbox=view.sandbox is not None,
-        is_speculative=view.is_speculative,
     )
 
 

@@ -61,7 +61,6 @@ class SeccompBackend:
         # Whether a request may have consumed the TOUCHED message of the observation in progress.
         self._was_paused = False
         self.thread_modes: ThreadModes = self._channel.thread_modes
-        self.effect_gate = self._channel.effect_gate
         self.ptrace_reason = ptrace_reason
         if not ptrace_reason:
             try:

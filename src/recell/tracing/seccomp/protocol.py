@@ -11,7 +11,6 @@ import socket
 
 import msgspec
 
-from recell.tracing.effect_gate import GATE_SIZE, EffectGate
 from recell.tracing.recording.access_log import Note
 from recell.tracing.recording.policy import PathPolicy
 from recell.tracing.seccomp.transport import TransportKind
@@ -77,7 +76,6 @@ class _Endpoint:
         self.thread_modes = memory[:_MAX_THREAD_ID]
         self.observation_number = memory[_MAX_THREAD_ID:-8].cast("Q")
         self.has_intercepted = memory[-8:]
-        self.effect_gate = EffectGate(memory[-GATE_SIZE:])
 
 
 class SupervisorChannel(_Endpoint):

@@ -11,7 +11,6 @@ import weakref
 import msgspec
 
 from recell.formats.frame_stack import call_with_large_stack
-from recell.tracing.effect_gate import has_effect
 from recell.tracing.outputs.staging_area import remove_staging_root
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, PausedWork
@@ -58,7 +57,6 @@ class _Tracee:
         self._staging_root = staging_root
         self._handler: SyscallHandler | None = None
         self._handler_number = 0
-        self._is_speculative = False
         # A notebook's sandbox serves every later call, also between observations. A task has its own.
         self._sandbox: SandboxHandler | None = None
         self._untracked_calls: UntrackedCalls | tuple[()] = ()
@@ -71,9 +69,6 @@ class _Tracee:
                 self.channel.thread_modes[notification[1]] = Mode.WRITE_DENIED
                 return -errno.EACCES
             mode = Mode.SUSPENDED
-        is_gated = self._is_speculative or self.channel.effect_gate.is_active()
-        if is_gated and has_effect(Call(notification, mode)) and not self._authorize_effect():
-            return -errno.EACCES
         if self._sandbox:
             return self._sandbox.handle_call(Call(notification, mode))
         if not (number := self.channel.observation_number[0]):
@@ -102,7 +97,7 @@ class _Tracee:
         if isinstance(request, Resume):
             request, self._handler, self._handler_number = self._paused_observations.pop()
         if isinstance(request, Configure):
-            self._configuration, self._is_speculative = request, request.policy.is_speculative
+            self._configuration = request
             self._untracked_calls = UntrackedCalls(request.policy, self._process_id, self._memory_descriptor)
             if request.policy.has_sandbox and not request.staging_prefix:
                 self._sandbox = self._sandbox or self._create_sandbox(f"{self._staging_root}/sandbox")
@@ -150,13 +145,6 @@ class _Tracee:
         self._gate = UpdateGate(self._gate_descriptors[0], process_id) if self._gate_descriptors else None
         self._update_journal = UpdateJournal(self._staging_root, process_id)
         return SUCCESS
-
-    def _authorize_effect(self) -> bool:
-        if not self._is_speculative:
-            return self.channel.effect_gate.hold_call()
-        if number := self.channel.observation_number[0]:
-            self._get_handler(number).recorder.log.has_denied_effect = True
-        return not number
 
     def _needs_handler(self, notification: Notification, mode: int) -> bool:
         """Work that only uses untracked paths needs no recorder, and no round trip to collect a log."""

@@ -1,4 +1,4 @@
-"""Cells whose large values are uploaded while the following cells run."""
+"""Cells with large values are saved, and their races are decided, before the following cells run."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -122,3 +122,18 @@ print(a[0], globals()[name])"""
         (barrier / "open").touch()
     print(winner.texts, loser.result().texts, colleague.run().texts, sep="\n")
     assert winner.texts == loser.result().texts == colleague.run().texts
+
+
+def test_loser_of_a_race_appends_only_the_winners_value(project):
+    barrier = project.log_directory / "barrier"
+    barrier.mkdir()
+    draw = f"""os.mkdir(os.path.join({str(barrier)!r}, str(os.getpid())))
+while len(os.listdir({str(barrier)!r})) < 2:
+    time.sleep(0.01)
+a = np.random.default_rng().random(2_000_000)"""
+    project.write_notebook(["import os, time, numpy as np, numpy.random", draw, "!echo {a[0]} >> rows.txt"])
+    projects = [project, project.copy_for_colleague()]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(Project.run, projects))
+    first, second = ((item.directory / "rows.txt").read_text().split() for item in projects)
+    assert first == second and len(first) == 1

@@ -19,7 +19,7 @@ from tests.support.simulation.loop import run_simulation
 
 def read_state(engine):
     digests = engine.scan_digests()
-    assert None not in engine.get_blobs(digests)
+    assert None not in engine.get_blobs([*digests, *engine.corrupt_digests])
     return dict(engine.scan_records()), set(digests)
 
 

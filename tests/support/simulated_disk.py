@@ -91,6 +91,9 @@ class SimulatedDisk:
     def scan(self, start, stop, limit):
         return sorted(row for row in self.rows.items() if start <= row[0] < stop)[:limit]
 
+    def verify_keys(self):
+        """A dictionary has no pages that could be stale."""
+
     def stage(self, rows):
         self._staged.update(rows)
 

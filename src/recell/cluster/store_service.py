@@ -188,7 +188,7 @@ class StoreService:
         self._primary.trim_entries(remaining)
 
     async def touch_records(self, keys: Sequence[Key]) -> None:
-        """Set the last-use time on every replica, for the `keys` in this node's clean primary partitions."""
+        """Rewrite the records on every replica, for the `keys` in this node's clean primary partitions."""
         await self._primary.touch_records(keys)
 
     async def repair_blobs(self, digests: Sequence[Digest]) -> None:
@@ -204,6 +204,9 @@ class StoreService:
     async def _repair_corrupt_blobs(self) -> None:
         while True:
             await asyncio.sleep(REPAIR_INTERVAL)
+            for digest in sorted(self.storage.unreadable_digests):
+                await self._reconciler.rewrite_blob(digest)
+                self.storage.unreadable_digests.discard(digest)
             if corrupt_digests := sorted(self.storage.engine.corrupt_digests):
                 with contextlib.suppress(RecellError):
                     await self.repair_blobs(corrupt_digests[:MAX_BATCH_SIZE])

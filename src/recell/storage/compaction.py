@@ -6,6 +6,7 @@ from collections import Counter
 from recell.formats.batches import split_by_size
 from recell.formats.digest import Digest
 from recell.storage.node_storage import AsyncStorage
+from recell.storage.reads import UnreadableBlobsError
 from recell.storage.rows import Location
 from recell.storage.scans import iterate_locations, split_reads
 
@@ -43,7 +44,7 @@ async def compact_packs(storage: AsyncStorage) -> int:
         await _rewrite_packs(storage, selected)
     await storage.flush_index()
     await storage.shrink_index()
-    return sum(sizes[pack] - live_bytes[pack] for pack in packs)
+    return sum(sizes[pack] - live_bytes[pack] for pack in set(packs) - engine.files.list_packs().keys())
 
 
 def _should_rewrite(size: int, live_size: int, blob_count: int) -> bool:
@@ -59,10 +60,13 @@ async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
             if location.pack in contents:
                 contents[location.pack][digest] = location
     for pack, locations in contents.items():
-        for digests in split_reads(locations):
-            engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
-            await storage.sync()
-            await storage.pacer.pause()
+        try:
+            for digests in split_reads(locations):
+                engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
+                await storage.sync()
+                await storage.pacer.pause()
+        except UnreadableBlobsError:
+            continue  # The pack still holds live blobs.
         # A deletion that emptied the pack may not be durable yet.
         await storage.sync()
         await storage.run_blocking(functools.partial(engine.files.remove, pack))

@@ -75,7 +75,7 @@ class StorageEngine:
         self.write_position = 0
         self.durable_position = 0
         self.on_write: Callable[[], None] = lambda: None
-        self.table = recover_table(files, index)
+        self.table, absent_locations = recover_table(files, index)
         # Blobs that failed verification and were dropped. Another node may have them intact.
         self.corrupt_digests = set(self.scan_corrupt_digests(limit=sys.maxsize))
         self._open_group = PendingGroup(LogPosition(self.table.durable_position.pack + 1, 0))
@@ -87,6 +87,7 @@ class StorageEngine:
         if not disk_id:
             self._write_disk_id()
             self.commit()
+        self.drop_corrupt_blobs(absent_locations)
 
     def get_records(self, keys: Sequence[Key], *, checks_misses: bool = True) -> list[bytes | None]:
         values = self.table.get(keys, checks_misses=checks_misses)
@@ -169,11 +170,11 @@ class StorageEngine:
         self._apply_changes(changes)
 
     def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
-        """Return each verified blob, or None if it is absent or corrupt. Blocks on the disk."""
+        """Return each verified blob, or None if it is absent, corrupt or unreadable. Blocks on the disk."""
         blobs, locations = self.locate_blobs(digests)
-        blobs |= parse_records(read_records(self.files.read, locations))
-        self.drop_corrupt_blobs({digest: locations[digest] for digest in locations if digest not in blobs})
-        return list(map(blobs.get, digests))
+        intact_blobs, corrupt_digests = parse_records(read_records(self.files.read, locations))
+        self.drop_corrupt_blobs({digest: locations[digest] for digest in corrupt_digests})
+        return list(map((blobs | intact_blobs).get, digests))
 
     def locate_blobs(self, digests: Sequence[Digest]) -> tuple[dict[Digest, Blob], dict[Digest, Location]]:
         """Return the blobs that are still in memory, and the locations of those on disk."""

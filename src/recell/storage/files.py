@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import errno
 import fcntl
 import os
 from collections.abc import Sequence
@@ -35,7 +34,7 @@ class PackFiles(Protocol):
         """Write `buffers` durably, creating the pack if necessary."""
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
-        """Read each (offset, size). Bytes that are absent or unreadable give a short result."""
+        """Read each (offset, size). Absent bytes give a short result, and unreadable ones raise OSError."""
 
     def read_cached(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         """Like `read`, but the results are short from the first that would have to wait for the disk."""
@@ -93,7 +92,9 @@ class PackDirectory:
             self._recent_reads.update([(pack, offset) for offset, _ in extents])
             # Some systems have no direct reads. The buffered read also handles every other error.
             with contextlib.suppress(AttributeError, OSError):
-                return self._read_directly(pack, extents)
+                results = self._read_directly(pack, extents)
+                if sum(map(len, results)) == sum(size for _, size in extents):
+                    return results
         return self._read_extents(pack, extents, is_cached_only=False)
 
     def read_cached(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
@@ -128,23 +129,33 @@ class PackDirectory:
         self, pack: int, extents: Sequence[tuple[int, int]], is_cached_only: bool
     ) -> list[Buffer]:
         results: list[Buffer] = [b""] * len(extents)
-        with contextlib.suppress(FileNotFoundError), open(self._get_path(pack), "rb", buffering=0) as file:
+        try:
+            descriptor = os.open(self._get_path(pack), os.O_RDONLY)
+        except FileNotFoundError:
+            self._directory.stat()  # The packs of a moved or unmounted directory are unreadable, not absent.
+            return results
+        with open(descriptor, "rb", buffering=0):
             for index, (offset, size) in enumerate(extents):
                 buffer = memoryview(allocate_uninitialized(size))
-                try:
-                    if is_cached_only:
-                        results[index] = buffer[: read_page_cache(file.fileno(), buffer, offset)]
-                    else:
-                        results[index] = buffer[: os.preadv(file.fileno(), [buffer], offset)]
-                except OSError as error:
-                    if not is_cached_only and error.errno != errno.EIO:
-                        raise
+                if is_cached_only:
+                    with contextlib.suppress(OSError):
+                        results[index] = buffer[: read_page_cache(descriptor, buffer, offset)]
+                else:
+                    results[index] = buffer[: _read_fully(descriptor, buffer, offset)]
                 if is_cached_only and len(results[index]) < size:
                     break  # Each further attempt could start a readahead, which takes milliseconds.
         return results
 
     def _get_path(self, pack: int) -> str:
         return f"{self._directory}/{pack:08d}.pack"
+
+
+def _read_fully(descriptor: int, buffer: memoryview, offset: int) -> int:
+    """Fill `buffer` unless the file ends. A read that reaches a bad sector is short; the next fails."""
+    size = 0
+    while size < len(buffer) and (read_size := os.preadv(descriptor, [buffer[size:]], offset + size)):
+        size += read_size
+    return size
 
 
 def _allocate_aligned(min_size: int) -> memoryview:

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import operator
+import os
 import shutil
 from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
@@ -39,6 +40,9 @@ class Index(Protocol):
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         """Return the first `limit` rows with start <= key < stop."""
 
+    def verify_keys(self) -> None:
+        """Raise CorruptDataError if a row is unreachable, as after a stale or misdirected page."""
+
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
         """Add `rows`, whose keys are distinct, to the open transaction. A value of None deletes the row."""
 
@@ -65,6 +69,8 @@ class LmdbIndex:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._data_path = directory / "data.mdb"
+        # LMDB does not write free pages at the end of the file. With this marker, that is no truncation.
+        self._commit_marker = directory / "committing"
         self._environment: lmdb.Environment | None = None
         self._transaction: lmdb.Transaction | None = None
 
@@ -92,6 +98,17 @@ class LmdbIndex:
                 rows.append((key, value))
         return rows
 
+    def verify_keys(self) -> None:
+        with self._open_environment() as environment, environment.begin() as transaction:
+            expected_count = environment.stat()["entries"]
+            previous_key, row_count = b"", 0
+            for key in transaction.cursor().iternext(values=False):
+                if key <= previous_key:
+                    raise CorruptDataError(f"The keys of index {self._directory} are out of order")
+                previous_key, row_count = key, row_count + 1
+        if row_count != expected_count:
+            raise CorruptDataError(f"Index {self._directory} has {row_count} rows; expected {expected_count}")
+
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
         with self._open_environment() as environment:
             transaction, self._transaction = self._transaction, None
@@ -117,10 +134,10 @@ class LmdbIndex:
         transaction, self._transaction = self._transaction, None
         if transaction is not None:
             with self._open_environment() as environment:
-                transaction.commit()
-                # LMDB does not write free pages at the end of the file, which would look like truncation.
-                if self._data_path.stat().st_size < _get_used_size(environment):
-                    resize_file(self._data_path, _get_used_size(environment))
+                with transaction:
+                    self._commit_marker.touch()
+                    sync_directory(self._directory)
+                self._finish_commit(environment)
 
     def shrink(self, free_bytes: int, pack_bytes: int) -> Steps:
         with self._open_environment() as environment:
@@ -164,6 +181,11 @@ class LmdbIndex:
                         transaction = copy.begin(write=True)
                     yield None
                 yield transaction.commit
+                yield lambda: _extend_file(path, copy)
+
+    def _finish_commit(self, environment: "lmdb.Environment") -> None:
+        _extend_file(self._data_path, environment)
+        self._commit_marker.unlink()
 
     def _iterate_raw_rows(self) -> Iterator[list[tuple[bytes, bytes]]]:
         rows = self._read_raw_rows(b"\0", COPIED_ROWS_PER_STEP)
@@ -194,14 +216,24 @@ class LmdbIndex:
                     max_spare_txns=0,
                 )
                 sync_directory(self._directory)
+                if self._commit_marker.exists():
+                    self._finish_commit(self._environment)
                 # Reading a mapped page beyond the end of the file would raise SIGBUS.
                 if self._data_path.stat().st_size < _get_used_size(self._environment):
                     raise CorruptDataError(f"Index {self._data_path} is truncated")
             yield self._environment
         except (lmdb.CorruptedError, lmdb.InvalidError, lmdb.PageNotFoundError) as error:
             raise CorruptDataError(f"Index {self._directory} is corrupt: {error}") from error
-        except lmdb.DiskError as error:
+        except lmdb.Error as error:
+            # LMDB reports the short write of a full disk as EIO. Its mapped reads never fail that way.
+            if not str(error).endswith(tuple(map(os.strerror, (errno.ENOSPC, errno.EDQUOT, errno.EIO)))):
+                raise
             raise OSError(errno.ENOSPC, str(error), str(self._directory)) from error
+
+
+def _extend_file(path: Path, environment: "lmdb.Environment") -> None:
+    if path.stat().st_size < _get_used_size(environment):
+        resize_file(path, _get_used_size(environment))
 
 
 def _grow_map(environment: "lmdb.Environment") -> None:

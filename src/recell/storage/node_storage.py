@@ -23,7 +23,7 @@ from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
 from recell.storage.index import LmdbIndex, Steps
 from recell.storage.pacing import IterationBudget, Pacer
-from recell.storage.reads import parse_records, read_records
+from recell.storage.reads import UnreadableBlobsError, parse_records, read_records
 from recell.storage.rows import Location
 
 MAX_UNFLUSHED_ROWS = 200_000
@@ -54,6 +54,8 @@ class AsyncStorage:
         self.pacer = Pacer()
         # Called whenever `engine.durable_position` advances.
         self.on_durable: Callable[[], None] = lambda: None
+        # Blobs whose reads failed, until the caller removes them to copy them from another node.
+        self.unreadable_digests: set[Digest] = set()
         self._read_budget = IterationBudget(BLOBS_PER_READ_STEP, ITERATIONS_PER_READ_STEP)
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._commit_requested = asyncio.Event()
@@ -90,7 +92,7 @@ class AsyncStorage:
     async def read_blobs(self, digests: Sequence[Digest], size: float = math.inf) -> list[Blob | None]:
         """Return each verified blob, or None if it is absent or corrupt.
 
-        The result ends with the blob that brings it to `size` bytes.
+        The result ends with the blob that brings it to `size` bytes. Raises UnreadableBlobsError.
         """
         blobs: list[Blob | None] = []
         for batch in split_by_length(digests, BLOBS_PER_READ_STEP):
@@ -161,26 +163,42 @@ class AsyncStorage:
     async def _read_batch(self, digests: Sequence[Digest], size: float) -> list[Blob | None]:
         digests, blobs, locations = self.engine.locate_prefix(digests, size)
         while locations:
-            blobs |= await self._read_intact_blobs(locations)
-            locations = {digest: locations[digest] for digest in locations if digest not in blobs}
-            if locations:
-                self.engine.drop_corrupt_blobs(locations)
-                # Compaction may have moved a blob during the read.
-                moved_blobs, locations = self.engine.locate_blobs(list(locations))
-                blobs |= moved_blobs
+            intact_blobs = await self._read_intact_blobs(locations)
+            blobs |= intact_blobs
+            if len(intact_blobs) == len(locations):
+                break
+            # Compaction may have moved a blob during the read.
+            moved_blobs, remaining = self.engine.locate_blobs(
+                [item for item in locations if item not in blobs]
+            )
+            if unreadable := dict(remaining.items() & locations.items()):
+                self.unreadable_digests.update(unreadable)
+                message = (
+                    f"A store node's disk fails to read {min(unreadable.values()).pack:08d}.pack; "
+                    "if the error persists and no other copy exists, see docs/storage.md"
+                )
+                _logger.error("%s", message)
+                raise UnreadableBlobsError(message)
+            blobs, locations = blobs | moved_blobs, remaining
         return list(map(blobs.get, digests))
 
     async def _read_intact_blobs(self, locations: dict[Digest, Location]) -> dict[Digest, Blob]:
+        """Also drop the blobs that were read successfully and are corrupt."""
         if sum([location.size for location in locations.values()]) < len(locations) * MIN_THREADED_BLOB_SIZE:
-            return parse_records(await self._read_records(locations))
-        return await self.run_blocking(lambda: parse_records(read_records(self.engine.files.read, locations)))
+            blobs, corrupt_digests = parse_records(await self._read_records(locations))
+        else:
+            blobs, corrupt_digests = await self.run_blocking(
+                lambda: parse_records(read_records(self.engine.files.read, locations))
+            )
+        if corrupt_digests:
+            self.engine.drop_corrupt_blobs({digest: locations[digest] for digest in corrupt_digests})
+        return blobs
 
     async def _read_records(self, locations: dict[Digest, Location]) -> dict[Digest, Buffer]:
         files = self.engine.files
-        records = read_records(files.read_cached, locations)
-        uncached = {
-            digest: locations[digest] for digest in records if len(records[digest]) < locations[digest].size
-        }
+        cached = read_records(files.read_cached, locations)
+        records = {digest: data for digest, data in cached.items() if len(data) == locations[digest].size}
+        uncached = {digest: location for digest, location in locations.items() if digest not in records}
         if uncached:
             records |= await self.run_blocking(functools.partial(read_records, files.read, uncached))
         return records

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from recell.formats.blob import Blob
 from recell.formats.digest import Buffer, Digest
-from recell.formats.errors import CorruptDataError
+from recell.formats.errors import ClusterUnavailableError, CorruptDataError
 from recell.formats.pack import parse_record
 from recell.storage.rows import Location
 
@@ -13,10 +13,17 @@ from recell.storage.rows import Location
 MAX_GAP_SIZE = 16 * 1024
 
 
+class UnreadableBlobsError(ClusterUnavailableError):
+    """The disk failed to read blobs, which may still be intact."""
+
+
 def read_records(
     read: Callable[[int, Sequence[tuple[int, int]]], list[Buffer]], locations: Mapping[Digest, Location]
 ) -> dict[Digest, Buffer]:
-    """Return the bytes at `locations`, through PackFiles.read or PackFiles.read_cached."""
+    """Return the bytes at `locations`, through PackFiles.read or PackFiles.read_cached.
+
+    The result omits the records whose reads failed.
+    """
     spans_by_pack = collections.defaultdict(list)
     for digest, (pack, offset, size, _, _) in locations.items():
         spans_by_pack[pack].append((offset, offset + size, digest))
@@ -31,15 +38,20 @@ def read_records(
             extent_end = end
             extent_sizes[extent_start] = end - extent_start
             slices.append((digest, extent_start, start - extent_start, end - extent_start))
-        buffers = read(pack, list(extent_sizes.items()))
+        try:
+            buffers = read(pack, list(extent_sizes.items()))
+        except OSError:
+            for _, _, digest in spans if len(spans) > 1 else ():
+                records |= read_records(read, {digest: locations[digest]})
+            continue
         views = {start: memoryview(buffer) for start, buffer in zip(extent_sizes, buffers, strict=True)}
         for digest, extent_start, start, end in slices:
             records[digest] = views[extent_start][start:end]
     return records
 
 
-def parse_records(records: Mapping[Digest, Buffer]) -> dict[Digest, Blob]:
-    """Return the blobs of those `records` that are intact and have the expected digest."""
+def parse_records(records: Mapping[Digest, Buffer]) -> tuple[dict[Digest, Blob], list[Digest]]:
+    """Return the blobs of the `records` that match their digests, and the digests of the others."""
     blobs = {}
     for digest, record in records.items():
         try:
@@ -48,4 +60,4 @@ def parse_records(records: Mapping[Digest, Buffer]) -> dict[Digest, Blob]:
             continue
         if blob.digest == digest:
             blobs[digest] = blob
-    return blobs
+    return blobs, [digest for digest in records if digest not in blobs]

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import sys
 
+from recell.formats.digest import Digest
 from recell.formats.errors import CorruptDataError
 from recell.formats.pack import PACK_HEADER, check_pack_header, parse_record
 from recell.storage.files import PackFiles
@@ -16,34 +17,39 @@ from recell.storage.rows import (
     LOG_POSITION,
     LOG_POSITION_KEY,
     METADATA_PREFIX,
+    Location,
     decode_location,
 )
 from recell.storage.table import Table
 
 GROUPS_PER_SALVAGE_COMMIT = 256
+ROWS_PER_SCAN = 16 * 1024
 
 _logger = logging.getLogger(__name__)
 
 
-def recover_table(files: PackFiles, index: Index) -> Table:
-    """Return the table of every durable group, and remove a torn write from the end of the log.
+def recover_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Location]]:
+    """Return the table of every durable group, and its blob rows that lie outside the packs.
+
+    A torn write is removed from the end of the log. A read error raises OSError and removes nothing.
 
     If durable changes are lost, the table has only the blobs: they verify themselves, whereas a
     record may be one that a lost change replaced. It then has no disk identity either.
     """
     _check_format_version(files)
     try:
-        table = _load_table(files, index)
+        table, absent_locations = _load_table(files, index)
     except CorruptDataError as error:
         _logger.error("Storage is damaged; keeping its blobs under a new disk identity: %s", error)
         table = _salvage_blobs(files, index)
+        absent_locations = _find_absent_locations(files, table)
     end = table.durable_position
     for pack, size in files.list_packs().items():
         if pack == end.pack:
             files.truncate(pack, min(size, end.offset))
         elif pack > end.pack:
             files.remove(pack)
-    return table
+    return table, absent_locations
 
 
 def _check_format_version(files: PackFiles) -> None:
@@ -52,7 +58,7 @@ def _check_format_version(files: PackFiles) -> None:
             check_pack_header(files.read(max(packs), [(0, len(PACK_HEADER))])[0])
 
 
-def _load_table(files: PackFiles, index: Index) -> Table:
+def _load_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Location]]:
     try:
         return _replay_log(files, index)
     except CorruptDataError as error:
@@ -61,7 +67,8 @@ def _load_table(files: PackFiles, index: Index) -> Table:
         return _replay_log(files, index)
 
 
-def _replay_log(files: PackFiles, index: Index) -> Table:
+def _replay_log(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Location]]:
+    index.verify_keys()
     position, _ = index.get([LOG_POSITION_KEY, DISK_ID_KEY])
     table = Table(index, LogPosition(*LOG_POSITION.unpack(position)) if position else LogPosition(0, 0))
     previous = Group(table.flushed_position, table.flushed_position, {})
@@ -75,7 +82,18 @@ def _replay_log(files: PackFiles, index: Index) -> Table:
     # The engine reads these rows at every start, so damage in them must be handled here.
     for prefix in (CORRUPT_BLOB_PREFIX, METADATA_PREFIX):
         table.scan(prefix, prefix + b"\xff" * 33, sys.maxsize)
-    return table
+    return table, _find_absent_locations(files, table)
+
+
+def _find_absent_locations(files: PackFiles, table: Table) -> dict[Digest, Location]:
+    pack_sizes, absent_locations, start = files.list_packs(), {}, BLOB_PREFIX
+    while rows := table.scan(start, BLOB_PREFIX + b"\xff" * 33, ROWS_PER_SCAN):
+        for key, row in rows:
+            location = decode_location(row)
+            if location.offset + location.size > pack_sizes.get(location.pack, 0):
+                absent_locations[key[1:]] = location
+        start = rows[-1][0] + b"\0"
+    return absent_locations
 
 
 def _apply_group(table: Table, group: Group) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from recell.formats.digest import Digest
 from recell.storage.node_storage import AsyncStorage
+from recell.storage.reads import UnreadableBlobsError
 from recell.storage.rows import ALL_PREFIXES, Location
 from recell.storage.scans import iterate_locations, iterate_records, split_reads
 
@@ -18,14 +19,24 @@ _PROGRESS_NAME = "scrub-slice"
 async def find_corrupt_blobs(
     storage: AsyncStorage, locations: Mapping[Digest, Location], bytes_per_second: float = float("inf")
 ) -> list[Digest]:
-    """Read the blobs at `locations`. Return those that are corrupt, which the engine has dropped."""
+    """Read the blobs at `locations`. Return those that are unreadable, or were dropped as corrupt."""
     corrupt_digests = []
     for digests in split_reads(locations):
-        await storage.read_blobs(digests)
+        corrupt_digests += await _find_unreadable_blobs(storage, digests)
         corrupt_digests += [digest for digest in digests if digest in storage.engine.corrupt_digests]
         await storage.pacer.pause()
         await asyncio.sleep(sum(locations[digest].size for digest in digests) / bytes_per_second)
     return corrupt_digests
+
+
+async def _find_unreadable_blobs(storage: AsyncStorage, digests: list[Digest]) -> list[Digest]:
+    try:
+        await storage.read_blobs(digests)
+    except UnreadableBlobsError:
+        return [
+            item for item in digests if len(digests) == 1 or await _find_unreadable_blobs(storage, [item])
+        ]
+    return []
 
 
 class Scrubber:

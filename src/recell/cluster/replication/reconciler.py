@@ -4,6 +4,7 @@ For a record this is one round of Paxos in which the partition's epoch is the ba
 earlier replica set, then write the highest version to all current replicas.
 """
 
+import contextlib
 import dataclasses
 from collections.abc import Sequence
 
@@ -20,7 +21,7 @@ from recell.cluster.store_messages import BLOB_BATCH_BYTES
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Key
-from recell.formats.errors import ClusterUnavailableError
+from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.storage.node_storage import AsyncStorage
 
 
@@ -93,6 +94,18 @@ class Reconciler:
         """
         results = await run_concurrently(map(self._fetch_blob_group, self._group_names(digests)))
         return {digest: blob for blobs in results for digest, blob in blobs.items()}
+
+    async def rewrite_blob(self, digest: Digest) -> None:
+        """Replace this node's unreadable copy by another holder's, if one answers."""
+        placement = self._tracker.placement
+        partition = placement.partitions[placement.get_indexes([digest])[0]]
+        for node_id in (*partition.replicas, *partition.sources):
+            if node_id != self._tracker.node_id:
+                with contextlib.suppress(RecellError):
+                    if blob := (await self._read_blobs(node_id, placement.version, [digest]))[0]:
+                        self._engine.check_free_space(may_use_reserve=True)
+                        self._engine.move_blobs([blob])
+                        return
 
     async def _fetch_blob_group(self, group: _Group) -> dict[Digest, Blob | None]:
         found: dict[Digest, Blob | None] = {}

@@ -55,6 +55,12 @@ def test_idle_cluster_exits_and_restarts_on_a_free_port(embedded_cluster, monkey
     assert embedded_cluster.config.cluster_id == config.cluster_id
 
 
+def test_idle_exit_writes_the_coordinator_backup(embedded_cluster):
+    run_recell("list", env={"RECELL_IDLE_TIMEOUT": 1})
+    wait_until(lambda: not embedded_cluster.get_pid("store-0"))
+    assert (embedded_cluster.path / "data" / "store-0" / "coordinator-backup.json").exists()
+
+
 def test_network_home_gets_a_private_local_directory(tmp_path, monkeypatch):
     monkeypatch.setattr(machine, "find_network_file_system", lambda path: "nfs4")
     monkeypatch.setattr("recell.storage.lock_files.LOCAL_SCRATCH_DIRECTORY", tmp_path)

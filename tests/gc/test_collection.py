@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from recell.cluster.catalog_messages import SESSION_TIMEOUT, ImportRecord, PinKind
-from recell.cluster.gc import messages, schedule, traversal, use_times
+from recell.cluster.gc import messages, schedule, traversal
 from recell.cluster.gc.client import call_collector
 from recell.cluster.replication.backfill import Backfill
 from recell.formats.content import get_digest, make_stored_content
@@ -63,12 +63,10 @@ async def test_large_task_tree_is_traced_through_a_file(monkeypatch):
 
 
 @simulated
-async def test_retention_follows_the_last_use_across_restarts(monkeypatch):
-    monkeypatch.setattr(use_times, "PERSIST_DELAY", 5)
+async def test_retention_follows_the_last_use_across_restarts():
     async with create_gc_cluster() as cluster:
         user = await create_garbage(cluster)
         unindexed = await user.put_result(99)
-        await asyncio.sleep(use_times.SAMPLE_INTERVAL)
         cluster.clock_offset += 10 * DAY
         assert (await user.collect_garbage(14 * DAY)).reclaimed_bytes == 0
         used = await user.run_task(0)
@@ -85,6 +83,49 @@ async def test_retention_follows_the_last_use_across_restarts(monkeypatch):
         await user.verify_contents(used.result, unindexed)
         cluster.clock_offset += 10 * DAY
         assert (await user.collect_garbage(14 * DAY)).live_bytes == 0
+
+
+@pytest.mark.parametrize("fault", ["power loss", "lost disk", "down during the use"])
+@pytest.mark.parametrize("node_id", ["store-0", "store-1", "store-2"])
+@simulated
+async def test_use_is_durable_on_every_replica_when_it_is_answered(fault, node_id):
+    async with create_gc_cluster() as cluster:
+        user = await create_garbage(cluster)
+        unindexed_values = () if fault == "down during the use" else range(100, 110)
+        for value in unindexed_values:
+            await user.put_result(value)
+        cluster.clock_offset += 10 * DAY
+        if fault == "down during the use":
+            cluster.nodes[node_id].crash()
+            await asyncio.sleep(10)
+        contents = [(await user.run_task(task)).result for task in CELL]
+        contents += [await user.put_result(value) for value in unindexed_values]
+        for node in cluster.nodes.values():
+            if fault == "power loss" or (fault == "lost disk" and node.id == node_id):
+                node.crash()
+        if fault == "lost disk":
+            await asyncio.sleep(10)
+            await user.store.change_member(cluster.nodes.pop(node_id).id, "remove")
+        await cluster.recover()
+        cluster.clock_offset += 10 * DAY
+        for _ in range(2):
+            await user.collect_garbage(14 * DAY)
+        assert None not in [await user.lookup(EntryKind.TASK, task) for task in CELL]
+        await user.verify_contents(*contents)
+
+
+@simulated
+async def test_use_on_a_full_disk_is_answered_and_retained():
+    async with create_gc_cluster() as cluster:
+        user = await create_garbage(cluster)
+        cluster.clock_offset += 10 * DAY
+        for free_bytes in (0, 0, 1 << 40):
+            for node in cluster.nodes.values():
+                node.disk.free_bytes = free_bytes
+            if not free_bytes:
+                await user.run_task(0)
+        await asyncio.sleep(2)
+        assert (await user.collect_garbage(DAY)).live_entries == 1
 
 
 @pytest.mark.parametrize(

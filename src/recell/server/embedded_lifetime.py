@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
 
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import try_lock_until_exit
 from recell.cluster.deployment.processes import get_node_pid
 from recell.cluster.embedded import STORE_ID
 from recell.rpc.server import Server
+from recell.server.node import Node
 
 _CHECK_INTERVAL = 0.5
 
@@ -21,13 +21,11 @@ class EmbeddedLifetime:
     under that lock and holds it until it exits, so a client never picks a node that is about to stop.
     """
 
-    def __init__(
-        self, directory: ClusterDirectory, node_id: str, idle_timeout: float, request_stop: Callable[[], None]
-    ) -> None:
+    def __init__(self, directory: ClusterDirectory, node_id: str, idle_timeout: float, process: Node) -> None:
         self._directory = directory
         self._node_id = node_id
         self._idle_timeout = idle_timeout
-        self._request_stop = request_stop
+        self._process = process
         self._last_active_time = time.monotonic()
         self._lock_mtime = 0
 
@@ -38,7 +36,10 @@ class EmbeddedLifetime:
         with contextlib.suppress(FileNotFoundError):  # Deleting the directory stops the cluster too.
             while not (self._is_idle() and try_lock_until_exit(self._directory.lock_file, self._is_idle)):
                 await asyncio.sleep(_CHECK_INTERVAL)
-        self._request_stop()
+            if self._node_id == STORE_ID:
+                self._process.start_drain()  # This writes the coordinator's backup.
+                return
+        self._process.stop()
 
     def _is_idle(self) -> bool:
         lock_mtime = self._directory.lock_file.stat().st_mtime_ns

@@ -1,12 +1,14 @@
 """Failures of shared caches, against the store client on a simulated cluster."""
 
 import asyncio
+import errno
 
 import pytest
 from msgspec.structs import replace
 
 from recell.formats.entry import Entry
 from recell.formats.errors import CorruptDataError, StorageFullError
+from recell.storage.scrub import find_corrupt_blobs
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.loop import simulated, wait_until
 from tests.support.simulation.scenarios import (
@@ -68,6 +70,48 @@ async def test_corrupt_copy_is_bypassed_and_repaired(replica_index):
         assert await client.get_blobs([blob.digest]) == [blob]
         await wait_until(lambda: damaged.storage.engine.get_blobs([blob.digest]) == [blob])
         assert not await client.confirm_blobs([blob.digest])
+
+
+def add_bad_sector(node, blob):
+    """Make reads of `blob` fail at its present location, until `del node.disk.read`."""
+    location, read = node.storage.engine.scan_locations()[blob.digest], node.disk.read
+
+    def read_or_fail(pack, extents):
+        if pack == location.pack and any(0 <= location.offset - offset < size for offset, size in extents):
+            raise OSError(errno.EIO, "Input/output error")
+        return read(pack, extents)
+
+    node.disk.read = read_or_fail
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+@simulated
+async def test_unreadable_copy_is_bypassed_and_rewritten(replica_index):
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        blob = create_blob(cluster.random)
+        await client.put_blobs([blob])
+        damaged = cluster.get_replicas(blob.digest)[replica_index]
+        add_bad_sector(damaged, blob)
+        locations = damaged.storage.engine.scan_locations()
+        assert await find_corrupt_blobs(damaged.storage, locations) == [blob.digest]
+        assert await client.get_blobs([blob.digest]) == [blob]
+        await wait_until(lambda: damaged.storage.engine.get_blobs([blob.digest]) == [blob])
+
+
+@simulated
+async def test_blob_without_a_readable_copy_is_no_miss_and_returns():
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        blob = create_blob(cluster.random)
+        await client.put_blobs([blob])
+        for node in cluster.get_replicas(blob.digest):
+            add_bad_sector(node, blob)
+        client.retry_timeout = 5
+        await expect_unavailable(client.get_blobs([blob.digest]))
+        for node in cluster.get_replicas(blob.digest):
+            del node.disk.read
+        assert await client.get_blobs([blob.digest]) == [blob]
 
 
 @pytest.mark.parametrize("is_removed", [False, True])

@@ -94,7 +94,7 @@ def command(
     process = Node(config, node)
     if embedded_idle_timeout is not None:
         process.services.add(
-            EmbeddedLifetime(ClusterDirectory(os.curdir), node.id, embedded_idle_timeout, process.stop)
+            EmbeddedLifetime(ClusterDirectory(os.curdir), node.id, embedded_idle_timeout, process)
         )
     if "worker" in node.roles and (lifetime or idle_timeout):
         process.services.add(

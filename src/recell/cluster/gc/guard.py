@@ -1,7 +1,7 @@
 """The epoch stamps that order a primary's confirmations against GC's deletions."""
 
 import array
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -12,7 +12,6 @@ GC_STATE_KEY = "gc/state"
 # The epoch of a request outside any session. It is never refused, and protects nothing from later cycles.
 NO_SESSION_EPOCH = 0
 MAX_STAMP_COUNT = 250_000
-MAX_RECENTLY_USED_COUNT = 1_000_000
 _SLOT_BYTES = 3
 
 
@@ -43,7 +42,6 @@ class GcGuard:
         self._floor = 0
         self._stamps: dict[int, set[bytes]] = {}
         self._slots = array.array("I")
-        self._recently_used: set[bytes] = set()
 
     def observe(self, state: GcState, *, promoted: bool = False) -> None:
         """Adopt `state` from the coordinator snapshot that also gave this node its placement."""
@@ -88,16 +86,6 @@ class GcGuard:
             pairs = zip(unstamped, _get_slot_indexes(unstamped), strict=True)
             return {name for name, index in pairs if self._slots[index] < horizon}
         return unstamped
-
-    def record_uses(self, names: Iterable[bytes]) -> None:
-        """Note that `names` were used without being written, which would have set their last-use times."""
-        if len(self._recently_used) < MAX_RECENTLY_USED_COUNT:
-            self._recently_used.update(names)
-
-    def take_recently_used(self) -> set[bytes]:
-        """Return the names used since the last call, for updating their last-use times."""
-        names, self._recently_used = self._recently_used, set()
-        return names
 
     def _stamp_slots(self, names: Collection[bytes]) -> None:
         slots, epoch = self._slots, self.state.epoch

@@ -5,16 +5,13 @@ from recell.cluster.gc.collector import Collector
 from recell.cluster.gc.schedule import GcSchedule
 from recell.cluster.gc.session_monitor import SessionMonitor
 from recell.cluster.gc.traversal_service import TraversalService
-from recell.cluster.gc.use_times import UseTimes
 from recell.cluster.store_service import StoreService
 from recell.storage.scrub import Scrubber
 
 
 def create_maintenance_services(store: StoreService, coordinator: Coordinator) -> list[object]:
-    use_times = UseTimes(store)
     return [
-        use_times,
-        TraversalService(store, use_times),
+        TraversalService(store),
         Collector(store, coordinator),
         SessionMonitor(store, coordinator),
         GcSchedule(store, coordinator),

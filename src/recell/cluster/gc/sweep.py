@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 
 from recell.cluster.gc import marks
 from recell.cluster.gc.traversal import Traversal
-from recell.cluster.gc.use_times import UseTimes
+from recell.cluster.gc.use_times import select_unused
 from recell.cluster.placement import ObjectName
 from recell.cluster.replication.records import Record, decode_records
 from recell.formats.entry import SELECTOR, EntryKind, Key
@@ -19,8 +19,7 @@ TASK_KINDS = tuple(kind for kind in EntryKind if kind not in CELL_KINDS)
 class Sweeper:
     """A sweep returns only after every replica has fsynced its deletions."""
 
-    def __init__(self, use_times: UseTimes) -> None:
-        self._use_times = use_times
+    def __init__(self) -> None:
         self._compaction_lock = asyncio.Lock()
 
     async def sweep_entries(self, traversal: Traversal, kinds: Collection[EntryKind]) -> None:
@@ -61,7 +60,7 @@ class Sweeper:
         """The caller deletes the result before it yields, so that no confirmation can intervene."""
         traversal.check_placement()
         unstamped = traversal.store.guard.select_unstamped(sizes.keys() - marked, traversal.plan.horizon)
-        return self._use_times.select_unused(unstamped, traversal.plan.request.keep_unused)
+        return select_unused(traversal.store.storage.engine, unstamped, traversal.plan.request.keep_unused)
 
 
 def _trim_variants(traversal: Traversal, records: Mapping[Key, Record]) -> None:

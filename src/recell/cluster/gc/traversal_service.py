@@ -9,7 +9,6 @@ from recell.cluster.gc import messages
 from recell.cluster.gc.messages import Phase, PhaseResult, TraversalPlan
 from recell.cluster.gc.sweep import CELL_KINDS, TASK_KINDS, Sweeper
 from recell.cluster.gc.traversal import Traversal
-from recell.cluster.gc.use_times import UseTimes
 from recell.cluster.gc.verification import compare_replicas, read_replica, verify_storage
 from recell.cluster.replication.messages import PEER_ROLES
 from recell.cluster.store_service import StoreService
@@ -31,10 +30,10 @@ class _ActiveTraversal:
 
 
 class TraversalService:
-    def __init__(self, store: StoreService, use_times: UseTimes) -> None:
+    def __init__(self, store: StoreService) -> None:
         self._store = store
         self._active: dict[str, _ActiveTraversal] = {}
-        sweeper = Sweeper(use_times)
+        sweeper = Sweeper()
         self._phases: dict[Phase, Callable[[Traversal], Awaitable[None]]] = {
             Phase.TRACE: Traversal.trace_marks,
             Phase.SWEEP_CELL_ENTRIES: functools.partial(sweeper.sweep_entries, kinds=CELL_KINDS),

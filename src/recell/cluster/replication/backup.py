@@ -102,6 +102,7 @@ class Backup:
                     apply_records(self._engine, self._select_unfenced(batch.records, batch.version))
                 if batch.blobs:
                     apply_blobs(self._engine, self._select_unfenced(batch.blobs, batch.version))
+                self._engine.touch_blobs(batch.used_digests)
 
     def _select_unfenced(self, changes: Mapping[ObjectName, T], version: int) -> Mapping[ObjectName, T]:
         """Return the `changes` whose partitions are still in the epoch that they had at `version`."""

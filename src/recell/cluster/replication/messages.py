@@ -36,6 +36,8 @@ class WriteBatch(msgspec.Struct, array_like=True):
     blobs: dict[Digest, SealedBlob | None] = {}
     missed_keys: list[Key] = []
     """Keys that the primary is about to report as absent."""
+    used_digests: list[Digest] = []
+    """Blobs whose last-use time the backup sets."""
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):

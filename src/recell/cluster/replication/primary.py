@@ -4,6 +4,8 @@ Each one prepares its names, acts on local state in one synchronous step, and th
 state is durable on every replica and that no later epoch has begun. No operation holds a lock.
 """
 
+import collections
+import contextlib
 import itertools
 import math
 import operator
@@ -11,6 +13,7 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from recell.cluster.concurrency import run_concurrently
+from recell.cluster.gc.use_times import select_outdated
 from recell.cluster.placement import ObjectName
 from recell.cluster.replication.entry_lists import EntryLists, make_retired_key
 from recell.cluster.replication.messages import StreamKind
@@ -32,6 +35,7 @@ from recell.formats.errors import (
 from recell.formats.history import Archival, has_selectors, make_variant_key
 from recell.storage.node_storage import AsyncStorage
 from recell.storage.pacing import IterationBudget
+from recell.storage.reads import UnreadableBlobsError
 
 # A burst of large requests must not occupy one event loop iteration for so long that heartbeats time out.
 NAMES_PER_ITERATION = 4096
@@ -65,6 +69,7 @@ class Primary:
         self._engine = storage.engine
         self._replicator = replicator
         self._reconciler = reconciler
+        self._use_commit_counts: collections.Counter[StreamKind] = collections.Counter()
 
     async def lookup(
         self, keys: Sequence[Key], gc_epoch: int, max_size: float = math.inf, *, checks_misses: bool = True
@@ -80,11 +85,11 @@ class Primary:
         checks = self._replicator.attach_missed_keys(missed_keys)
         found_keys = list(itertools.compress(keys, records))
         self._tracker.guard.stamp(found_keys, gc_epoch)
-        self._tracker.guard.record_uses(found_keys)
         while len(records) > 1 and sum(map(len, filter(None, records))) > max_size:
             del records[len(records) // 2 :]
         joined_records = join_records(records)
         await self._confirm_operation(operation)
+        await self._persist_uses(operation, found_keys)
         held_keys = {key for check in checks for key in (await check.wait_for_receipt()).found_keys}
         disputed = sorted(held_keys.intersection(missed_keys)) if held_keys else []
         if disputed:
@@ -108,10 +113,10 @@ class Primary:
             archived |= required
         for key, entry in items:
             index.add_entry(key, entry)
-        self._tracker.guard.record_uses(itertools.filterfalse(index.changed.__contains__, keys))
         if index.changed:
             self._replicator.check_free_space(operation.indexes)
         await self._write_entries(operation, index, archived.values())
+        await self._persist_uses(operation, [key for key in keys if key not in index.changed])
         return [index.lists[key] for key in keys]
 
     async def swap_entries(self, swaps: Sequence[Swap], gc_epoch: int) -> list[list[Entry]]:
@@ -144,11 +149,11 @@ class Primary:
     async def confirm_blobs(self, digests: Sequence[Digest], gc_epoch: int) -> list[bool]:
         operation = await self._prepare_operation(StreamKind.BLOBS, digests, gc_epoch)
         missing = set(self._engine.find_missing(digests))
-        self._tracker.guard.record_uses(itertools.filterfalse(missing.__contains__, digests))
         if corrupt_digests := missing & self._engine.corrupt_digests:
             await self.repair_blobs(sorted(corrupt_digests))
             return await self.confirm_blobs(digests, gc_epoch)
         await self._confirm_operation(operation)
+        await self._persist_uses(operation, [digest for digest in digests if digest not in missing])
         return [digest not in missing for digest in digests]
 
     async def get_children(self, digests: Sequence[Digest], gc_epoch: int) -> list[bytes | None]:
@@ -167,18 +172,24 @@ class Primary:
             StreamKind.BLOBS, list(blobs_by_digest), gc_epoch, is_blind=True
         )
         needed = operation.names if operation.is_recovering else self._engine.find_missing(operation.names)
-        self._tracker.guard.record_uses(operation.names)
         if needed:
             is_small = sum([blobs_by_digest[digest].size for digest in needed]) < SMALL_UPLOAD_SIZE
             self._replicator.check_free_space(operation.indexes, may_use_reserve=is_small)
             self._replicator.write_blobs({digest: blobs_by_digest[digest] for digest in needed})
         await self._confirm_operation(operation)
+        await self._persist_uses(operation, operation.names)
 
     async def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
         """Answer a prefix of `digests`. Any node may return a blob, but only its primary reports absence."""
         _validate_names(StreamKind.BLOBS, digests)
         version = self._tracker.placement.version
-        blobs = await self._storage.read_blobs(digests, BLOB_BATCH_BYTES)
+        try:
+            blobs = await self._storage.read_blobs(digests, BLOB_BATCH_BYTES)
+        except UnreadableBlobsError:
+            # The unreadable copy may be the only one, so no absence is reported.
+            fetched = await self._reconciler.fetch_blobs(digests)
+            if not (blobs := list(itertools.takewhile(bool, map(fetched.get, digests)))):
+                raise
         if all(blobs):
             return blobs
         if version != self._tracker.placement.version:
@@ -219,7 +230,7 @@ class Primary:
         self._tracker.check_primary(indexes, version)
 
     async def touch_records(self, keys: Sequence[Key]) -> None:
-        """Rewrite the records of `keys` unchanged, which sets their last-use time on every replica."""
+        """Rewrite the records of `keys` unchanged on every replica."""
         primary_indexes = self._tracker.primary_indexes
         indexes = self._tracker.placement.get_indexes(keys)
         records = {
@@ -293,6 +304,19 @@ class Primary:
             await self._replicator.commit(operation.kind, operation.indexes, operation.names)
         else:
             await self._replicator.verify_epochs(operation.indexes)
+
+    async def _persist_uses(self, operation: _Operation, names: Sequence[ObjectName]) -> None:
+        """Make the use of `names` durable on every replica, directly after `operation` was confirmed."""
+        if outdated := select_outdated(self._engine, names):
+            self._replicator.write_use_times(operation.kind, outdated)
+        elif not self._use_commit_counts[operation.kind]:
+            return  # Otherwise a concurrent request may have written the times, and not committed them.
+        self._use_commit_counts[operation.kind] += bool(outdated)
+        try:
+            with contextlib.suppress(StorageFullError):  # The times become durable when there is space.
+                await self._replicator.commit(operation.kind, operation.indexes)
+        finally:
+            self._use_commit_counts[operation.kind] -= bool(outdated)
 
     async def _read_entries(self, keys: list[Key], gc_epoch: int) -> tuple[_Operation, EntryLists]:
         """The caller passes the result to `_write_entries` before it yields."""

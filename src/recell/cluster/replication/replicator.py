@@ -8,7 +8,7 @@ from typing import TypeVar, cast
 from recell.cluster.placement import NodeId, ObjectName
 from recell.cluster.replication.messages import WRITE, StreamKind, WriteBatch, WriteReceipt
 from recell.cluster.replication.peers import Peers
-from recell.cluster.replication.records import VERSION, Record
+from recell.cluster.replication.records import VERSION, Record, replace_version
 from recell.cluster.replication.replica_io import apply_blobs, apply_records
 from recell.cluster.replication.stream import PendingBatch, WriteStream
 from recell.cluster.replication.tracker import PlacementTracker
@@ -63,6 +63,24 @@ class Replicator:
                 pending = self._open_batch(node_id, StreamKind.BLOBS)
                 pending.batch.blobs.update(cast("Mapping[Digest, SealedBlob | None]", changes))
                 pending.byte_count += byte_count
+
+    def write_use_times(self, kind: StreamKind, names: Sequence[ObjectName]) -> None:
+        """Set the last-use time of `names`. They stay committed, so a full disk does not block reads."""
+        engine, placement = self._storage.engine, self._tracker.placement
+        if kind == StreamKind.BLOBS:
+            engine.touch_blobs(names)
+            for digest, index in zip(names, placement.get_indexes(names), strict=True):
+                for node_id in placement.partitions[index].backups:
+                    pending = self._open_batch(node_id, kind)
+                    pending.batch.used_digests.append(digest)
+                    pending.byte_count += DIGEST_SIZE
+            return
+        committed = set(names).difference(self._uncommitted)
+        # With a new version, a replica that is down receives the record, and so the time, when it returns.
+        version, rows = self.create_version(), zip(names, engine.get_records(names), strict=True)
+        self.write_records({key: replace_version(record, version) for key, record in rows if record})
+        for key in committed:
+            self._uncommitted.pop(key, None)
 
     def delete_source_blobs(self, digests: Sequence[Digest]) -> None:
         """Have former replicas delete `digests` too, so that the backfill does not copy them back."""

@@ -90,13 +90,10 @@ def test_user_test_for_an_existing_output_is_an_input(process):
     assert execution.describe_changes() == ["cache created"]
 
 
-def test_conditionally_created_directory_depends_only_on_foreign_entries(process, directory):
-    execution = process.execute(
-        "if not os.path.exists('out'): os.mkdir('out')\nPath('out/t').write_text('1')"
-    )
-    assert execution.describe_changes() == []
-    (directory / "out/other").touch()
-    assert execution.describe_changes() == ["out/* listing"]
+def test_conditionally_created_directory_is_an_input(process):
+    source = "if not os.path.exists('out'): os.mkdir('out')\nPath('out/t').write_text('1')"
+    assert process.execute(source).describe_changes() == ["out created"]
+    assert process.execute(source).describe_changes() == []
 
 
 @pytest.mark.parametrize("stage_writes", [True, False])

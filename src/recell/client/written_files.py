@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 
 from recell.formats.content import NO_CONTENT, Content, get_digest, get_size
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
-from recell.tracing.files.states import ABSENT
+from recell.tracing.files.states import ABSENT, ABSENT_OR_FILE
 from recell.tracing.locations.paths import PathMapper, iterate_ancestors
 from recell.tracing.recording.access_log import AccessLog
 
@@ -30,6 +30,7 @@ class WrittenFiles:
     def __init__(self) -> None:
         # When each path was last published, and its content if it is a regular file.
         self._published: dict[str, tuple[float, Content]] = {}
+        self._first_publication_times: dict[str, float] = {}
         self._deletion_times: dict[str, float] = {}
         self._cell_change_times: dict[str, float] = {}
         # The paths that a task found different from a version, with the time when that was published.
@@ -46,6 +47,7 @@ class WrittenFiles:
             else:
                 content = effect.content if effect.kind is EffectKind.WRITE else NO_CONTENT
                 self._published[path] = time.monotonic(), content
+                self._first_publication_times.setdefault(path, time.monotonic())
 
     def add_task_reads(self, observations: Iterable[Observation], view: View) -> None:
         self._mismatches.update((path, when) for _, path, when in self._find_mismatches(observations, view))
@@ -75,6 +77,23 @@ class WrittenFiles:
             paths += find_overwritten_paths(log, [*self._published, *self._deletion_times])
         return _describe_paths(paths)
 
+    def select_inputs(
+        self, log: AccessLog | None, observations: list[Observation], view: View
+    ) -> list[Observation]:
+        """Return a cell's `observations`, except its probes of paths that its tasks had already written."""
+        if log is None or not self._published:
+            return observations
+
+        def is_determined(item: Observation) -> bool:
+            path = self._get_mapper(view).to_path(item.subject) or ""
+            return log.probe_times.get(path, -math.inf) > self._first_publication_times.get(path, math.inf)
+
+        return [
+            item
+            for item in observations
+            if not (item.kind is ObservationKind.PROBE and item.state != ABSENT and is_determined(item))
+        ]
+
     def _find_mismatches(
         self, observations: Iterable[Observation], view: View
     ) -> Iterator[tuple[ObservationKind, str, float]]:
@@ -83,7 +102,7 @@ class WrittenFiles:
                 continue
             path = self._get_mapper(view).to_path(item.subject) or ""
             when, content = self._published.get(path, (0.0, NO_CONTENT))
-            if content and item.state != _get_state(item.kind, content):
+            if content and item.state not in (_get_state(item.kind, content), ABSENT_OR_FILE):
                 deletion_times = (
                     self._deletion_times.get(tree, 0.0) for tree in (path, *iterate_ancestors(path))
                 )

@@ -174,6 +174,9 @@ class Executor:
         capture.record.volatile_reasons += cell.tasks.written_files.describe_cell_conflicts(
             self._tracer.log, capture.trace.observations, cell.view
         )
+        capture.trace.observations = cell.tasks.written_files.select_inputs(
+            self._tracer.log, capture.trace.observations, cell.view
+        )
         capture.variables.trees += files.take_trees()
         return capture
 

@@ -13,9 +13,6 @@ _LOCALIZED_PROGRAMS = frozenset(
     {"comm", "date", "join", "locale", "ls", "printf", "seq", "sort", "R", "Rscript"}
 )
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m", ".ncl")
-_OVERWRITING_COMMAND = re.compile(
-    r"(cp|mv|rm)(?!.* -(-|\w*[bniu])) |tar(?! \w*k|.* -(-|\w*k)) |cdo |nc\w+ (.* )?-O ", re.DOTALL
-)
 LOCATION_REFERENCE = re.compile(
     r"\b(pwd|PWD|realpath|readlink|(get)?c?wd|abspath|absolute|resolve|__file__)\b"
 )
@@ -31,11 +28,6 @@ def find_program(name: str, environ: Mapping[str, str]) -> str | None:
     """Return the first file called `name` in the PATH of `environ`."""
     candidates = (os.path.join(directory, name) for directory in os.get_exec_path(environ))
     return next(filter(os.path.isfile, candidates), None)
-
-
-def overwrites_outputs(program: str, arguments: list[str]) -> bool:
-    """Return whether the command's outputs are known not to depend on whether they existed."""
-    return _OVERWRITING_COMMAND.match(" ".join([os.path.basename(program), *arguments[1:]])) is not None
 
 
 def uses_location(commands: Iterable[list[str]]) -> bool:

@@ -21,6 +21,9 @@ from recell.tracing.files.timestamps import (
 
 ABSENT = b""
 DIRECTORY = b"d"
+# The states of a probe that also hold while its path is absent.
+ABSENT_OR_FILE = b"f?"
+ABSENT_OR_DIRECTORY = b"d?"
 TEMPORARY_PREFIX = ".recell-partial-"
 
 # FUSE file systems and automounters may add an entry without changing the times of its directory.
@@ -80,6 +83,13 @@ def get_probe_state(status: os.stat_result | None) -> bytes:
     if status is None:
         return ABSENT
     return DIRECTORY if stat.S_ISDIR(status.st_mode) else b"f%d" % status.st_size
+
+
+def matches_probe_state(recorded: bytes, present: bytes) -> bool:
+    """Return whether a probe with the state `recorded` holds for a path with the state `present`."""
+    if recorded in (ABSENT_OR_FILE, ABSENT_OR_DIRECTORY):
+        return present[:1] in (ABSENT, recorded[:1])
+    return present == recorded
 
 
 def get_metadata_state(status: os.stat_result | None, field: str) -> bytes:

@@ -15,8 +15,8 @@ from recell.formats.untraced_files import read_untraced, stat_untraced
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
-from recell.tracing.recording.access_log import NoteKind
-from recell.tracing.scope import add_note, is_recording, resume_tracing, state
+from recell.tracing.recording.access_log import Note, NoteKind
+from recell.tracing.scope import add_note, is_recording, record_read, resume_tracing, state
 
 _IMPORT_MODULES = frozenset(
     {
@@ -37,6 +37,7 @@ def install_import_hooks() -> None:
     # Warnings and tracebacks look up source lines.
     wrap_function("linecache", "updatecache", call_untraced)
     wrap_function("linecache", "checkcache", call_untraced)
+    wrap_function("linecache", "getlines", _read_cached_lines)
     wrap_function("inspect", "getsourcefile", call_untraced)
     wrap_function("inspect", "getmodule", call_untraced)
     sys.path_hooks[-1] = functools.partial(call_untraced, sys.path_hooks[-1])
@@ -71,6 +72,19 @@ def _read_metadata(original: Function, distribution: Any, filename: Any) -> Any:
         return read_untraced(os.fspath(directory.joinpath(filename))).decode().replace("\r\n", "\n")
     except OSError:
         return None
+
+
+def _read_cached_lines(original: Function, filename: Any, module_globals: Any = None) -> Any:
+    """Make a file that user code reads through `linecache` an input, and read it once in each observation."""
+    if is_recording() and isinstance(filename, str) and filename and is_user_call(("linecache",)):
+        marker = Note(NoteKind.READ, filename, "linecache")
+        cache = sys.modules["linecache"].cache
+        # An entry without a modification time, such as a cell's source, was not read from a file.
+        if marker not in state.sent_notes and cache.get(filename, ())[1:2] != (None,):
+            state.sent_notes.add(marker)
+            cache.pop(filename, None)
+            record_read(filename)
+    return original(filename, module_globals)
 
 
 def _find_module(original: Function, finder: Any, name: str, target: Any = None) -> Any:

@@ -1,8 +1,10 @@
 """Adapters for libraries whose system calls hide a read or suggest a dependency that does not exist."""
 
 import contextlib
+import inspect
 import os
 import posix
+import shutil
 import threading
 from typing import Any
 
@@ -31,11 +33,12 @@ from recell.tracing.scope import (
 
 # These probe their destination, and then create or replace it whatever they found.
 _UNCONDITIONAL_WRITERS = (
-    ("os", "makedirs"),
     ("shutil", "copyfile"),
-    ("shutil", "_copytree"),
+    ("shutil", "_ensure_directory"),
+    ("tarfile", "TarFile._extract_member"),
+    ("tempfile", "mkdtemp"),
+    ("zipfile", "ZipFile._extract_member"),
     ("PIL.Image", "Image.save"),
-    ("pandas.io.parquet", "to_parquet"),
     ("pyarrow.parquet.core", "ParquetWriter.__init__"),
 )
 
@@ -51,6 +54,12 @@ def install_library_hooks() -> None:
     for name in ("copy", "copy2", "move"):
         wrap_function("shutil", name, _copy_file)
     wrap_function("shutil", "rmtree", _remove_tree)
+    wrap_function("shutil", "_copytree", _copy_tree)
+    wrap_function("os", "makedirs", _create_directories)
+    wrap_function("pathlib", "Path.mkdir", _create_directory)
+    wrap_function("pathlib", "Path.unlink", _remove_file)
+    wrap_function("pandas.io.parquet", "to_parquet", _write_parquet)
+    wrap_function("h5py._hl.files", "make_fid", _open_hdf5_file)
     call_after_import("zarr.storage", _adapt_zarr_2)
     wrap_function("xarray.backends.api", "_find_absolute_paths", _find_dataset_paths)
     wrap_function("dask.bytes.core", "read_bytes", _read_with_paths)
@@ -80,6 +89,14 @@ def _adapt_zarr_2(storage: Any) -> None:
     if hasattr(storage, "DirectoryStore"):
         wrap_function("zarr.storage", "DirectoryStore.__setitem__", _call_ignoring_probes)
         wrap_function("zarr.storage", "DirectoryStore.rmdir", _clear_zarr_directory)
+        wrap_function("zarr.storage", "DirectoryStore.__init__", _create_zarr_store)
+
+
+def _create_zarr_store(original: Function, store: Any, path: Any, *args: Any, **kwargs: Any) -> None:
+    """Zarr 2 only checks that `path` is no file."""
+    _call_ignoring_probes(original, store, path, *args, **kwargs)
+    if is_recording():
+        add_path_note(NoteKind.OPTIONAL_DIRECTORY, path)
 
 
 def _clear_zarr_directory(original: Function, store: Any, path: str | None = None) -> Any:
@@ -103,18 +120,66 @@ def _call_ignoring_probes(original: Function, /, *args: Any, **kwargs: Any) -> A
         return original(*args, **kwargs)
 
 
+def _create_directories(original: Function, name: Any, mode: int = 0o777, exist_ok: bool = False) -> None:
+    if not exist_ok:
+        os.path.exists(name)  # This records the probe, except for a parent, whose call is nested.
+    _call_ignoring_probes(original, name, mode, exist_ok)
+
+
+def _create_directory(
+    original: Function, path: Any, mode: int = 0o777, parents: bool = False, exist_ok: bool = False
+) -> None:
+    """Create the parents first. pathlib finds them missing by a failed call, which would be an input."""
+    if parents:
+        os.makedirs(path.parent, exist_ok=True)
+    with ThreadMode(Mode.IGNORE_PROBES if exist_ok else Mode.RECORD):
+        original(path, mode, parents, exist_ok)
+
+
+def _remove_file(original: Function, path: Any, missing_ok: bool = False) -> None:
+    with ThreadMode(Mode.IGNORE_PROBES if missing_ok else Mode.RECORD):
+        original(path, missing_ok)
+
+
+def _write_parquet(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """A partitioned dataset is merged with the existing one, instead of replacing it."""
+    with ThreadMode(Mode.RECORD if kwargs.get("partition_cols") is not None else Mode.IGNORE_PROBES):
+        return original(*args, **kwargs)
+
+
+def _open_hdf5_file(original: Function, name: Any, mode: str, *args: Any, **kwargs: Any) -> Any:
+    """An open that fails because `name` is absent has the system calls of a tentative one."""
+    try:
+        return original(name, mode, *args, **kwargs)
+    except FileNotFoundError:
+        os.path.exists(name)
+        raise
+
+
 def _copy_file(original: Function, src: Any, dst: Any, *args: Any, **kwargs: Any) -> Any:
     with suspend_tracing():
         involves_directory = os.path.isdir(src) or os.path.isdir(dst)
-    with ThreadMode(Mode.RECORD if involves_directory else Mode.IGNORE_PROBES):
+    if involves_directory or not is_recording():
         return original(src, dst, *args, **kwargs)
+    add_path_note(NoteKind.OPTIONAL_FILE, dst)
+    return _call_ignoring_probes(original, src, dst, *args, **kwargs)
 
 
-def _remove_tree(original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
-    if is_recording() and kwargs.get("dir_fd") is None:
-        add_path_note(NoteKind.PROBE, path)
+def _copy_tree(original: Function, *, copy_function: Function, **kwargs: Any) -> Any:
+    """The default `copy_function` is `shutil.copy2` as it was before its hook was installed."""
+    is_default = copy_function is inspect.unwrap(shutil.copy2)
+    return original(copy_function=shutil.copy2 if is_default else copy_function, **kwargs)
+
+
+def _remove_tree(
+    original: Function, path: Any, ignore_errors: bool = False, *args: Any, **kwargs: Any
+) -> Any:
+    if not is_recording() or kwargs.get("dir_fd") is not None or not os.fspath(path):
+        return original(path, ignore_errors, *args, **kwargs)
+    add_path_note(NoteKind.LINK, path)
+    add_path_note(NoteKind.OPTIONAL_TREE_REMOVAL if ignore_errors else NoteKind.PROBE, path)
     with ThreadMode(Mode.REMOVE_TREE):
-        return original(path, *args, **kwargs)
+        return original(path, ignore_errors, *args, **kwargs)
 
 
 def _start_program(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -24,7 +24,6 @@ def install_path_hooks() -> None:
     wrap_function("glob", "_glob1", _match_names)
     wrap_function("pathlib", "Path.glob", _match_paths)
     wrap_function("sqlite3", "connect", _connect_database)
-    wrap_function("pathlib", "Path.mkdir", _create_directory)
     wrap_function("os", "getcwd", _get_working_directory)
     wrap_function("posixpath", "abspath", _join_working_directory)
     wrap_function("posixpath", "realpath", _make_path_absolute)
@@ -127,15 +126,6 @@ def _connect_database(original: Function, database: Any, *args: Any, **kwargs: A
         if not os.path.isabs(database) and _is_relative_to_notebook():
             _record_origin(os.path.normpath(make_absolute(database)) + suffix, NOTEBOOK_ROOT)
     return original(database, *args, **kwargs)
-
-
-def _create_directory(
-    original: Function, path: Any, mode: int = 0o777, parents: bool = False, exist_ok: bool = False
-) -> None:
-    """Create the parents first. pathlib finds them missing by a failed call, which would be an input."""
-    if parents:
-        os.makedirs(path.parent, exist_ok=True)
-    original(path, mode, parents, exist_ok)
 
 
 def _find_parent_origin(path: str) -> str:

@@ -38,6 +38,7 @@ from recell.tracing.files.states import (
     get_metadata_state,
     hash_listing,
     list_directory,
+    matches_probe_state,
     read_link,
 )
 from recell.tracing.files.status import StatusReader
@@ -240,7 +241,9 @@ class Validator:
             if item.kind in _CONTENT_KINDS
         }
         for item, path, stamp in unproven:
-            states.setdefault(item, convert_to_probe_state(stamp) if path else UNAVAILABLE)
+            if item.kind not in _CONTENT_KINDS:
+                state = convert_to_probe_state(stamp) if path else UNAVAILABLE
+                states[item] = item.state if matches_probe_state(item.state, state) else state
         return {item: state for item, state in states.items() if state != item.state}
 
     def _find_paths(self, observations: list[Observation]) -> list[str]:

@@ -34,6 +34,9 @@ class NoteKind(enum.IntEnum):
     END_REPLACEMENT = 22
     SANDBOX = 40  # `detail` is a command of sandbox/protocol.py
     TREE_REMOVAL = 23  # the entries below the path are about to be removed by untraced calls
+    OPTIONAL_DIRECTORY = 24  # the path must be absent or a directory
+    OPTIONAL_TREE_REMOVAL = 25  # as OPTIONAL_DIRECTORY, and the directory is removed if it exists
+    OPTIONAL_FILE = 26  # the path must be absent or a file
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 

@@ -18,6 +18,8 @@ from recell.tracing.files.change_feed import (
 from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.files.states import (
     ABSENT,
+    ABSENT_OR_DIRECTORY,
+    ABSENT_OR_FILE,
     DIRECTORY,
     get_directory_signature,
     get_file_id,
@@ -27,13 +29,15 @@ from recell.tracing.files.states import (
     guard_racy_read,
     hash_file_content,
     hash_listing,
+    matches_probe_state,
 )
 from recell.tracing.files.status import StatusReader
-from recell.tracing.locations.paths import is_covered, iterate_ancestors, make_listing_subject
+from recell.tracing.locations.paths import is_covered, make_listing_subject
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.recording.policy import PathPolicy
+from recell.tracing.recording.tolerance import STRICT_CALLER, Caller, Tolerance
 
 # If a write changes a file's times late, a signature does not prove what the work read. Inputs within these
 # limits are hashed when they are opened and when the work ends. Beyond them, the last check awaits the times.
@@ -42,32 +46,63 @@ MAX_REHASHED_COUNT = 32
 
 
 class InputSet:
-    """A path that is among `outputs` is no input, and neither is any while `ignore_depth` is positive."""
+    """A path that is among `outputs` is no input, and neither is any while `ignore_depth` is positive.
+
+    `caller` is making the system call that is being recorded.
+    """
 
     def __init__(self, policy: PathPolicy, overlay: Overlay, outputs: OutputSet, log: AccessLog) -> None:
         self.ignore_depth = 0
+        self.caller = STRICT_CALLER
         self._policy, self._overlay, self._outputs, self._log = policy, overlay, outputs, log
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
         self._first_statuses: dict[str, os.stat_result] = {}
-        self._is_overwriting: dict[str, bool] = {}
+        # For each probed path, the only caller that probed it, or else STRICT_CALLER.
+        self._probing_callers: dict[str, Caller] = {}
+        # The Python sources that were probed after a program had started, by module name.
+        self._probed_sources: dict[str, set[str]] = {}
         self._reader = StatusReader()
         self._rehashed_size = 0
         self._recheck_delay = 0.0
         outputs.on_change = lambda path: self._report_event(PathChanging(path) if path else PeerContacted())
 
-    def add_probe(self, path: str, is_overwriting: bool = False) -> None:
-        """If `is_overwriting` for every probe of `path`, it is an input unless it becomes an output."""
-        if not self._outputs.is_determined(path):
-            self._is_overwriting[path] = is_overwriting and self._is_overwriting.get(path, True)
+    def add_probe(self, path: str) -> None:
+        if self._probing_callers.setdefault(path, self.caller) is not self.caller:
+            self._probing_callers[path] = STRICT_CALLER
         key = (ObservationKind.PROBE, path)
         directory, name = os.path.split(path)
+        if self._log.commands and name.endswith(".py"):
+            self._probed_sources.setdefault(name.partition(".")[0], set()).add(path)
         if directory in self._policy.program_directories:
             self.add_input(ObservationKind.PROGRAM, name)
-        elif key not in self._inputs and not self.has_read(path) and not self._outputs.is_determined(path):
+        elif not (self._has_exact_probe(path) or self.has_read(path) or self._outputs.is_determined(path)):
             state = get_probe_state(self._get_input_status(path))
-            if state != DIRECTORY or not self._policy.contains_root(path):
-                self.add_input(*key, state)
+            if not self.ignore_depth and (state != DIRECTORY or not self._policy.contains_root(path)):
+                self._inputs[key] = Observation(*key, state)
+
+    def add_weak_probe(self, path: str, state: bytes) -> None:
+        """Add a probe that has `state` if `path` matches that, and was not probed before."""
+        was_probed = self._has_exact_probe(path)
+        self.add_probe(path)
+        if not was_probed:
+            self._replace_probe_state(path, state)
+
+    def weaken_probe(self, path: str, tolerance: Tolerance, state: bytes | None) -> None:
+        """Give the probe of `path` the `state`, or drop it for None, if only `caller` has made it.
+
+        `caller` must be about to change `path`. Unless it has `tolerance`, the probe stays as it is.
+        """
+        if tolerance in self.caller.tolerance and self._probing_callers.get(path) is self.caller:
+            if state is None:
+                self.discard_input(ObservationKind.PROBE, path)
+            else:
+                self._replace_probe_state(path, state)
+
+    def add_bytecode_read(self, path: str) -> None:
+        """Python opens the cached bytecode at `path` instead of a source that it has just probed."""
+        for source in self._probed_sources.pop(os.path.basename(path).partition(".")[0], ()):
+            self.add_read(source)
 
     def add_read(self, path: str) -> None:
         if self.has_read(path) or self._outputs.is_determined(path):
@@ -116,6 +151,10 @@ class InputSet:
         probe = self._inputs.get((ObservationKind.PROBE, path))
         return probe is not None and probe.state == ABSENT and not self._outputs.is_determined(path)
 
+    def list_absent_paths(self) -> list[str]:
+        probes = (item for item in self._inputs.values() if item.kind == ObservationKind.PROBE)
+        return [item.subject for item in probes if item.state == ABSENT]
+
     def get_status(self, path: str) -> os.stat_result | None:
         """Return the status that the work sees. An I/O error makes the work volatile."""
         try:
@@ -127,9 +166,7 @@ class InputSet:
     def complete_log(self) -> None:
         """Add the inputs to the log, which already has its writes."""
         log = self._log
-        parents = {parent for write in log.writes for parent in iterate_ancestors(write.path)}
-        reduced_inputs = (self._reduce_input(item, parents) for item in self._inputs.values())
-        log.inputs = [item for item in reduced_inputs if item]
+        log.inputs = [item for item in self._inputs.values() if not self._is_redundant(item)]
         if trees := set(log.temporary_trees):  # Tasks may have written these files.
             log.inputs = [item for item in log.inputs if not is_covered(item.subject, trees)]
         log.inputs += [
@@ -185,29 +222,21 @@ class InputSet:
             self._first_statuses.setdefault(path, status)
         return status
 
-    def _reduce_input(self, item: Observation, output_parents: Collection[str]) -> Observation | None:
-        """Weaken or drop a probe that the work's own outputs would invalidate for no reason."""
-        path = item.subject
-        if item.kind != ObservationKind.PROBE:
-            return item
-        if (item.state != ABSENT and self.has_read(path)) or self._outputs.is_temporary(path):
-            return None
-        if (
-            self._is_overwriting.get(path)
-            and self._outputs.is_determined(path)
-            and os.path.isfile(self._outputs.locate(path))
-        ):
-            return None
-        if item.state == DIRECTORY:
-            return None if path in output_parents or self._outputs.is_determined(path) else item
-        if (
-            item.state == ABSENT
-            and self._outputs.is_determined(path)
-            and os.path.isdir(self._outputs.locate(path))
-        ):
-            # Had the directory existed, the work might have emptied it first.
-            return _observe_listing(path, {}, "*", self._outputs.get_names(path))
-        return item
+    def _has_exact_probe(self, path: str) -> bool:
+        """A weak probe answers for the library call that follows it, but not for another caller's test."""
+        probe = self._inputs.get((ObservationKind.PROBE, path))
+        is_weak = probe is not None and probe.state in (ABSENT_OR_FILE, ABSENT_OR_DIRECTORY)
+        return probe is not None and (not is_weak or Tolerance.TREE in self.caller.tolerance)
+
+    def _replace_probe_state(self, path: str, state: bytes) -> None:
+        key = (ObservationKind.PROBE, path)
+        if key in self._inputs and matches_probe_state(state, self._inputs[key].state):
+            self._inputs[key] = Observation(*key, state)
+
+    def _is_redundant(self, item: Observation) -> bool:
+        return item.kind == ObservationKind.PROBE and (
+            (item.state != ABSENT and self.has_read(item.subject)) or self._outputs.is_temporary(item.subject)
+        )
 
 
 def _observe_listing(

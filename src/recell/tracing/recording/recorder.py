@@ -1,5 +1,6 @@
 """Classifies the file operations of one cell or task into inputs and final changes."""
 
+import contextlib
 import errno
 import functools
 import os
@@ -8,8 +9,15 @@ import stat
 import time
 
 from recell.formats.trace import ObservationKind
-from recell.tracing.files.states import ABSENT, get_signature, get_status, read_link
-from recell.tracing.locations.paths import is_utf8
+from recell.tracing.files.states import (
+    ABSENT,
+    ABSENT_OR_DIRECTORY,
+    ABSENT_OR_FILE,
+    get_signature,
+    get_status,
+    read_link,
+)
+from recell.tracing.locations.paths import is_covered, is_utf8
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
@@ -22,6 +30,7 @@ from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.recording.input_set import InputSet
 from recell.tracing.recording.path_normalizer import PathNormalizer
 from recell.tracing.recording.policy import PathPolicy
+from recell.tracing.recording.tolerance import LIBRARY_CALLERS, Tolerance
 
 _PATH_NOTE_KINDS = (
     NoteKind.READ,
@@ -32,6 +41,9 @@ _PATH_NOTE_KINDS = (
     NoteKind.BEGIN_REPLACEMENT,
     NoteKind.END_REPLACEMENT,
     NoteKind.TREE_REMOVAL,
+    NoteKind.OPTIONAL_FILE,
+    NoteKind.OPTIONAL_DIRECTORY,
+    NoteKind.OPTIONAL_TREE_REMOVAL,
 )
 _DNS_PORT = 53
 _SYSTEM_SOCKET = re.compile(
@@ -58,6 +70,7 @@ class Recorder:
         self._gate = gate
         self.signatures_before_update: dict[str, bytes] = {}
         self._replaced_paths: set[str] = set()
+        self._materialized_directories: list[str] = []
         self._own_sockets: set[str] = set()
         self._space = DestinationSpace()
 
@@ -91,6 +104,13 @@ class Recorder:
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
                 self.outputs.change_times[path + "/"] = time.monotonic()
                 self._close_watch.add_tree_removal(self.outputs.resolve_parents(path))
+            elif note.kind == NoteKind.OPTIONAL_FILE:
+                self.inputs.add_weak_probe(path, ABSENT_OR_FILE)
+            elif note.kind in (NoteKind.OPTIONAL_DIRECTORY, NoteKind.OPTIONAL_TREE_REMOVAL):
+                self.inputs.add_weak_probe(path, ABSENT_OR_DIRECTORY)
+                is_absent = not os.path.lexists(self.outputs.locate(path))
+                if note.kind == NoteKind.OPTIONAL_TREE_REMOVAL and is_absent:
+                    self.outputs.clear_tree(path)
             elif note.kind == NoteKind.BEGIN_REPLACEMENT:
                 self._replaced_paths.add(path)
             elif note.kind == NoteKind.END_REPLACEMENT:
@@ -98,14 +118,14 @@ class Recorder:
             else:
                 self.log.anchors[path + "/"] = note.detail
 
-    def record_probe(self, path: str, is_overwriting: bool = False) -> None:
+    def record_probe(self, path: str) -> None:
         if self.paths.unreachable_paths and self._can_assume_absence(path):
             self._assume_absence(self.paths.unreachable_paths.pop())
             return
         path = self.paths.follow_own_links(path)
         self.paths.add_probe(path)
         self.log.probe_times.setdefault(path, time.monotonic())
-        self.inputs.add_probe(path, is_overwriting)
+        self.inputs.add_probe(path)
 
     def record_read(self, path: str) -> None:
         if path in self._replaced_paths:
@@ -137,7 +157,7 @@ class Recorder:
         if os.path.isfile(path):
             self.log.commands.append([path, *filter(is_utf8, arguments)])
 
-    def record_open(self, path: str, flags: int, is_overwriting: bool = False) -> str | None:
+    def record_open(self, path: str, flags: int) -> str | None:
         """Record an open with `flags`. If it replaces a file's content, return that file's path."""
         self.paths.add_open(path, flags)
         if not flags & (os.O_ACCMODE | os.O_CREAT):
@@ -152,14 +172,15 @@ class Recorder:
         if status and not stat.S_ISREG(status.st_mode):
             self.record_read(path)
         elif is_exclusive if status else not flags & os.O_CREAT:
-            self.record_probe(path, is_overwriting)
+            self.record_probe(path)
         elif self._check_writable(path if status else os.path.dirname(path)):
             if self._close_watch and flags & os.O_ACCMODE:
                 self._space.add_write()
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
             if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
                 if is_exclusive or not flags & os.O_CREAT:
-                    self.record_probe(path, is_overwriting)
+                    self.record_probe(path)
+                self.inputs.weaken_probe(path, Tolerance.FILE, ABSENT_OR_FILE)
                 self.signatures_before_update.pop(path, None)
                 self.outputs.add_entry(path, is_new=status is None)
                 return path
@@ -179,19 +200,30 @@ class Recorder:
 
     def record_directory_creation(self, path: str) -> None:
         status = self.inputs.get_status(path)
-        if status and not stat.S_ISDIR(status.st_mode):
+        is_file = status is not None and not stat.S_ISDIR(status.st_mode)
+        if is_file or Tolerance.DIRECTORY not in self.inputs.caller.tolerance:
             self.record_probe(path)
-        elif not self.policy.contains_root(path) if status else self._check_writable(os.path.dirname(path)):
+        if is_file:
+            return
+        if not self.policy.contains_root(path) if status else self._check_writable(os.path.dirname(path)):
+            self.inputs.weaken_probe(path, Tolerance.DIRECTORY, ABSENT_OR_DIRECTORY)
             self.outputs.add_directory(path)
 
-    def record_removal(self, path: str, is_directory: bool, is_recursive: bool) -> None:
+    def record_removal(self, path: str, is_directory: bool) -> None:
         """Record an unlink or rmdir. A recursive removal would have removed any other entries too."""
+        is_recursive = Tolerance.TREE in self.inputs.caller.tolerance
         status = get_status(self.outputs.locate(path), follow_symlinks=False)
         if stat.S_ISDIR(status.st_mode) != is_directory if status else is_directory:
             self.record_probe(path)
         elif status and not self._check_writable(os.path.dirname(path)):
             return
         elif not is_directory:
+            # Unlike `shutil.rmtree`, `rm -rf` removes an entry of any type.
+            if is_recursive and self.inputs.caller not in LIBRARY_CALLERS.values():
+                self.inputs.weaken_probe(path, Tolerance.TREE, None)
+                self.outputs.clear_tree(path)
+            elif not is_recursive:
+                self._record_removed_file(path, status)
             self.outputs.add_removal(path)
             if self._close_watch:
                 self._close_watch.add_removal(self.outputs.resolve_parents(path))
@@ -201,7 +233,9 @@ class Recorder:
             self.record_listing(path)
         else:
             if not is_recursive:
+                self.record_probe(path)
                 self.record_listing(path)
+            self.inputs.weaken_probe(path, Tolerance.TREE, None)
             self.outputs.clear_tree(path)
             if self._close_watch:
                 self._close_watch.forget_directory(self.outputs.resolve_parents(path))
@@ -234,6 +268,8 @@ class Recorder:
         if self.policy.is_tracked(destination):
             if not self._check_rename_destination(destination, is_directory=tree[""]):
                 return
+            if not tree[""]:
+                self.inputs.weaken_probe(destination, Tolerance.FILE, ABSENT_OR_FILE)
             for suffix in tree:
                 self.outputs.add_entry(destination + suffix)
         for suffix in tree if is_source_tracked else ():
@@ -294,6 +330,16 @@ class Recorder:
         """No other process can write to a staged file."""
         return None if self.overlay.directory else CloseWatch()
 
+    def _record_removed_file(self, path: str, status: os.stat_result | None) -> None:
+        """Record what the result of unlinking `path`, whose own status is `status`, reveals."""
+        if self.outputs.is_determined(path):
+            return
+        if status and stat.S_ISLNK(status.st_mode):
+            self.record_link_read(path)
+        else:
+            self.record_probe(path)
+            self.inputs.weaken_probe(path, Tolerance.FILE, ABSENT_OR_FILE)
+
     def _can_assume_absence(self, path: str) -> bool:
         """Libraries test for optional files in the working directory. The client confirms their absence."""
         real_path = self.paths.unreachable_paths[-1]
@@ -310,7 +356,20 @@ class Recorder:
         self.log.unverified_path = path
         self.inputs.add_input(ObservationKind.PROBE, path, ABSENT)
 
+    def _check_materialized_directories(self) -> None:
+        """A task that found a directory absent and created it for real has invalidated its own result."""
+        paths = {self.outputs.resolve_parents(path): path for path in self.inputs.list_absent_paths()}
+        for directory in reversed(self._materialized_directories):
+            if is_covered(directory, paths) and not os.path.lexists(self.overlay.locate(directory)):
+                with contextlib.suppress(OSError):
+                    os.rmdir(directory)
+            if directory in paths and os.path.lexists(directory):
+                self.inputs.discard_input(ObservationKind.PROBE, paths[directory])
+                self.log.mark_volatile(f"created and entered {directory}, which it had found absent")
+
     def _check_staged_files(self) -> None:
+        if self._materialized_directories:
+            self._check_materialized_directories()
         self.overlay.check_files()
         self.log.staged_paths, self.log.staging_failure = self._area.close(), self._area.failure
         self.log.staging_directory = self._area.directory if self.log.staged_paths else ""
@@ -337,6 +396,8 @@ class Recorder:
         self._authorize_real_change(directory or self.policy.working_directory, is_creation=True)
         if not directory:
             self._pass_gate()
+        elif not os.path.lexists(directory):
+            self._materialized_directories.append(directory)
 
     def _authorize_real_change(self, path: str, is_creation: bool) -> None:
         """Raise AccountError if the user's own process would make an unstaged change of `path` differently.
@@ -361,7 +422,7 @@ class Recorder:
             status = self.inputs.get_status(path)
             if status is None or self.outputs.is_determined(path):
                 if not signature:
-                    self.inputs.discard_input(ObservationKind.PROBE, path)
+                    self.inputs.add_input(ObservationKind.PROBE, path, ABSENT)
             elif not signature and not status.st_size:
                 self.inputs.add_input(ObservationKind.PROBE, path, ABSENT)
                 self.outputs.add_entry(path)

@@ -88,7 +88,7 @@ class SandboxRecorder(Recorder):
             self.outputs.change_times.clear()
             self._refusals.clear()
 
-    def record_open(self, path: str, flags: int, is_overwriting: bool = False) -> str | None:
+    def record_open(self, path: str, flags: int) -> str | None:
         is_exclusive = flags & os.O_CREAT and flags & os.O_EXCL
         if flags & (os.O_ACCMODE | os.O_CREAT) and not os.path.islink(self.outputs.locate(path)):
             if flags & os.O_TRUNC or is_exclusive:
@@ -99,7 +99,7 @@ class SandboxRecorder(Recorder):
                     self.copy_file(path)
                 elif flags & os.O_CREAT:
                     self.outputs.add_entry(path, is_new=True)
-        return super().record_open(path, flags, is_overwriting)
+        return super().record_open(path, flags)
 
     def copy_file(self, path: str) -> None:
         """If `path` is a real regular file, replace it with a private copy."""

@@ -6,7 +6,6 @@ import os
 import socket
 
 from recell.formats.system_calls import MACHINE, invoke_syscall
-from recell.tracing.scope import Mode
 from recell.tracing.seccomp.kernel import ProcessMemory, read_process_fields
 from recell.tracing.seccomp.syscalls import AT_FDCWD, AUDIT_ARCHITECTURES, SYSCALLS, Syscall
 
@@ -68,10 +67,6 @@ class Call:
 
     def get_process_id(self) -> int:
         return int(read_process_fields(self.thread_id, "status")["Tgid"])
-
-    def is_removing_tree(self) -> bool:
-        """Return whether the caller is `shutil.rmtree` or rm."""
-        return self.mode == Mode.REMOVE_TREE or os.readlink(f"/proc/{self.thread_id}/exe").endswith("/bin/rm")
 
     def redirect_to(self, path: str) -> int:
         """Make this call on the absolute `path` instead, and return its result."""

@@ -7,10 +7,16 @@ from collections.abc import Callable
 
 import msgspec
 
-from recell.tracing.environment.programs import overwrites_outputs
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.recording.recorder import Recorder
+from recell.tracing.recording.tolerance import (
+    LIBRARY_CALLERS,
+    STRICT_CALLER,
+    Caller,
+    Tolerance,
+    create_command_caller,
+)
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
@@ -36,7 +42,7 @@ class SyscallHandler:
         self._streams = DirectoryStreams(recorder.overlay, transport)
         self._tentative_opens = TentativeOpens(recorder.inputs)
         self._programs: dict[int, str] = {}
-        self._overwriting_programs: set[int] = set()
+        self._command_callers: dict[int, Caller] = {}
         # The kernel reports a descriptor's physical path; this is the path by which it was opened.
         self._logical_directories: dict[str, str] = {}
 
@@ -55,6 +61,8 @@ class SyscallHandler:
     def handle_call(self, call: Call) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
         self._overlay.is_writing = call.syscall.operation == "mkdir"
+        caller = LIBRARY_CALLERS.get(call.mode) or self._command_callers.get(call.thread_id, STRICT_CALLER)
+        self.recorder.inputs.caller = caller
         try:
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
@@ -94,7 +102,8 @@ class SyscallHandler:
             return 0
         path = self._normalize_path(raw_path, directory)
         if path and call.mode == Mode.RECORD:
-            self.recorder.record_probe(path, call.thread_id in self._overwriting_programs)
+            self._tentative_opens.add_probe(path)
+            self.recorder.record_probe(path)
         return self._redirect_call(call, path)
 
     _handle_metadata = _handle_probe
@@ -134,7 +143,8 @@ class SyscallHandler:
         return self._open_file(call, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, call.options[0])
 
     def _handle_list(self, call: Call) -> int | None:
-        if (path := self._get_listed_directory(call)) and not call.is_removing_tree():
+        path = self._get_listed_directory(call)
+        if path and Tolerance.TREE not in self.recorder.inputs.caller.tolerance:
             self.recorder.record_listing(path)
         return self._list_staged(call, path)
 
@@ -153,8 +163,7 @@ class SyscallHandler:
                 self._stop_staging(f"executed {path}, which it had written")
             arguments = call.read_program_arguments()
             self.recorder.record_execution(path, arguments)
-            if overwrites_outputs(path, arguments):
-                self._overwriting_programs.add(call.thread_id)
+            self._command_callers[call.thread_id] = create_command_caller(path, arguments)
             if not _POOL_PROCESS.search(" ".join(arguments)):
                 self._programs[call.thread_id] = os.path.basename(path)
 
@@ -179,7 +188,7 @@ class SyscallHandler:
         if self.recorder.is_created_in_place(path) and not self._is_staged(path):
             # Lock files and journals are shared with other processes, so their removal is too.
             return None
-        self.recorder.record_removal(path, is_directory, is_directory and call.is_removing_tree())
+        self.recorder.record_removal(path, is_directory)
         return self._stage_change(
             lambda: self._overlay.remove_entry(self._resolve_parents(path), is_directory)
         )
@@ -195,7 +204,7 @@ class SyscallHandler:
         if flags & ~RENAME_NOREPLACE:
             self._stop_staging(f"exchanged {paths[0]} and {paths[1]}")
         if flags:
-            self.recorder.record_probe(paths[1], call.thread_id in self._overwriting_programs)
+            self.recorder.record_probe(paths[1])
         if not flags or not self.recorder.inputs.get_status(paths[1]):
             self.recorder.record_rename(*paths)
         source, destination = map(self._resolve_parents, paths)
@@ -229,6 +238,8 @@ class SyscallHandler:
     _handle_message = _handle_connect
 
     def _open_file(self, call: Call, flags: int, mode: int) -> int | None:
+        if self._command_callers and (raw_path := call.read_path(0)[0]).endswith(".pyc"):
+            self.recorder.inputs.add_bytecode_read(raw_path)
         if not (path := self._read_path(call)):
             if flags & os.O_CREAT:
                 self._handle_mknod(call)
@@ -236,12 +247,12 @@ class SyscallHandler:
         self._overlay.is_writing = bool(flags & os.O_CREAT and flags & os.O_TRUNC and not flags & os.O_EXCL)
         if flags & os.O_CREAT and self._lacks_parent(path):
             return -errno.ENOENT
-        replaced_path, is_overwriting = None, call.thread_id in self._overwriting_programs
+        replaced_path = None
         if flags & (os.O_PATH | os.O_DIRECTORY):
-            self.recorder.record_probe(path, is_overwriting)
+            self.recorder.record_probe(path)
         else:
             self._tentative_opens.add_open(call.thread_id, path, flags)
-            replaced_path = self.recorder.record_open(path, flags, is_overwriting)
+            replaced_path = self.recorder.record_open(path, flags)
         if not replaced_path and not self.recorder.inputs.has_read(path):
             self._add_logical_directory(path)
         if self._is_staging and (replaced_path or self._is_staged(path)):

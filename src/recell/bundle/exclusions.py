@@ -57,7 +57,7 @@ class Exclusions:
         """Return the checkpoint to export, or None if it needs no change."""
         checkpoint, source = records.checkpoint, records.source
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
-        cells = list(map(self._remove_copies, cells))
+        cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
         results = [
             entry.result if cell == original else (await self._client.put([cell.encode()]))[0]
             for entry, original, cell in zip(checkpoint.cells, records.cells, cells, strict=True)
@@ -128,6 +128,22 @@ class Exclusions:
         return replace(
             cell, settings={}, imports=[], library_changes={}, volatile_reasons=["uses an excluded variable"]
         )
+
+    def _remove_library_objects(self, cells: list[CellRecord]) -> list[CellRecord]:
+        """Keep the copy of a library's object only if a variable holds it and no variable is excluded."""
+        variables = (item for cell in cells for group in cell.groups for item in group.variables.values())
+        held_keys = set() if self.variables else {key for item in variables for key in item.global_names}
+
+        def filter_groups(groups: dict[str, Group]) -> dict[str, Group]:
+            return {key: group if key in held_keys else Group({}) for key, group in groups.items()}
+
+        return [
+            replace(
+                cell,
+                library_objects={name: filter_groups(item) for name, item in cell.library_objects.items()},
+            )
+            for cell in cells
+        ]
 
     async def _rewrite_index_entries(
         self, records: CheckpointRecords, cells: list[CellRecord], entries: list[Entry]

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from recell.bundle.exclusions import Exclusions
 from recell.bundle.inputs import find_earlier_outputs, find_summarized_tasks, list_unread_chunks
-from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_record, load_records
+from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import wait_for_task_entries
-from recell.cluster.reachability import find_missing_contents
+from recell.cluster.reachability import find_missing_contents, load_task_tables, load_unlinked_contents
 from recell.cluster.store_client import StoreClient
 from recell.cluster.variants import lookup_variants
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
@@ -22,7 +22,6 @@ from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError, InvalidInputError
-from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
@@ -104,6 +103,9 @@ class Selection:
                 f"The store lacks {len(missing)} blob(s) of {self._run.name}. If it is an attached import, "
                 "wait until it is durable; otherwise run the notebook again"
             )
+        unlinked = await load_unlinked_contents(contents, checkpoint.cells)
+        sizes, missing = await self.staging.walk_contents(unlinked, self.blob_sizes)
+        self.blob_sizes |= {digest: sizes[digest] for digest in sorted(sizes.keys() - missing)}
         excluded, _ = await self.staging.walk_contents(self._exclusions.contents, self.blob_sizes)
         self._excluded_digests = set(excluded)
         if self._options.first_editable_cell is not None:
@@ -112,7 +114,7 @@ class Selection:
     async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
         """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none."""
         for tree in filter(None, dict.fromkeys(entry.tasks for entry in self.records.checkpoint.cells)):
-            tables = await load_record(self.staging.contents, tree, list[TaskTable])
+            tables = await load_task_tables(self.staging.contents, [tree])
             tasks = (task for table in tables for task in table.iterate_rows())
             while task_batch := list(itertools.islice(tasks, ENTRY_BATCH_SIZE)):
                 found = await self._find_entries(task_batch)
@@ -184,7 +186,7 @@ class Selection:
         contents = self.staging.contents
         earlier_blobs, _ = await self.staging.walk_contents(cell.result for cell in cells[: first_cell - 1])
         for cell in cells[first_cell - 1 :]:
-            tables = await load_record(contents, cell.tasks, list[TaskTable]) if cell.tasks else []
+            tables = await load_task_tables(contents, [cell.tasks])
             entries = await self._find_entries([row for table in tables for row in table.iterate_rows()])
             self._editable_results.update(entry.result for entry in entries.values())
             summarized = await find_summarized_tasks(contents, tables, earlier_blobs)

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import wait_for_task_entries
+from recell.cluster.reachability import load_task_tables
 from recell.cluster.store_client import StoreClient
 from recell.cluster.variants import lookup_variants
 from recell.formats.content import Content, get_digest
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
 from recell.formats.records import encode_record
-from recell.formats.task_tree import TaskTable
 
 _SUPERSEDED_KEY = make_key(EntryKind.SUPERSEDED, bytes(DIGEST_SIZE))
 
@@ -60,11 +60,10 @@ async def find_entries(client: StoreClient, tasks: TaskResults, namespace: str) 
 
 
 async def load_task_results(contents: ContentClient, trees: Iterable[Content]) -> TaskResults:
-    """Return the tasks in the task `trees`."""
+    """Return the tasks in the task `trees`, nested ones included."""
     return {
         (fingerprint, variant): result
-        for tables in await contents.load_records(list(filter(None, trees)), list[TaskTable])
-        for table in tables
+        for table in await load_task_tables(contents, trees)
         for fingerprint, variant, result in table.iterate_rows()
     }
 

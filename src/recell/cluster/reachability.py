@@ -1,11 +1,15 @@
 """Confirms that everything a content references is in the store or in an attached bundle."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
+from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import exclude_attached
 from recell.cluster.store_client import StoreClient
+from recell.formats.cell_links import find_unlinked_contents
 from recell.formats.content import Content, get_digest, get_roots
 from recell.formats.digest import Digest, split_digests
+from recell.formats.entry import Entry
+from recell.formats.task_tree import TaskTable
 
 
 async def find_missing_contents(client: StoreClient, contents: Sequence[Content]) -> list[Content]:
@@ -29,3 +33,21 @@ async def find_missing_contents(client: StoreClient, contents: Sequence[Content]
         incomplete.add(digest := missing.pop())
         missing += parents.pop(digest, ())
     return [content for content in contents if incomplete and get_digest(content) in incomplete]
+
+
+async def load_task_tables(contents: ContentClient, trees: Iterable[Content]) -> list[TaskTable]:
+    """Return the tables of the task `trees` and of their subtrees at every depth."""
+    tables: list[TaskTable] = []
+    visited: set[Content] = set()
+    while level := [tree for tree in dict.fromkeys(trees) if tree and tree not in visited]:
+        visited.update(level)
+        new_tables = [table for tree in await contents.load_records(level, list[TaskTable]) for table in tree]
+        tables += new_tables
+        trees = [tree for table in new_tables for tree in table.subtrees]
+    return tables
+
+
+async def load_unlinked_contents(contents: ContentClient, cells: Iterable[Entry]) -> list[Content]:
+    """Return what `find_unlinked_contents` finds in the records of `cells`."""
+    records = await contents.get([cell.result for cell in cells])
+    return [content for frames in records for content in find_unlinked_contents(frames)]

@@ -44,7 +44,7 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     `variant` identifies the observed inputs (trace.compute_variant) and is empty if there are none.
     `observations` is a record of type list[Observation], and `effects` one of type Effects.
-    `tasks` is a cell's task tree (task_tree.py). `duration` is the execution time in seconds.
+    `tasks` is the tree of the tasks that it submitted (task_tree.py). `duration` is in seconds.
     """
 
     variant: bytes

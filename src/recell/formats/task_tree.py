@@ -1,7 +1,7 @@
-"""The task tree: every task entry that one cell used.
+"""The task tree: every task entry that one cell, or one task with nested tasks, used.
 
-It is a record of type list[TaskTable]. It has no links, so that confirming a cell record does not visit
-every intermediate result. GC and export reach those through the index entries that it names.
+It is a record of type list[TaskTable]. It links only its subtrees, so that confirming a cell record does not
+visit every intermediate result. GC and export reach those through the index entries that it names.
 """
 
 from collections.abc import Iterator
@@ -9,9 +9,9 @@ from typing import IO
 
 import msgspec
 
-from recell.formats.content import Content
+from recell.formats.content import Content, Payload
 from recell.formats.digest import Digest
-from recell.formats.records import decode_record
+from recell.formats.records import decode_record, encode_record
 
 # The size of the length that follows each MessagePack marker of bytes, strings and arrays.
 _LENGTH_SIZES = {0xC4: 1, 0xC5: 2, 0xC6: 4, 0xD9: 1, 0xDA: 2, 0xDB: 4, 0xDC: 2, 0xDD: 4}
@@ -19,17 +19,22 @@ _SHORT_ARRAY_MARKER = 0x90
 _SHORT_STRING_MARKER = 0xA0
 
 
-class TaskTable(msgspec.Struct, array_like=True):
-    """The tasks of one function, as parallel columns."""
+class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
+    """The tasks of one function, as three parallel columns, and the `subtrees` of their nested tasks."""
 
     name: str
     fingerprints: list[Digest]
     variants: list[bytes]
     results: list[Content]
+    subtrees: list[Content] = []
 
     def iterate_rows(self) -> Iterator[tuple[Digest, bytes, Content]]:
         """Yield the fingerprint, variant and result of each task."""
         return zip(self.fingerprints, self.variants, self.results, strict=True)
+
+
+def encode_task_tree(tables: list[TaskTable]) -> Payload:
+    return encode_record(tables, (tree for table in tables for tree in table.subtrees))
 
 
 def iterate_column_items(stream: IO[bytes]) -> Iterator[tuple[str, bytes]]:

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from recell.formats.cell_links import split_links
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.records import encode_record
@@ -194,7 +195,11 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     library_objects: dict[str, dict[str, Group]] = {}
 
     def encode(self) -> Payload:
-        return encode_record(self, [self.outputs, *(group.content for group in self.groups)])
+        """Link every content that a reader of the record may load."""
+        groups = [*self.groups, *(group for item in self.library_objects.values() for group in item.values())]
+        payload = encode_record(self, [self.outputs, *(group.content for group in groups)])
+        payload.links += b"".join(split_links(setting)[1] for setting in self.settings.values())
+        return payload
 
     def list_written_names(self) -> list[str]:
         return [name for group in self.groups for name in group.variables] + self.deleted_names

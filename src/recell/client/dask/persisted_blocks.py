@@ -18,6 +18,8 @@ from typing import Any
 
 from recell.client.dask.settings import SavedSettings
 from recell.client.refs import Ref, RefList
+from recell.formats.cell_links import attach_links, split_links
+from recell.formats.content import pack_links
 from recell.formats.digest import hash_parts
 from recell.tracing.scope import mark_volatile
 
@@ -85,7 +87,8 @@ class PersistedBlocks(SavedSettings):
         return _decode_contents(self._get_setting(_SETTING))
 
     def _set_contents(self, contents: dict[str, str]) -> None:
-        self._changes[_SETTING] = json.dumps(contents, sort_keys=True).encode()
+        links = pack_links(map(bytes.fromhex, sorted(contents.values())))
+        self._changes[_SETTING] = attach_links(json.dumps(contents, sort_keys=True).encode(), links)
 
 
 def has_modifications(settings: Mapping[str, bytes]) -> bool:
@@ -95,7 +98,7 @@ def has_modifications(settings: Mapping[str, bytes]) -> bool:
 
 @functools.lru_cache(maxsize=1)
 def _decode_contents(setting: bytes) -> dict[str, str]:
-    return dict(json.loads(setting or b"{}"))
+    return dict(json.loads(split_links(setting)[0] or b"{}"))
 
 
 def _identify_block(key: Any, ref: Ref, label: str) -> str:

@@ -23,6 +23,7 @@ PARTLY_USED = b"p"
 BLOB = b"b"
 CHECKPOINT = b"c"
 TASK_TREE = b"t"
+CELL_RECORD = b"r"
 # Absence is not damage for an optional object or its descendants.
 OPTIONAL_BLOB = b"B"
 OPTIONAL_CHECKPOINT = b"C"
@@ -31,7 +32,7 @@ SUSPECT = b"s"
 # The subject is another mark, which this node has yet to send to its primary.
 UNSENT = b"u"
 # The subjects of these marks are contents that must be decoded.
-RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE)
+RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE, CELL_RECORD)
 
 CACHE_KIB = 32 * 1024
 

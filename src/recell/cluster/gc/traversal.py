@@ -26,6 +26,7 @@ from recell.cluster.replication.records import decode_records
 from recell.cluster.store_client import PIPELINE_DEPTH, StoreClient
 from recell.cluster.store_service import StoreService
 from recell.formats.batches import split_by_length, split_by_size
+from recell.formats.cell_links import find_unlinked_contents
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import get_digest, get_size, is_stored
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
@@ -215,7 +216,12 @@ class Traversal:
         if mark[:1] == marks.TASK_TREE:
             yield from _expand_task_tree(io.BytesIO(frames[0]), io.BytesIO(frames[0]), namespace)
             return
+        if mark[:1] == marks.CELL_RECORD:
+            yield from make_blob_marks(marks.OPTIONAL_BLOB, find_unlinked_contents(frames))
+            return
         checkpoint = decode_record(frames, Checkpoint)
+        for cell in checkpoint.cells:
+            yield marks.make_content_mark(marks.CELL_RECORD, cell.result)
         tag = self._blob_tag if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
         yield from make_blob_marks(tag, [content])
         # A run under an import uses shared entries too.
@@ -236,3 +242,5 @@ def _expand_task_tree(stream: IO[bytes], second_stream: IO[bytes], namespace: st
         elif column_name == "results" and is_stored(item):
             # An entry may since have been discarded or replaced, so the results are marked directly too.
             yield marks.OPTIONAL_BLOB + get_digest(item)
+        elif column_name == "subtrees":
+            yield marks.make_content_mark(marks.TASK_TREE, item, namespace)

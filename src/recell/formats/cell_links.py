@@ -1,0 +1,57 @@
+"""The references of a cell record outside its variables: those of its settings and library objects."""
+
+import re
+from collections.abc import Sequence
+
+import msgspec
+
+from recell.formats.content import NO_CONTENT, Content, is_stored
+from recell.formats.digest import Buffer
+from recell.formats.errors import CorruptDataError, FormatVersionError
+from recell.formats.records import decode_record
+
+# Other settings are text, MessagePack or digests, none of which starts with this.
+_LINKS_TAG = b"\xc1recell links\x00\x00\x00"
+# A stored content as a pickled or MessagePack byte string, and as hexadecimal JSON text.
+_BINARY_CONTENT = re.compile(rb"[C\xc4]\x29(?=(\x01.{38}\x00\x00))", re.DOTALL)
+_HEXADECIMAL_CONTENT = re.compile(rb'"(01[0-9a-f]{80})"')
+
+
+class _Group(msgspec.Struct):
+    content: Content = NO_CONTENT
+
+
+class _CellRecord(msgspec.Struct):
+    """The fields of notebook.records.CellRecord that releases 0.1.0 and 0.2.0 did not link."""
+
+    settings: dict[str, bytes] = {}
+    library_objects: dict[str, dict[str, _Group]] = {}
+
+
+def attach_links(data: bytes, links: bytes) -> bytes:
+    """Return the value of a setting whose `data` references the blobs in `links`, as in `Payload.links`."""
+    return _LINKS_TAG + msgspec.msgpack.encode((data, links)) if links else data
+
+
+def split_links(setting: bytes) -> tuple[bytes, bytes]:
+    """Invert `attach_links`."""
+    if not setting.startswith(_LINKS_TAG):
+        return setting, b""
+    return msgspec.msgpack.decode(setting.removeprefix(_LINKS_TAG), type=tuple[bytes, bytes])
+
+
+def find_unlinked_contents(frames: Sequence[Buffer]) -> list[Content]:
+    """Return a superset of the contents that the cell record in `frames` references without a link.
+
+    A record is immutable, so those of releases 0.1.0 and 0.2.0 cannot be given their links. The absence of
+    a returned content is not damage.
+    """
+    try:
+        record = decode_record(frames, _CellRecord)
+    except (CorruptDataError, FormatVersionError):  # No reader can load anything through it.
+        return []
+    contents = [group.content for groups in record.library_objects.values() for group in groups.values()]
+    for setting in record.settings.values():
+        contents += _BINARY_CONTENT.findall(setting)
+        contents += [bytes.fromhex(text.decode()) for text in _HEXADECIMAL_CONTENT.findall(setting)]
+    return list(filter(is_stored, contents))

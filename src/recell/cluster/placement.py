@@ -111,7 +111,14 @@ class Placement(msgspec.Struct, frozen=True):
     members: dict[NodeId, Member]
     partitions: list[Partition]
     is_restored: bool = False
-    """The coordinator lost the map, and this is a store node's copy. Another node may hold a newer one."""
+    """The coordinator lost the map, and this is a copy. Any store node may hold a newer one."""
+    is_node_awaited: dict[NodeId, bool] = {}
+    """In a restored map, True for the cluster file's store nodes and False for the ones removed since."""
+
+    def list_awaited_nodes(self) -> list[NodeId]:
+        """Return the nodes that must report before a restored map is used."""
+        is_awaited = dict.fromkeys(self.members, True) | self.is_node_awaited
+        return sorted(node_id for node_id in is_awaited if is_awaited[node_id])
 
     @property
     def is_clean(self) -> bool:

@@ -18,7 +18,7 @@ from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.backup import Backup
 from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.election import Election
-from recell.cluster.replication.heartbeats import send_heartbeats
+from recell.cluster.replication.heartbeats import log_until_joined, send_heartbeats
 from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.replication.maintenance import MaintenanceWindow
 from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS
@@ -73,6 +73,7 @@ class StoreService:
             tracker, engine, peers, replicator, self._reconciler, lambda: self._primary.request_count
         )
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
+        self._generation = DiskGeneration(tracker, storage, peers)
         self._routes = RoutingTable()
         self._examined_version = -1
         self._lookup_count = self._publish_count = self._received_blob_bytes = 0
@@ -116,10 +117,11 @@ class StoreService:
         server.register(OPEN_RELAY, self._open_relay)
         Backup(self._tracker, self.storage).register(server)
         self._election.register(server)
+        self._generation.register(server)
 
     async def run(self) -> None:
         """Raises NodeReplacedError if another process takes over this node's id."""
-        generation = DiskGeneration(self._tracker, self.storage)
+        generation = self._generation
         self.client.start_watching()
         await run_concurrently(
             [
@@ -130,6 +132,7 @@ class StoreService:
                 send_heartbeats(
                     self._tracker, self._election, self._peers, generation, self._backfill, self.maintenance
                 ),
+                log_until_joined(self._tracker),
                 self._repair_corrupt_blobs(),
             ]
         )
@@ -253,8 +256,7 @@ class StoreService:
 
     async def _change_member(self, request: messages.MemberRequest, peer: Connection) -> None:
         await self.refresh()
-        while not self.placement.is_restored:
+        while True:
             successor = plan_member_change(self.placement, request.node_id, request.action)
             if successor is self.placement or await self._tracker.publish_placement(successor):
                 return
-        raise ClusterUnavailableError("the placement map is being restored")

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from recell.cluster.config import ClusterConfig
 from recell.cluster.placement import Partition
 from recell.cluster.store_client import StoreClient
-from recell.cluster.store_messages import GET_PLACEMENT
+from recell.cluster.store_messages import CHANGE_MEMBER, GET_PLACEMENT, MemberRequest
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
@@ -57,6 +57,14 @@ async def _is_recovery_confirmed(store: StoreClient) -> bool:
     members = (await store.fetch_placement()).members
     checks = [is_member_recovered(node_id, item.address) for node_id, item in members.items() if item.is_up]
     return bool(checks) and all(await asyncio.gather(*checks))
+
+
+def remove_awaited_store(config: ClusterConfig, node_id: str) -> bool:
+    """If a restored placement map is waiting for its nodes, give up `node_id` and return True."""
+    is_restored = any(item.is_restored for item in call_all_stores(config, GET_PLACEMENT, None))
+    if is_restored:
+        call_all_stores(config, CHANGE_MEMBER, MemberRequest(node_id, "remove"))
+    return is_restored
 
 
 async def evacuate_store(

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar
 
 from recell.bundle.service import BundleService
@@ -11,16 +12,19 @@ from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.gc.services import create_maintenance_services
+from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.running_cells import RunningCellService
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.service import Worker, WorkerOptions
 from recell.formats.errors import ClusterUnavailableError
-from recell.server.coordinator_backup import BackupService
+from recell.server.coordinator_backup import BACKUP_FILE_NAME, BackupService, load_node_backup
+from recell.server.coordinator_guard import GuardedCoordinator
 from recell.server.revocation import RevocationService
 from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeStatus, StatusReporter, StatusService
+from recell.server.store_startup import StoreStartup
 from recell.storage.node_storage import NodeStorage
 
 # At Python's defaults, each batch triggers cycle collections that traverse millions of keys and find nothing.
@@ -32,19 +36,33 @@ Result = TypeVar("Result")
 
 
 async def add_store_services(
-    services: ServiceGroup, config: ClusterConfig, node: NodeConfig, get_status: Callable[[], NodeStatus]
+    services: ServiceGroup,
+    config: ClusterConfig,
+    node: NodeConfig,
+    get_status: Callable[[], NodeStatus],
+    startup: StoreStartup,
 ) -> None:
     gc.set_threshold(*_STORE_COLLECTOR_THRESHOLDS)
-    coordinator = services.add(
+    unguarded_coordinator = services.add(
         await _retry_until_available(
             lambda: asyncio.to_thread(open_coordinator, config.coordinator, config.cluster_id)
         )
     )
-    await _retry_until_available(services.add(RevocationService(coordinator)).load_serials)
+    backup_path = Path(node.data_dir, BACKUP_FILE_NAME)
+    backup_records = load_node_backup(backup_path, config.cluster_id)
     storage = services.add(await asyncio.to_thread(NodeStorage, node.data_dir))
-    await _retry_until_available(
-        services.add(BackupService(coordinator, config.cluster_id, node.data_dir)).verify_coordinator
-    )
+    claim_disk(storage.engine, config.cluster_id, node.id)
+    coordinator = GuardedCoordinator(unguarded_coordinator, storage, node.id, backup_path, backup_records)
+    backups = services.add(BackupService(coordinator, config.cluster_id, backup_path))
+    revocations = services.add(RevocationService(coordinator, backups.update_backup))
+
+    async def prepare_coordinator() -> None:
+        await startup.join_coordinator(config, coordinator, storage.engine)
+        await backups.reconcile_backup(backup_records)
+        backup_records.clear()
+        await revocations.load_serials()
+
+    await _retry_until_available(prepare_coordinator)
     store = services.add(StoreService(config, node, coordinator, storage))
     services.add(QueueService(store))
     services.add(CatalogService(coordinator))

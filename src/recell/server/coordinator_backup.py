@@ -1,13 +1,13 @@
 """Backups of the records that cannot be recomputed: notebook refs, imports, revocations and audit events.
 
-Store nodes rebuild the placement map from their own disks, and clients renew their sessions and pins.
+A backup also has the placement map, which store nodes replace with any newer one on their disks. Clients
+renew their sessions and pins.
 """
 
 import asyncio
 import contextlib
 import hashlib
 import logging
-import os
 import random
 import time
 from pathlib import Path
@@ -15,20 +15,33 @@ from pathlib import Path
 import msgspec
 
 from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS
+from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator
+from recell.cluster.placement import Placement, create_placement
 from recell.cluster.private_files import write_private_file
+from recell.cluster.replication.tracker import PLACEMENT_KEY
 from recell.formats.errors import ClusterError, ClusterUnavailableError, FormatVersionError, InvalidInputError
+from recell.server.coordinator_guard import (
+    INSTANCE_KEY,
+    RESTORE_NUMBER_KEY,
+    REVOCATION_PREFIX,
+    ROLLBACK_KEY,
+    GuardedCoordinator,
+    get_restore_number,
+)
 
 BACKUP_VERSION = 1
 BACKUP_FILE_NAME = "coordinator-backup.json"
+SUPERSEDED_BACKUP_FILE_NAME = "coordinator-backup.before-restore.json"
 BACKUP_INTERVAL = 600.0
 _CHECK_INTERVAL = 2.0
-# A random value, written once, that distinguishes a coordinator from a recreated one.
-_INSTANCE_KEY = "cluster/instance"
-REVOCATION_PREFIX = "revoked/"
 _PREFIXES = [REVOCATION_PREFIX, *(table.prefix for table in (AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS))]
 
 _logger = logging.getLogger(__name__)
+
+
+class ForeignBackupError(InvalidInputError):
+    """An intact backup belongs to another cluster."""
 
 
 class Backup(msgspec.Struct):
@@ -41,8 +54,8 @@ class Backup(msgspec.Struct):
 
 async def save_backup(coordinator: Coordinator, cluster_id: str, path: Path) -> int:
     """Write one snapshot to `path` and return its number of notebooks. Refuses an empty coordinator."""
-    snapshot = await coordinator.read(_INSTANCE_KEY, *_PREFIXES)
-    if _INSTANCE_KEY not in snapshot.records:
+    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, *_PREFIXES)
+    if INSTANCE_KEY not in snapshot.records:
         raise ClusterError("the coordinator is empty, so there is nothing to back up")
     # A ref follows the run of the same transaction, so that an interrupted restore can be repeated.
     keys = sorted(
@@ -64,73 +77,113 @@ def load_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
         raise FormatVersionError(
             f"backup {path} has version {backup.version}; this release reads {BACKUP_VERSION}"
         )
-    if backup.cluster_id != cluster_id:
-        raise InvalidInputError(f"{path} is a backup of cluster {backup.cluster_id}, not of {cluster_id}")
     if backup.checksum != _compute_checksum(backup.records):
         raise InvalidInputError(f"backup {path} is corrupt: its checksum does not match")
+    if backup.cluster_id != cluster_id:
+        raise ForeignBackupError(f"{path} is a backup of cluster {backup.cluster_id}, not of {cluster_id}")
     return backup.records
 
 
-async def restore_records(coordinator: Coordinator, records: dict[str, bytes]) -> int:
-    """Add the `records` that are missing. Returns the number of notebooks added."""
-    snapshot = await coordinator.read(*_PREFIXES)
+def load_node_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
+    """Like `load_backup`, but a missing or corrupt backup has no records: the node replaces it."""
+    try:
+        return load_backup(path, cluster_id)
+    except ForeignBackupError as error:
+        raise InvalidInputError(
+            f"{path.parent} belongs to another cluster ({error}); correct data_dir"
+        ) from None
+    except InvalidInputError:
+        return {}
+
+
+async def restore_records(coordinator: Coordinator, config: ClusterConfig, records: dict[str, bytes]) -> int:
+    """Add the missing `records`, and have store nodes accept the result. Returns the notebooks added."""
+    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, *_PREFIXES)
+    instance = snapshot.get_value(INSTANCE_KEY)
+    if instance not in (None, records[INSTANCE_KEY]):
+        raise InvalidInputError(
+            "the backup is of another coordinator than the present one; to replace that, stop the cluster "
+            "and move the coordinator's data away"
+        )
     current_histories = tuple(
         RUNS.make_key(ref.head.name) for ref in NOTEBOOKS.get_records(snapshot).values()
     )
     notebook_count = 0
     for key, value in records.items():
         is_missing = (
-            key != _INSTANCE_KEY and key not in snapshot.records and not key.startswith(current_histories)
+            key.startswith(tuple(_PREFIXES))
+            and key not in snapshot.records
+            and not key.startswith(current_histories)
         )
         if is_missing and await coordinator.transact({key: 0}, {key: value}):
             notebook_count += key.startswith(NOTEBOOKS.prefix)
-    await coordinator.transact({}, {_INSTANCE_KEY: records[_INSTANCE_KEY]})
+    previous_number = max(
+        map(get_restore_number, (snapshot.get_value(RESTORE_NUMBER_KEY), records.get(RESTORE_NUMBER_KEY)))
+    )
+    writes = {
+        INSTANCE_KEY: records[INSTANCE_KEY],
+        # The clock orders two restores of one backup into empty coordinators.
+        RESTORE_NUMBER_KEY: b"%d" % max(previous_number + 1, time.time_ns()),
+        ROLLBACK_KEY: None,
+    }
+    if instance is None or ROLLBACK_KEY in snapshot.records:
+        copies = [snapshot.get_value(PLACEMENT_KEY), records.get(PLACEMENT_KEY)]
+        writes[PLACEMENT_KEY] = _encode_restored_placement(config, copies)
+    if not await coordinator.transact({INSTANCE_KEY: snapshot.get_revision(INSTANCE_KEY)}, writes):
+        raise ClusterError("the coordinator was initialized during the restore; repeat the command")
     return notebook_count
 
 
+def _encode_restored_placement(config: ClusterConfig, copies: list[bytes | None]) -> bytes:
+    newest = max(
+        (msgspec.msgpack.decode(copy, type=Placement) for copy in copies if copy),
+        key=lambda placement: placement.version,
+        default=create_placement(config.partition_count, config.replicas),
+    )
+    is_node_awaited = {node.id: True for node in config.store_nodes}
+    return msgspec.msgpack.encode(
+        msgspec.structs.replace(newest, is_restored=True, is_node_awaited=is_node_awaited)
+    )
+
+
 class BackupService:
-    """Keeps a recent backup on each store node, and stops the node if the coordinator has lost its records.
+    """Keeps a recent backup on each store node, and stops the node if the coordinator has lost records."""
 
-    With no notebook refs, garbage collection would delete the contents of every checkpoint.
-    """
-
-    def __init__(self, coordinator: Coordinator, cluster_id: str, data_directory: str) -> None:
+    def __init__(self, coordinator: GuardedCoordinator, cluster_id: str, path: Path) -> None:
         self._coordinator = coordinator
         self._cluster_id = cluster_id
-        self._path = Path(data_directory) / BACKUP_FILE_NAME
-        self._instance: bytes | None = None
-        with contextlib.suppress(InvalidInputError):  # A missing or corrupt backup is replaced.
-            self._instance = load_backup(self._path, cluster_id)[_INSTANCE_KEY]
+        self._path = path
+        self._lock = asyncio.Lock()
 
-    async def verify_coordinator(self) -> None:
-        if self._instance is None:
-            await self._coordinator.transact({_INSTANCE_KEY: 0}, {_INSTANCE_KEY: os.urandom(16)})
-        instance = (await self._coordinator.read(_INSTANCE_KEY)).get_value(_INSTANCE_KEY)
-        if self._instance is None:
-            self._instance = instance
-            await self._save_backup()
-        elif instance != self._instance:
-            raise ClusterError(
-                f"the coordinator has lost its records; run `recell cluster restore {self._path}`"
-            )
+    async def reconcile_backup(self, records: dict[str, bytes]) -> None:
+        """Preserve what the `records` of this node's backup have in addition to a restored older backup."""
+        snapshot = await self._coordinator.read(RESTORE_NUMBER_KEY, REVOCATION_PREFIX)
+        for key, value in records.items():
+            if key.startswith(REVOCATION_PREFIX) and key not in snapshot.records:
+                await self._coordinator.transact({}, {key: value})
+        if records and records.get(RESTORE_NUMBER_KEY) == snapshot.get_value(RESTORE_NUMBER_KEY):
+            return
+        if records:
+            self._path.replace(self._path.with_name(SUPERSEDED_BACKUP_FILE_NAME))
+        await self.update_backup()
 
     async def run(self) -> None:
         backup_time = time.monotonic() - random.uniform(0, BACKUP_INTERVAL)  # Spreads the nodes' reads.
         while True:
             await asyncio.sleep(_CHECK_INTERVAL)
             with contextlib.suppress(ClusterUnavailableError):
-                await self.verify_coordinator()
+                await self._coordinator.verify_coordinator()
             if time.monotonic() - backup_time > BACKUP_INTERVAL:
                 backup_time = time.monotonic()
-                await self._save_backup()
+                await self.update_backup()
 
     async def drain(self) -> None:
-        await self._save_backup()
+        await self.update_backup()
 
-    async def _save_backup(self) -> None:
+    async def update_backup(self) -> None:
         try:
-            await self.verify_coordinator()
-            await save_backup(self._coordinator, self._cluster_id, self._path)
+            async with self._lock:
+                await save_backup(self._coordinator, self._cluster_id, self._path)
         except (ClusterError, OSError) as error:
             _logger.warning("cannot write %s: %s", self._path, error)
 

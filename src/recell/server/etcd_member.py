@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -17,23 +18,26 @@ import msgspec
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator_etcd import GATEWAY_ERRORS, post_request
 from recell.cluster.private_files import write_private_file
-from recell.formats.errors import ClusterUnavailableError, InvalidInputError
+from recell.formats.errors import InvalidInputError
 from recell.rpc.address import join_address, split_address
 from recell.rpc.credential import Credential, create_tls_context
+from recell.server.etcd_formation import FORMATION_PATH, Formation, serve_formation
 
 _REQUEST_TIMEOUT = 2.0
-_REJOIN_TIMEOUT = 60.0
+_POLL_INTERVAL = 0.1
+_REPORT_INTERVAL = 5.0
 _logger = logging.getLogger(__name__)
 
 
-def prepare_member(config: ClusterConfig, node: NodeConfig, listen_host: str) -> list[str]:
-    """Write the member's TLS files, rejoin the cluster if its disk is empty, and return its command."""
+def prepare_member(
+    config: ClusterConfig, node: NodeConfig, listen_host: str, on_waiting: Callable[[], None]
+) -> list[str]:
+    """Write the member's TLS files, wait for a new identity if its disk is empty, and return its command."""
     # A remote shell does not activate the conda environment, so its programs are not on PATH.
     executable = shutil.which("etcd") or shutil.which("etcd", path=os.path.dirname(sys.executable))
     if executable is None:
         raise InvalidInputError("etcd is not on PATH; install Debian's etcd-server or conda-forge's etcd")
     data_directory = Path(node.data_dir)
-    is_rejoining = not (data_directory / "etcd" / "member" / "wal").exists() and _replace_member(config, node)
     port = split_address(node.address)[1]
     options = {
         "name": node.id,
@@ -42,9 +46,9 @@ def prepare_member(config: ClusterConfig, node: NodeConfig, listen_host: str) ->
         "listen-peer-urls": f"https://{join_address(listen_host, port + 1)}",
         "advertise-client-urls": f"https://{node.address}",
         "initial-advertise-peer-urls": _get_peer_url(node),
-        "initial-cluster": ",".join(f"{member.id}={_get_peer_url(member)}" for member in config.etcd_nodes),
+        "initial-cluster": _format_members(config.etcd_nodes),
         "initial-cluster-token": config.cluster_id,
-        "initial-cluster-state": "existing" if is_rejoining else "new",
+        "initial-cluster-state": "existing",
         "auto-compaction-mode": "revision",
         "auto-compaction-retention": 1000,
         "snapshot-count": 10_000,
@@ -67,6 +71,8 @@ def prepare_member(config: ClusterConfig, node: NodeConfig, listen_host: str) ->
     usage = subprocess.run([executable, "--help"], capture_output=True, text=True)
     for name in re.findall(r"--([\w-]*peer-skip-client-san-verification)", usage.stdout + usage.stderr)[:1]:
         options[name] = "true"
+    if not any(data_directory.glob("etcd/member/wal/*.wal")):
+        options |= _wait_for_identity(config, node, listen_host, on_waiting)
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
 
 
@@ -82,33 +88,67 @@ def is_member_healthy(config: ClusterConfig, node: NodeConfig) -> bool:
     return call_gateway(config, node, "kv/range", {"key": b"/", "count_only": True}) is not None
 
 
-def _replace_member(config: ClusterConfig, node: NodeConfig) -> bool:
-    """Give `node` a new member id if it has run before, because its votes were lost with its disk.
+def _wait_for_identity(
+    config: ClusterConfig, node: NodeConfig, listen_host: str, on_waiting: Callable[[], None]
+) -> dict[str, str]:
+    """Return the options that give `node` an unused member id, because its votes were lost with its disk.
 
-    Returns False while the cluster is being created.
+    Either a quorum of the other members admits it, or all members are empty and form a new cluster.
     """
-    peer_url = _get_peer_url(node)
     peers = [peer for peer in config.etcd_nodes if peer.id != node.id]
-    marker = Path(node.data_dir) / "rejoining"  # Makes the steps resumable after a crash between them.
-    deadline = time.monotonic() + _REJOIN_TIMEOUT
-    while time.monotonic() < deadline:
-        for peer in peers:
-            if (response := call_gateway(config, peer, "cluster/member/list", {})) is None:
-                continue
-            member = next((member for member in response["members"] if peer_url in member["peerURLs"]), None)
-            if member is not None and not member.get("clientURLs"):
-                return marker.exists()
-            write_private_file(marker, "")
-            _logger.info("the disk of %s is empty; replacing the member", node.id)
-            if member is not None:
-                call_gateway(config, peer, "cluster/member/remove", {"ID": member["ID"]})
-            else:
-                call_gateway(config, peer, "cluster/member/add", {"peerURLs": [peer_url]})
-            break
-        if not marker.exists():
-            return False
-        time.sleep(0.5)
-    raise ClusterUnavailableError(f"{node.id} cannot rejoin etcd: the other members have no quorum")
+    is_initiator = all(node.id < peer.id for peer in peers)
+    report_time = time.monotonic()
+    with serve_formation(_get_credential(config), listen_host, split_address(node.address)[1]) as server:
+        on_waiting()
+        while True:
+            formation = _form_cluster(config, peers, server.nonce) if is_initiator else server.formation
+            if formation is not None:
+                # etcd derives the member ids and the cluster id from the token.
+                token = "-".join([config.cluster_id, *formation.nonces])
+                return {"initial-cluster-state": "new", "initial-cluster-token": token}
+            for peer in peers:
+                if server.formation is None and (members := _replace_member(config, node, peer)):
+                    return {"initial-cluster": _format_members(members)}
+            if time.monotonic() - report_time > _REPORT_INTERVAL:
+                report_time = time.monotonic()
+                _logger.warning(
+                    "waiting to join: %s is empty, so %s needs a quorum of the other members, or all of "
+                    "them running with empty disks",
+                    node.data_dir,
+                    node.id,
+                )
+            time.sleep(_POLL_INTERVAL)
+
+
+def _form_cluster(config: ClusterConfig, peers: list[NodeConfig], nonce: str) -> Formation | None:
+    """If all `peers` are waiting with empty disks, have them start a new cluster."""
+    formation = Formation([nonce])
+    for peer in peers:
+        if (response := call_gateway(config, peer, FORMATION_PATH, Formation())) is None:
+            return None
+        formation.nonces.append(response["nonce"])
+    for peer in peers:  # A peer that misses this is admitted by the others.
+        call_gateway(config, peer, FORMATION_PATH, formation)
+    return formation
+
+
+def _replace_member(config: ClusterConfig, node: NodeConfig, peer: NodeConfig) -> list[NodeConfig]:
+    """Have `peer` give `node` a new member id. Returns the members afterwards, or none on any failure."""
+    peer_url = _get_peer_url(node)
+    if (response := call_gateway(config, peer, "cluster/member/list", {})) is None:
+        return []
+    for member in response["members"]:
+        if peer_url in member["peerURLs"]:
+            call_gateway(config, peer, "cluster/member/remove", {"ID": member["ID"]})
+    if (response := call_gateway(config, peer, "cluster/member/add", {"peerURLs": [peer_url]})) is None:
+        return []
+    _logger.info("the disk of %s is empty; replaced the member", node.id)
+    peer_urls = {url for member in response["members"] for url in member["peerURLs"]}
+    return [member for member in config.etcd_nodes if _get_peer_url(member) in peer_urls]
+
+
+def _format_members(members: list[NodeConfig]) -> str:
+    return ",".join(f"{member.id}={_get_peer_url(member)}" for member in members)
 
 
 def call_gateway(

@@ -14,7 +14,7 @@ from recell.cluster.deployment.processes import get_node_pid, read_last_log_line
 from recell.cluster.deployment.provision import save_cluster
 from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
 from recell.rpc.pool import ConnectionPool
-from recell.server.administration import evacuate_store, wait_for_recovery
+from recell.server.administration import evacuate_store, remove_awaited_store, wait_for_recovery
 from recell.server.cluster_status import fetch_cluster_status
 from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import Action, control_nodes
@@ -79,7 +79,7 @@ def remove_node(
         raise InvalidInputError(f"{node.id} cannot be removed: it is an etcd member or the only store node")
     if force:
         control_nodes(directory, config.launcher, "stop", [node])  # Its host may be unreachable.
-    if "store" in node.roles:
+    if "store" in node.roles and not (force and remove_awaited_store(config, node.id)):
         asyncio.run(evacuate_store(config, node.id, force, report))
     for error in control_nodes(directory, config.launcher, "stop", [node]):
         report(f"Could not stop {node.id}: {error}")
@@ -106,7 +106,12 @@ def wait_until_ready(
                     )
             if time.monotonic() > deadline:
                 summary = ", ".join(f"{status.id} is {status.state}" for status in pending[:10])
-                raise ClusterUnavailableError(f"the cluster is not ready after {timeout:g} s: {summary}")
+                detail = f"see {directory.get_log_file(pending[0].id)} on its host"
+                if not config.launcher.remote_shell:
+                    detail = read_last_log_line(directory, pending[0].id)
+                raise ClusterUnavailableError(
+                    f"the cluster is not ready after {timeout:g} s: {summary}; {detail}"
+                )
             time.sleep(_POLL_INTERVAL)
 
 

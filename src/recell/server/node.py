@@ -17,6 +17,7 @@ from recell.server.node_description import create_data_directory, get_release
 from recell.server.process_resources import ProcessMetrics, raise_descriptor_limit
 from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeState, NodeStatus
+from recell.server.store_startup import StoreStartup
 
 _logger = logging.getLogger(__name__)
 
@@ -24,7 +25,8 @@ _logger = logging.getLogger(__name__)
 class Node:
     """A store node, a worker, or both."""
 
-    def __init__(self, config: ClusterConfig, node: NodeConfig) -> None:
+    def __init__(self, config: ClusterConfig, node: NodeConfig, startup: StoreStartup | None = None) -> None:
+        self._startup = startup or StoreStartup()
         self._config = config
         self._node = node
         self._server = Server(config.credential)
@@ -88,7 +90,9 @@ class Node:
         )
         self.services.add(ProcessMetrics(self._server, self._config.credential))
         if "store" in node.roles:
-            await assembly.add_store_services(self.services, self._config, node, self._get_status)
+            await assembly.add_store_services(
+                self.services, self._config, node, self._get_status, self._startup
+            )
         if "worker" in node.roles:
             await assembly.add_worker_services(self.services, self._config, node, self._get_status)
 

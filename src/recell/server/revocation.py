@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 from recell.cluster.coordinator import Coordinator
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
 from recell.rpc.method import Method
 from recell.rpc.server import Server
-from recell.server.coordinator_backup import REVOCATION_PREFIX
+from recell.server.coordinator_guard import REVOCATION_PREFIX
 
 REVOKE_SERIALS = Method("credentials.revoke", list[str], None)
 LIST_REVOKED_SERIALS = Method("credentials.list_revoked", None, list[str])
@@ -17,7 +18,8 @@ POLL_INTERVAL = 2.0
 
 
 class RevocationService:
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, update_backup: Callable[[], Awaitable[None]]) -> None:
+        self._update_backup = update_backup
         self._coordinator = coordinator
 
     def register(self, server: Server) -> None:
@@ -38,6 +40,7 @@ class RevocationService:
         return serials
 
     async def _revoke_serials(self, serials: list[str], peer: Connection) -> None:
-        for serial in serials:
+        for serial in sorted(set(serials) - set(await self.load_serials())):
             await self._coordinator.transact({}, {REVOCATION_PREFIX + serial: peer.identity.user.encode()})
         await self.load_serials()
+        await self._update_backup()

@@ -215,7 +215,7 @@ def restore_backup(path: Path, directory: ClusterDirectory, timeout: float) -> N
     with hold_lock(directory.lock_file):
         launcher.start_coordinator(directory, config, timeout)
         with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
-            notebook_count = asyncio.run(coordinator_backup.restore_records(coordinator, records))
+            notebook_count = asyncio.run(coordinator_backup.restore_records(coordinator, config, records))
     click.echo(f"Notebooks restored: {notebook_count}. Run `recell cluster up`, then `recell fsck`.")
 
 

@@ -83,15 +83,20 @@ def command(
     if "etcd" in node.roles:
         from recell.server import etcd_member
 
-        etcd_command = etcd_member.prepare_member(config, node, listen_host)
+        etcd_command = etcd_member.prepare_member(config, node, listen_host, on_listening)
         on_listening()
         etcd_member.exec_member(etcd_command)
 
     from recell.server.batch.worker_lifetime import WorkerLifetime
     from recell.server.embedded_lifetime import EmbeddedLifetime
     from recell.server.node import Node
+    from recell.server.store_startup import StoreStartup
 
-    process = Node(config, node)
+    # The embedded cluster is created on demand, also after its data directory was deleted.
+    marker_file = None
+    if node_file and embedded_idle_timeout is None:
+        marker_file = Path(node_file).expanduser().with_name(f"{node.id}.{config.cluster_id}.started")
+    process = Node(config, node, StoreStartup(marker_file, on_listening))
     if embedded_idle_timeout is not None:
         process.services.add(
             EmbeddedLifetime(ClusterDirectory(os.curdir), node.id, embedded_idle_timeout, process)

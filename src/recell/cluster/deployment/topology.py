@@ -70,16 +70,17 @@ def assign_etcd_members(specs: Sequence[HostSpec]) -> list[HostSpec]:
     """Put etcd on three hosts, store hosts first, unless `specs` already names its hosts."""
     if any(spec.etcd for spec in specs):
         return list(specs)
-    candidates = list({spec.host: spec for spec in sorted(specs, key=lambda spec: not spec.store)}.values())
+    # A member shares the disk of its host's store node. A worker's directory may be scratch space.
+    data_by_host: dict[str, str] = {}
+    for spec in sorted(specs, key=lambda spec: not spec.store):
+        data_by_host.setdefault(spec.host, spec.data if spec.store else "")
+    candidates = [HostSpec(host, etcd=True, data=data) for host, data in data_by_host.items()]
     if len(candidates) < ETCD_MEMBER_COUNT:
         raise InvalidInputError(
             f"the host list has {len(candidates)} hosts, and etcd needs {ETCD_MEMBER_COUNT} to survive a "
             "failure; add hosts, or mark one with `etcd` to accept a single member"
         )
-    return [
-        *specs,
-        *(HostSpec(spec.host, etcd=True, data=spec.data) for spec in candidates[:ETCD_MEMBER_COUNT]),
-    ]
+    return [*specs, *candidates[:ETCD_MEMBER_COUNT]]
 
 
 def add_local_nodes(nodes: list[NodeConfig], role: NodeRole, total_count: int) -> None:

@@ -24,9 +24,8 @@ from recell.rpc.connection import Connection
 LEASE_KEY = "replication/controller"
 RENEWAL_INTERVAL = 0.35
 HEARTBEAT_INTERVAL = 0.25
-# How long the first placement waits for all configured nodes, and a restored one for all of its members.
+# How long the first placement waits for all configured nodes.
 BOOTSTRAP_TIMEOUT = 5.0
-RESTORE_TIMEOUT = 60.0
 
 _TICK_INTERVAL = 0.1
 # Every member reads each new map from the coordinator, so finished recoveries are published in batches.
@@ -110,22 +109,22 @@ class Controller:
             successor = placement if self._is_awaiting_nodes(placement) else self._plan_successor(placement)
             if successor is placement:
                 await self._node_joined.wait(_TICK_INTERVAL)
+                if placement.is_restored:
+                    await self._tracker.refresh()  # Removing an awaited node does not change the version.
             elif await self._tracker.publish_placement(successor):
                 self._publication_time = self._detector.time
                 _log_member_changes(placement, successor)
 
     def _is_awaiting_nodes(self, placement: Placement) -> bool:
+        reported_ids = self._detector.heartbeats.keys()
         if placement.is_restored:
-            expected = [node_id for node_id, member in placement.members.items() if member.is_up]
-            timeout = RESTORE_TIMEOUT
-        else:
-            expected, timeout = [] if placement.version else list(self._seed_ids), BOOTSTRAP_TIMEOUT
-        return self._detector.time < timeout and any(
-            node not in self._detector.heartbeats for node in expected
-        )
+            return not reported_ids >= set(placement.list_awaited_nodes())
+        is_bootstrapping = not placement.version and self._detector.time < BOOTSTRAP_TIMEOUT
+        return is_bootstrapping and not reported_ids >= set(self._seed_ids)
 
     def _plan_successor(self, placement: Placement) -> Placement:
-        members, lost_disks = self._detector.assess_members(placement.members)
+        members, lost_disks = self._detector.assess_members(placement)
+        members = {node: item for node, item in members.items() if placement.is_node_awaited.get(node, True)}
         for node_id in lost_disks:
             _logger.warning("store node %s returned with an empty or outdated disk", node_id)
         heartbeats = self._detector.heartbeats.values()

@@ -1,11 +1,13 @@
 """The controller's judgement of which members are up, from their heartbeats. It performs no I/O."""
 
 import collections
+import itertools
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from recell.cluster.placement import Member, NodeId
+from recell.cluster.placement import Member, NodeId, Placement
+from recell.cluster.replication.admission import can_replace_disk, can_trust_disk
 from recell.cluster.replication.messages import Heartbeat
 
 FAILURE_TIMEOUT = 2.0
@@ -26,33 +28,46 @@ class FailureDetector:
         self._controller_id = controller_id
         self._initial_deadline = FAILURE_TIMEOUT + HANDSHAKE_TIME_PER_MEMBER * member_count
         self._deadlines: dict[NodeId, float] = {}
+        # The positions, in the order of arrival, of the first and the last heartbeat of each node's boot.
+        self._arrival_numbers = itertools.count()
+        self._first_arrivals: dict[NodeId, int] = {}
+        self._last_arrivals: dict[NodeId, int] = {}
 
     def record_heartbeat(self, heartbeat: Heartbeat, members: Mapping[NodeId, Member]) -> None:
         node_id = heartbeat.node_id
         if _is_from_current_boot(heartbeat, members):
+            self._last_arrivals[node_id] = next(self._arrival_numbers)
+            previous = self.heartbeats.get(node_id)
+            if previous is None or previous.member.boot_id != heartbeat.member.boot_id:
+                self._first_arrivals[node_id] = self._last_arrivals[node_id]
             self.heartbeats[node_id] = heartbeat
             self._deadlines[node_id] = self.time + FAILURE_TIMEOUT
-            self.generations[node_id] = max(self.generations.get(node_id, 0), heartbeat.generation)
+            for node, generation in {
+                **heartbeat.witnessed_generations,
+                node_id: heartbeat.generation,
+            }.items():
+                self.generations[node] = max(self.generations.get(node, 0), generation)
 
     def suspect_node(self, node_id: NodeId) -> None:
         self._deadlines[node_id] = min(self._get_deadline(node_id), self.time + SUSPECT_TIMEOUT)
 
-    def assess_members(self, members: Mapping[NodeId, Member]) -> tuple[dict[NodeId, Member], list[NodeId]]:
-        """Return the present state of the members, and those that rebooted with an empty or outdated disk."""
+    def assess_members(self, placement: Placement) -> tuple[dict[NodeId, Member], list[NodeId]]:
+        """Return the present state of the members, and those that rejoin with an empty or outdated disk."""
+        members = placement.members
+        heartbeats = {
+            node_id: item for node_id, item in self.heartbeats.items() if _is_from_current_boot(item, members)
+        }
+        lost_disks, waiting_ids = self._assess_disks(placement, heartbeats)
         assessed = dict(members)
-        lost_disks = []
-        for node_id, heartbeat in self.heartbeats.items():
-            if not _is_from_current_boot(heartbeat, members):
-                continue
+        for node_id, heartbeat in heartbeats.items():
             previous = members.get(node_id, heartbeat.member)
-            if heartbeat.member.boot_id != previous.boot_id and (
-                heartbeat.member.disk_id != previous.disk_id
-                or heartbeat.generation < self.generations[node_id]
-            ):
-                lost_disks.append(node_id)
+            if node_id in lost_disks:
                 # The node stays down until it has seen that it holds nothing, and erased its records.
                 heartbeat.member = replace(heartbeat.member, is_up=False)
-            assessed[node_id] = replace(heartbeat.member, is_draining=previous.is_draining)
+            if node_id in waiting_ids:
+                assessed[node_id] = replace(previous, is_up=False)
+            else:
+                assessed[node_id] = replace(heartbeat.member, is_draining=previous.is_draining)
         live = {
             member.boot_id: node_id
             for node_id, member in assessed.items()
@@ -60,6 +75,34 @@ class FailureDetector:
         }
         usable = set(live.values()) - self._select_disconnected(live, members)
         return {node: replace(member, is_up=node in usable) for node, member in assessed.items()}, lost_disks
+
+    def _assess_disks(
+        self, placement: Placement, heartbeats: Mapping[NodeId, Heartbeat]
+    ) -> tuple[list[NodeId], set[NodeId]]:
+        """Return the restarted nodes that may join with a changed disk, and those that may not join yet."""
+        members = placement.members
+        is_disk_changed = {
+            node_id: item.member.disk_id != members[node_id].disk_id
+            or item.generation < self.generations[node_id]
+            for node_id, item in heartbeats.items()
+            if node_id in members and item.member.boot_id != members[node_id].boot_id
+        }
+
+        def can_join(node_id: NodeId) -> bool:
+            if not is_disk_changed[node_id]:
+                return can_trust_disk(placement, node_id, heartbeats)
+            # An earlier heartbeat may come from a node that has lost its disk in the same outage.
+            intact_ids = [
+                other
+                for other in heartbeats
+                if not is_disk_changed.get(other)
+                and self._last_arrivals[other] > self._first_arrivals[node_id]
+            ]
+            return can_replace_disk(placement, node_id, heartbeats, intact_ids)
+
+        waiting_ids = set(itertools.filterfalse(can_join, is_disk_changed))
+        changed_ids = [node_id for node_id, is_changed in is_disk_changed.items() if is_changed]
+        return [node_id for node_id in changed_ids if node_id not in waiting_ids], waiting_ids
 
     def _get_deadline(self, node_id: NodeId) -> float:
         return self._deadlines.get(node_id, self._initial_deadline)

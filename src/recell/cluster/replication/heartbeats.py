@@ -1,5 +1,6 @@
 """A store node's reports to the controller."""
 
+import asyncio
 import contextlib
 import logging
 
@@ -16,6 +17,7 @@ from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 
 _RETRY_DELAY = 0.1
+_REPORT_INTERVAL = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -51,6 +53,8 @@ async def send_heartbeats(
             peers.list_unreachable_boot_ids(),
             dict(backfill.record_epochs),
             maintenance.list_deferred_nodes(),
+            generation.witnessed_values,
+            generation.is_disk_salvaged,
         )
         try:
             if await election.send_heartbeat(heartbeat) > tracker.placement.version:
@@ -59,3 +63,26 @@ async def send_heartbeats(
         except RecellError as error:
             _logger.debug("heartbeat failed: %s", error)
             await election.controller_changed.wait(_RETRY_DELAY)
+
+
+async def log_until_joined(tracker: PlacementTracker) -> None:
+    """Tell the operator what a node that has not joined is waiting for."""
+    while True:
+        await asyncio.sleep(_REPORT_INTERVAL)
+        if tracker.has_joined:
+            return
+        placement = tracker.placement
+        listed_member = placement.members.get(tracker.node_id)
+        if placement.is_restored:
+            cause = f"the restored placement map needs all of {', '.join(placement.list_awaited_nodes())}"
+        elif listed_member is None:
+            continue
+        elif listed_member.disk_id != tracker.member.disk_id:
+            cause = "the disk is empty or replaced, and no running node has an intact copy of all its data"
+        else:
+            cause = "the disk may be an old copy, and no running node can confirm or refill it"
+        _logger.warning(
+            "waiting to join: %s. Mount the data disks and start the store nodes, or give up a node's data "
+            "with `recell cluster drain NODE --force`",
+            cause,
+        )

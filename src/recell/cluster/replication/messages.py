@@ -81,6 +81,10 @@ class Heartbeat(msgspec.Struct):
     """As `recovered_epochs`, for the backfill of records alone."""
     deferred_node_ids: list[NodeId] | None = None
     """The nodes that should not rejoin while the sender directs a traversal. None if it directs none."""
+    witnessed_generations: dict[NodeId, int] = {}
+    """The highest DiskGeneration that each other node has announced to the sender."""
+    is_disk_salvaged: bool = False
+    """Whether the sender's disk lost its identity through damage, and kept its blobs."""
 
 
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)
@@ -94,6 +98,8 @@ READ_BLOBS = Method("replica.read_blobs", ReadRequest, list[Blob | None])
 SCAN = Method("replica.scan", ScanRequest, dict[ObjectName, bytes])
 # Asks a primary to copy blobs to the replicas that lack them.
 REPAIR_BLOBS = Method("replica.repair_blobs", list[Digest], None)
+# Has the receiver keep the DiskGeneration of a node on its own disk.
+ANNOUNCE_GENERATION = Method("replica.announce_generation", tuple[NodeId, int], None)
 # Returns whether the receiver is in contact with a controller.
 PROBE = Method("replica.probe", None, bool)
 # Returns the controller's placement version, early if it exceeds the sender's.

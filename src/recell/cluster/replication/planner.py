@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from recell.cluster.placement import BLOBS_ONLY, Member, NodeId, Partition, Placement
 from recell.cluster.replication.targets import Ring, assign_targets, select_distinct_machines
 from recell.cluster.store_messages import MemberAction
-from recell.formats.errors import InvalidInputError
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError
 
 # Skipped after a restore, so that a newer map on a node that was absent can never supersede the result.
 RESTORE_VERSION_GAP = 1 << 20
@@ -51,6 +51,10 @@ def plan_placement(
 
 def plan_member_change(placement: Placement, node_id: NodeId, action: MemberAction) -> Placement:
     """Return the placement after an administrator's `action`. Raises InvalidInputError if it is refused."""
+    if placement.is_restored:
+        if action != "remove":
+            raise ClusterUnavailableError("the placement map is being restored")
+        return replace(placement, is_node_awaited={**placement.is_node_awaited, node_id: False})
     members = dict(placement.members)
     member = members.get(node_id)
     if member is None:
@@ -116,7 +120,7 @@ class _EpochPlanner:
         return Partition(self._epoch, replicas, sources, partition.target, history, holders, is_clean)
 
     def _remove_lost_disks(self, nodes: tuple[NodeId, ...]) -> tuple[NodeId, ...]:
-        """If every disk of a replica set is lost, the partition continues with what remains on them."""
+        """A set that lost every disk continues with what remains. See `admission.can_replace_disk`."""
         nodes = tuple(node for node in nodes if node in self._members)
         return tuple(node for node in nodes if node not in self._lost_disks) or nodes
 

@@ -25,6 +25,10 @@ _logger = logging.getLogger(__name__)
 _decoder = msgspec.msgpack.Decoder(Placement)
 
 
+def has_saved_placement(engine: StorageEngine) -> bool:
+    return engine.get_metadata(_METADATA_NAME) is not None
+
+
 class PlacementTracker:
     """Adopting a placement fences every earlier epoch on this node.
 
@@ -142,7 +146,9 @@ class PlacementTracker:
             if placement.version >= self.placement.version:
                 break
             _logger.warning("restoring placement %d, which the coordinator has lost", self.placement.version)
-            restored = msgspec.msgpack.encode(replace(self.placement, is_restored=True))
+            restored = msgspec.msgpack.encode(
+                replace(self.placement, is_restored=True, is_node_awaited=placement.is_node_awaited)
+            )
             await self._coordinator.transact({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: restored})
         previous = self.placement
         listed_member = placement.members.get(self.node_id)

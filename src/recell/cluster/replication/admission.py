@@ -1,0 +1,49 @@
+"""Decides which restarted store nodes must wait before they join again. It performs no I/O."""
+
+from collections.abc import Collection, Mapping
+
+from recell.cluster.placement import NodeId, Placement
+from recell.cluster.replication.messages import Heartbeat
+
+WITNESS_COUNT = 4
+
+
+def list_witnesses(placement: Placement, node_id: NodeId) -> list[NodeId]:
+    """Return the members that keep a copy of the disk generation of `node_id`."""
+    others = placement.members.keys() - {node_id}
+    return sorted(others, key=lambda other: (other < node_id, other))[:WITNESS_COUNT]
+
+
+def can_trust_disk(placement: Placement, node_id: NodeId, heartbeats: Mapping[NodeId, Heartbeat]) -> bool:
+    """Return whether a node has reported that would reveal or correct an old copy of this node's disk."""
+    witnesses = list_witnesses(placement, node_id)
+    # With fewer than two witnesses, no entry is served until all members are up.
+    return (
+        len(witnesses) < 2
+        or any(witness in heartbeats for witness in witnesses)
+        or all(partners & heartbeats.keys() for partners in _list_partners(placement, node_id) if partners)
+    )
+
+
+def can_replace_disk(
+    placement: Placement,
+    node_id: NodeId,
+    heartbeats: Mapping[NodeId, Heartbeat],
+    intact_ids: Collection[NodeId],
+) -> bool:
+    """Return whether giving up the former disk of `node_id`, which may only be unmounted, loses nothing.
+
+    Each of its replica sets needs a member in `intact_ids`, unless every disk of the set was salvaged: no
+    better copy can return then. A single replica has no partner that could overwrite a returning disk.
+    """
+    salvaged_ids = {other for other, heartbeat in heartbeats.items() if heartbeat.is_disk_salvaged}
+    return placement.replica_count == 1 or all(
+        not partners.isdisjoint(intact_ids) or salvaged_ids >= {node_id, *partners}
+        for partners in _list_partners(placement, node_id)
+    )
+
+
+def _list_partners(placement: Placement, node_id: NodeId) -> list[set[NodeId]]:
+    """Return the other members of each replica set that has `node_id`."""
+    replica_sets = {nodes for partition in placement.partitions for nodes in partition.history}
+    return [set(nodes) - {node_id} for nodes in replica_sets if node_id in nodes]

@@ -1,0 +1,128 @@
+"""Empty and outdated disks and placement maps never displace intact ones."""
+
+import asyncio
+
+import pytest
+
+from recell.cluster.replication.tracker import PLACEMENT_KEY
+from recell.server.coordinator_backup import restore_records
+from tests.cluster.replication.test_failover import StoredData
+from tests.support.simulation.cluster import SimulatedCluster
+from tests.support.simulation.coordinator import COORDINATOR_HOST, SimulatedCoordinator
+from tests.support.simulation.loop import simulated
+from tests.support.simulation.scenarios import FIRST_ENTRY, KEY, expect_unavailable
+
+
+def restart_with_disk(node, disk):
+    node.crash()
+    previous_disk, node.disk = node.disk, disk
+    node.start()
+    return previous_disk
+
+
+@pytest.mark.parametrize("remounted_indexes", [[0], [1], [0, 1]])
+@simulated
+async def test_either_remounted_disk_of_a_replica_set_has_its_data(remounted_indexes):
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        data = await StoredData(cluster, client).write()
+        key = data.items[0][0]
+        nodes = cluster.get_replicas(key)
+        disks = [restart_with_disk(node, cluster.create_disk()) for node in nodes]
+        await expect_unavailable(client.lookup([key]))
+        for index in remounted_indexes:
+            restart_with_disk(nodes[index], disks[index])
+            await cluster.wait_until_stable()
+        await data.verify()
+
+
+@simulated
+async def test_removal_gives_up_a_replica_set_whose_disks_are_all_empty():
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        await client.publish([(KEY, FIRST_ENTRY)])
+        nodes = cluster.get_replicas(KEY)
+        for node in nodes:
+            restart_with_disk(node, cluster.create_disk())
+        await expect_unavailable(client.lookup([KEY]))
+        for node in nodes:
+            node.crash()
+            await client.change_member(node.id, "remove")
+        await cluster.recover()
+        assert await client.lookup([KEY]) == [[]]
+
+
+@pytest.mark.parametrize("store_count", [3, 8])
+@simulated
+async def test_disk_copy_from_a_coordinator_outage_is_recognized(store_count):
+    async with SimulatedCluster(store_count=store_count, partition_count=16) as cluster:
+        client = await cluster.connect_client()
+        outdated, absent = cluster.get_replicas(KEY)
+        await asyncio.sleep(5)
+        cluster.network.partition_hosts([COORDINATOR_HOST], cluster.nodes)
+        old_disk = outdated.copy_disk()
+        await asyncio.sleep(10)
+        await client.publish([(KEY, FIRST_ENTRY)])
+        await asyncio.sleep(1)
+        for node in cluster.nodes.values():
+            node.crash()
+        cluster.network.heal_links()
+        restart_with_disk(outdated, old_disk)
+        await asyncio.sleep(20)
+        for node in cluster.nodes.values():
+            if node is not absent:
+                node.start()
+        await expect_unavailable(client.lookup([KEY]))
+        await cluster.recover()
+        assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
+
+
+@simulated
+async def test_idle_nodes_write_nothing():
+    async with SimulatedCluster() as cluster:
+        engines = [node.storage.engine for node in cluster.nodes.values()]
+        await asyncio.sleep(10)
+        positions = [engine.write_position for engine in engines]
+        await asyncio.sleep(10)
+        assert [engine.write_position for engine in engines] == positions
+
+
+async def lose_and_restore_coordinator(cluster, has_placement):
+    records = {"cluster/instance": b"instance"}
+    if has_placement:  # Backups of 0.1.0 and 0.2.0 have none.
+        records[PLACEMENT_KEY] = cluster.coordinator_state.records[PLACEMENT_KEY].value
+    for node in cluster.nodes.values():
+        node.crash()
+    await asyncio.sleep(1)
+    cluster.coordinator_state.records = {}
+    coordinator = SimulatedCoordinator(cluster.coordinator_state, cluster.network, "admin")
+    await restore_records(coordinator, cluster.config, records)
+
+
+@pytest.mark.parametrize("has_placement", [False, True])
+@simulated
+async def test_empty_nodes_wait_for_the_others_after_a_restore(has_placement):
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        data = await StoredData(cluster, client).write()
+        await lose_and_restore_coordinator(cluster, has_placement)
+        restart_with_disk(cluster.nodes["store-0"], cluster.create_disk())
+        cluster.add_node().start()
+        await expect_unavailable(client.publish([(KEY, FIRST_ENTRY)]))
+        await cluster.recover()
+        await data.verify()
+
+
+@pytest.mark.parametrize("has_placement", [False, True])
+@simulated
+async def test_restore_continues_without_a_node_only_after_its_removal(has_placement):
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        data = await StoredData(cluster, client).write()
+        await lose_and_restore_coordinator(cluster, has_placement)
+        cluster.nodes["store-1"].start()
+        cluster.nodes["store-2"].start()
+        await expect_unavailable(client.lookup([KEY]))
+        await client.change_member("store-0", "remove")
+        await cluster.wait_until_stable()
+        await data.verify()

@@ -1,0 +1,156 @@
+"""Real clusters whose coordinator or disks are empty, outdated or another cluster's."""
+
+import json
+import shutil
+
+import pytest
+
+from recell.cluster.deployment.topology import assign_etcd_members, parse_hosts
+from recell.formats.errors import ClusterError
+from recell.server.etcd_member import is_member_healthy
+from tests.server.test_cluster_operations import requires_etcd
+from tests.support.cluster import LocalCluster, run_recell, wait_until
+from tests.support.notebooks import build_notebook
+
+BACKUP_NAME = "coordinator-backup.json"
+
+
+def commit_notebook(cluster, directory, name):
+    path = directory / f"{name}.ipynb"
+    path.write_text(json.dumps(build_notebook([f"import os\n{name} = os.urandom(100_000)"])))
+    cluster.run_recell("run", path, "--name", name)
+
+
+def list_names(cluster):
+    return sorted(
+        item["name"] for item in json.loads(cluster.run_recell("list", "--json").stdout)["notebooks"]
+    )
+
+
+def move_files(source, pattern, destination):
+    destination.mkdir(exist_ok=True)
+    for path in list(source.glob(pattern)):
+        path.rename(destination / path.name)
+
+
+def get_start_error(cluster):
+    result = run_recell("cluster", "up", "--dir", cluster.path, check=False)
+    cluster.stop()
+    assert result.returncode
+    return result.stderr
+
+
+def read_log(cluster, node_id):
+    return cluster.directory.get_log_file(node_id).read_text()
+
+
+@requires_etcd
+def test_empty_etcd_member_forms_no_quorum_with_a_lagging_one(create_cluster, tmp_path):
+    cluster = create_cluster("--etcd", stores=2, workers=0)
+    cluster.kill_nodes("etcd-2")
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.kill_nodes()
+    shutil.rmtree(cluster.get_data_directory("etcd-0"))
+    cluster.start_nodes("etcd-0")
+    cluster.start_nodes("etcd-2")
+
+    def has_quorum():
+        return is_member_healthy(cluster.config, cluster.config.get_node("etcd-0"))
+
+    wait_until(lambda: "waiting to join" in read_log(cluster, "etcd-0") or has_quorum())
+    assert not has_quorum()
+    cluster.start()
+    assert list_names(cluster) == ["first"]
+
+
+def test_empty_store_node_does_not_initialize_a_lost_coordinator(create_cluster, tmp_path):
+    cluster = create_cluster(workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.stop()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    shutil.rmtree(cluster.get_data_directory("store-0"))
+    assert "has lost its records" in get_start_error(cluster)
+    cluster.run_recell("cluster", "restore", cluster.get_data_directory("store-1") / BACKUP_NAME)
+    cluster.start()
+    cluster.run_recell("fsck")
+    assert list_names(cluster) == ["first"]
+
+
+def test_forced_drain_ends_the_wait_for_a_node_after_a_restore(create_cluster, tmp_path):
+    cluster = create_cluster(workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.stop()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    cluster.run_recell("cluster", "restore", cluster.get_data_directory("store-1") / BACKUP_NAME)
+    cluster.start_nodes("store-1", "store-2")
+    wait_until(lambda: "needs all of store-0" in read_log(cluster, "store-1"))
+    cluster.run_recell("cluster", "drain", "store-0", "--force")
+    cluster.start()
+    cluster.run_recell("fsck")
+
+
+def test_no_new_cluster_forms_while_every_disk_is_unmounted(create_cluster, tmp_path):
+    cluster = create_cluster(stores=2, workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.stop()
+    move_files(cluster.path / "data", "*", tmp_path / "unmounted")
+    assert "mount its disk" in get_start_error(cluster)
+    shutil.rmtree(cluster.path / "data")
+    (tmp_path / "unmounted").rename(cluster.path / "data")
+    cluster.start()
+    assert list_names(cluster) == ["first"]
+
+
+def test_coordinator_rollback_stops_every_store_node_until_a_restore(create_cluster, tmp_path):
+    cluster = create_cluster(workers=0)
+    cluster.stop()
+    shutil.copytree(cluster.path / "data", tmp_path / "old", ignore=shutil.ignore_patterns("store-*"))
+    cluster.start()
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.stop()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    move_files(tmp_path / "old", "coordinator.sqlite*", cluster.path / "data")
+    assert "has lost changes" in get_start_error(cluster)
+    for node in cluster.config.store_nodes:
+        with pytest.raises(ClusterError, match="has lost changes"):
+            cluster.start_nodes(node.id)
+    cluster.run_recell("cluster", "restore", cluster.get_data_directory("store-0") / BACKUP_NAME)
+    cluster.start()
+    cluster.run_recell("fsck")
+    assert list_names(cluster) == ["first"]
+
+
+def test_restore_of_an_old_backup_keeps_later_revocations_and_backups(create_cluster, tmp_path):
+    cluster = create_cluster(stores=2, workers=0)
+    cluster.run_recell("cluster", "backup", tmp_path / "old.json")
+    commit_notebook(cluster, tmp_path, "first")
+    revoked_file = cluster.issue_credential("former")
+    cluster.run_recell("credential", "revoke", "former")
+    cluster.kill_nodes()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    cluster.run_recell("cluster", "restore", tmp_path / "old.json")
+    cluster.start()
+    assert "revoked" in run_recell("list", "--cluster", revoked_file, check=False).stderr
+    newer_backup = cluster.get_data_directory("store-0") / "coordinator-backup.before-restore.json"
+    cluster.run_recell("cluster", "restore", newer_backup)
+    assert list_names(cluster) == ["first"]
+
+
+def test_data_directory_of_another_cluster_keeps_its_backup(create_cluster, tmp_path):
+    cluster, other = create_cluster(stores=1, workers=0), LocalCluster(tmp_path / "other")
+    cluster.stop()
+    data_directory = cluster.get_data_directory("store-0")
+    expected = (data_directory / BACKUP_NAME).read_bytes()
+    run_recell("cluster", "init", "--dir", other.path, "--stores", 1, "--workers", 0)
+    (other.path / "data").mkdir()
+    result = run_recell(
+        "node", other.directory.get_node_file("store-0"), "--data-dir", data_directory, check=False
+    )
+    assert "belongs to" in result.stderr
+    assert (data_directory / BACKUP_NAME).read_bytes() == expected
+
+
+def test_etcd_members_use_no_directory_of_a_worker():
+    lines = ["a store data=/disk", "a worker data=/scratch", "b worker data=/scratch", "b store data=/disk"]
+    specs = assign_etcd_members(parse_hosts("\n".join([*lines, "c worker data=/scratch"])))
+    assert {spec.host: spec.data for spec in specs if spec.etcd} == {"a": "/disk", "b": "/disk", "c": ""}

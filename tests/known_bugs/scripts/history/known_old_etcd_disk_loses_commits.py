@@ -1,8 +1,9 @@
-"""An etcd member votes with an old copy of its disk. A committed name is lost, and `gc` deletes its data.
+"""An etcd member votes with an old copy of its disk. A committed name is lost.
 
 Trigger: etcd-2 is down while a notebook commits. After a power loss, etcd-0 starts from a copy of its disk that
 precedes the commit, and etcd-1 boots last.
-Cause: `server/etcd_member.py::prepare_member` accepts any WAL, and store nodes do not notice the rollback.
+Cause: `server/etcd_member.py::prepare_member` accepts any WAL, and Raft assumes that a disk never goes back.
+The store nodes detect the rollback and stop, but the name returns only if a backup has it.
 Control: etcd-0 keeps its present disk.
 """
 
@@ -36,7 +37,12 @@ def check_commits(root, is_control):
         cluster.start_nodes()  # As systemd does with Restart=always.
         return cluster.is_recovered()
 
-    require_condition(wait_until(restart_and_poll, 120, 2), "the cluster did not recover")
+    def is_refused():
+        return any("has lost changes" in cluster.read_log(node) for node in cluster.list_nodes("store"))
+
+    require_condition(wait_until(lambda: restart_and_poll() or is_refused(), 120, 2), "the cluster did not recover")
+    if is_refused():
+        return False, expected, "the store nodes stop because the coordinator has lost a commit"
     time.sleep(8)
     print({node: status["state"] for node, status in cluster.get_statuses().items()})
     print(cluster.collect_garbage())

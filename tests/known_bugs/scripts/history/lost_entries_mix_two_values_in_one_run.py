@@ -1,13 +1,11 @@
 """After every copy of some results is lost, one run uses the old and the new value of the same tasks.
 
-Trigger: two of eight store nodes return with empty disks. A new cell then makes the same nondeterministic calls as
+Trigger: two of eight store nodes are lost and removed. A new cell then makes the same nondeterministic calls as
 an earlier cell. The lost tasks execute again, the earlier cell is restored, and the run exits with 0.
 Cause: `client/lost_results.py::SupersededResults` knows only tasks whose entry survived and was flagged. A task
 whose entry is lost is an ordinary miss, so `CellIndex.load_cell` accepts cells that used its former result.
-Control: one node returns with an empty disk.
+Control: one node is lost.
 """
-
-import shutil
 
 from harness import Cluster, get_last_line, run_scenario, write_notebook
 
@@ -34,7 +32,7 @@ def check_values(root, is_control):
     nodes = ["store-0"] if is_control else ["store-0", "store-1"]
     cluster.kill_nodes(*nodes)
     for node in nodes:
-        shutil.rmtree(cluster.get_data_directory(node))
+        cluster.require_command("cluster", "drain", node, "--force")
     cluster.start_cluster()
     actual = [
         get_last_line(run_study(study, f"print(sum(a != b for a, b in zip(samples, {CALLS.format(study)})))"))

@@ -33,6 +33,9 @@ def run_script(project, source):
         ("logging.getLogger('task').disabled", "logging.getLogger('task').disabled = True"),
         ("os.popen('echo $LEAKED').read()", "os.putenv('LEAKED', '1')"),
         ("int(signal.getsignal(signal.SIGUSR2))", "signal.signal(signal.SIGUSR2, signal.SIG_IGN)"),
+        ("sqlite3.adapt(1.25, sqlite3.PrepareProtocol, 0)", "sqlite3.register_adapter(float, round)"),
+        ("slice in copyreg.dispatch_table", "copyreg.pickle(slice, repr)"),
+        ("decimal.DefaultContext.prec", "decimal.DefaultContext.prec = 3"),
         ("len(SEEN)", "SEEN.append(1)"),
         ("float(small[0])", "small[0] = 5"),
         ("float(large[0])", "large[0] = 5"),
@@ -40,7 +43,7 @@ def run_script(project, source):
 )
 def test_changed_state_does_not_reach_later_tasks(project, read_state, change_state):
     source = f"""
-        import decimal, logging, signal, numpy
+        import copyreg, decimal, logging, signal, sqlite3, numpy
         SEEN = []
 
         @recell.task

@@ -17,6 +17,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import hash_stream
 from recell.tracing.files.states import get_signature
+from recell.tracing.outputs.handoff import remove_entries
 from recell.tracing.outputs.locations import locate_output
 from recell.tracing.scope import make_absolute, record_read, suspend_tracing
 
@@ -123,6 +124,11 @@ def _materialize_members(members: list[_Member]) -> str:
                 get_process_store().get_file(member.content, staged_path)
                 os.chmod(staged_path, 0o555 if member.is_executable else 0o444)
                 os.replace(staged_path, path)
+    # Work cannot add entries, but a script, whose calls are not intercepted, can.
+    member_paths = {member.path for member in members}
+    for parent in (member.path for member in members if not member.content):
+        paths = (f"{parent}/{name}" for name in os.listdir(directory / parent))
+        remove_entries(str(directory / path) for path in paths if path not in member_paths)
     return str(directory / members[0].path)
 
 

@@ -29,6 +29,7 @@ SETTERS = {
     "resource": "setrlimit",
     "scipy.fft": "register_backend set_global_backend",
     "signal": "alarm setitimer signal",
+    "sqlite3": "register_adapter register_converter",
     "sys": "addaudithook",
     "threading": "stack_size",
     "time": "tzset",

@@ -41,12 +41,8 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
         )
 
 
-def apply_view(view: View, scratch_directory: str) -> bool:
-    """Adopt the working directory and the environment variables of `view`, except host variables.
-
-    Return False if this process cannot enter that directory. It is then in an empty substitute below
-    `scratch_directory`, where the tracer recognizes every path that was meant for the real one.
-    """
+def apply_environment(view: View) -> None:
+    """Adopt the environment variables of `view`, except host variables."""
     with suspend_tracing():
         for name in os.environ.keys() - view.environ.keys():
             if not is_host_variable(name) and state.replaced_variables.get(name, "") is not None:
@@ -54,6 +50,15 @@ def apply_view(view: View, scratch_directory: str) -> bool:
         changed = view.environ.items() - os.environ.items()
         os.environ.update({name: value for name, value in changed if not is_host_variable(name)})
         time.tzset()
+
+
+def enter_working_directory(view: View, scratch_directory: str) -> bool:
+    """Enter the directory that the path `view.working_directory` names at present.
+
+    Return False if this process cannot enter that directory. It is then in an empty substitute below
+    `scratch_directory`, where the tracer recognizes every path that was meant for the real one.
+    """
+    with suspend_tracing():
         try:
             os.chdir(view.working_directory)
         except OSError:

@@ -18,6 +18,7 @@ from typing import NamedTuple, NoReturn
 import msgspec
 
 from recell.execution.child import channel
+from recell.execution.child.descendants import kill_descendants, mark_task_process
 from recell.execution.child.distributed_locks import redirect_locks
 from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
@@ -31,6 +32,7 @@ from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 _REQUEST_DECODER = msgspec.msgpack.Decoder(channel.ForkServerRequest)
 _prctl = getattr(ctypes.CDLL(None), "prctl", None)
 
@@ -55,6 +57,8 @@ class ForkServer:
         # A batch system signals every process of a job, but a draining worker lets its tasks finish.
         signal.signal(signal.SIGTERM, _ignore_signal)
         signal.siginterrupt(signal.SIGTERM, False)
+        if _prctl:
+            _prctl(_PR_SET_CHILD_SUBREAPER, 1)
         retain_freed_buffers()
         install_hooks()
         call_after_import("distributed", redirect_locks)
@@ -77,6 +81,7 @@ class ForkServer:
             signal.set_wakeup_fd(-1)
             for process_id in self._children:
                 _kill_process_group(process_id)
+            kill_descendants(())
 
     def _handle_request(self) -> None:
         header, descriptors, _, _ = socket.recv_fds(self._connection, 1, len(channel.Descriptors._fields))
@@ -115,6 +120,7 @@ class ForkServer:
         try:
             if _prctl:
                 _prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+            mark_task_process()
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
@@ -135,6 +141,7 @@ class ForkServer:
             while (result := os.waitpid(-1, os.WNOHANG))[0]:
                 if child := self._children.pop(result[0], None):
                     _kill_process_group(result[0])
+                    kill_descendants(self._children)
                     supervisor = self._supervisors.get(child.supervisor_index)
                     has_modified = bool(supervisor and supervisor.has_modified_in_place(result[0]))
                     message = channel.Exited(

@@ -22,6 +22,11 @@ from recell.tracing.scope import suspend_tracing
 # For each module, a function that returns its present settings without copying them.
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     **{store.module_name: store.read_storage for store in OPTION_STORES.values()},
+    "copyreg": lambda copyreg: copyreg.dispatch_table,
+    "decimal": lambda decimal: [OPTION_STORES["decimal"].read_storage(decimal), repr(decimal.DefaultContext)],
+    "joblib.parallel": lambda parallel: getattr(
+        parallel._backend, "config", parallel.default_parallel_config
+    ),
     "fsspec.implementations.memory": lambda memory: len(memory.MemoryFileSystem.store),
     "logging": lambda logging: read_logger_settings(),
     "matplotlib._pylab_helpers": lambda helpers: len(helpers.Gcf.figs),

@@ -37,6 +37,8 @@ def serve_batches(
         start_time = time.perf_counter()
         if batch.group_data:
             runner.adopt_group(_GROUP_DECODER.decode(batch.group_data))
+        else:
+            runner.enter_directory()
         set_task_depth(batch.depth)
         inputs = BatchInputs(runner.group, batch, store)
         for arguments in batch.argument_lists:

@@ -6,11 +6,13 @@ import posix
 import sys
 import tempfile
 import time
+import traceback
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.channel import Descriptors, SetBlocked, TaskDetails, TaskRecord
+from recell.execution.child.descendants import SurvivorSearch
 from recell.execution.child.failures import describe_failure
 from recell.execution.child.file_references import TaskFileResolver, observe_file_references
 from recell.execution.child.file_retention import OpenFiles, release_files
@@ -31,6 +33,7 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
+from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.options.error_modes import call_with_error_modes
@@ -40,14 +43,17 @@ from recell.tracing.outputs.update_gate import UpdateGate, process_gates
 from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.sandbox.clock import is_clock_shifted, shift_clock
 from recell.tracing.sandbox.tasks import prepare_task
-from recell.tracing.scope import state
+from recell.tracing.scope import mark_volatile, state
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
-from recell.tracing.view import apply_view
+from recell.tracing.view import apply_environment, enter_working_directory
 
 # The worker hashes smaller results, many at a time, while the slot runs the next task.
 MIN_HASHED_RESULT_SIZE = 32 * 1024
+# The seconds for which a task's attempt continues after its function, while its programs still run.
+SURVIVOR_TIMEOUT = 5.0
 
+_SURVIVOR_POLL_INTERVAL = 0.02
 _NO_DETAILS = TaskDetails()
 _DIRECTORY_FLAGS = getattr(os, "O_PATH", os.O_RDONLY)
 
@@ -81,21 +87,18 @@ class TaskRunner:
         self._function: LoadedFunction | None = None
         self._initial_files = OpenFiles()
         self._random_use = RandomUseDetector()
+        self._process_id = os.getpid()
+        self._survivors = SurvivorSearch()
 
     def adopt_group(self, group: TaskGroup) -> None:
         previous: TaskGroup | None = getattr(self, "group", None)
         self.group, self._function = group, None
+        self.enter_directory()
         if previous is None or previous.view != group.view:
             self.outdated_variables = switch_library_view(group.view)
             self.is_reusable = not self.outdated_variables
-            self._has_working_directory = apply_view(group.view, self._scratch_directory)
+            apply_environment(group.view)
             self._umask = group.view.account.umask if group.view.account else self._umask
-            os.close(self._directory_descriptor)
-            self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
-            is_local = find_device_mount(os.fstat(self._directory_descriptor).st_dev).is_local
-            self._shared_directory = (
-                "" if is_local or sys.platform != "linux" else posix.readlink("/proc/self/cwd")
-            )
             sys.path[:] = [group.view.directory, *self._library_path]
             self._files = TaskFileResolver(group.view, FileDigests(self._store))
             set_file_resolver(self._files)
@@ -104,6 +107,16 @@ class TaskRunner:
         if group.view.sandbox and group.view.sandbox.shifts_clock:
             shift_clock()
         self._state = ProcessState(group)
+
+    def enter_directory(self) -> None:
+        """Enter the group's working directory by path, because it may have been renamed or replaced."""
+        self._has_working_directory = enter_working_directory(self.group.view, self._scratch_directory)
+        os.close(self._directory_descriptor)
+        self._directory_descriptor = os.open(".", _DIRECTORY_FLAGS)
+        is_local = find_device_mount(os.fstat(self._directory_descriptor).st_dev).is_local
+        self._shared_directory = (
+            "" if is_local or sys.platform != "linux" else posix.readlink("/proc/self/cwd")
+        )
 
     def run_task(self, inputs: BatchInputs, arguments: Sequence[Argument]) -> TaskRecord:
         group, tracer = self.group, self._tracer
@@ -116,7 +129,7 @@ class TaskRunner:
         values: list[Any] = []
         keywords: dict[str, Any] = {}
         serialized: Content | Payload = NO_CONTENT
-        is_first_task, denied_path = self._function is None, ""
+        is_first_task, denied_path, has_survivors = self._function is None, "", False
         # On a local disk, restoring is cheaper than detecting a change. Elsewhere it is a round trip.
         if not self._shared_directory or posix.readlink("/proc/self/cwd") != self._shared_directory:
             os.fchdir(self._directory_descriptor)
@@ -133,7 +146,12 @@ class TaskRunner:
                 values, keywords = inputs.load_arguments(arguments)
                 self._state.begin_call()
                 start_time = time.perf_counter()
-                value = function(*values, **keywords)
+                try:
+                    value = function(*values, **keywords)
+                finally:
+                    if os.getpid() != self._process_id:
+                        _exit_forked_child(sys.exception())
+                    has_survivors = self._await_survivors()
                 record.duration = time.perf_counter() - start_time
             if tracer.log and tracer.log.staging_directory:
                 moved_directories.clear()
@@ -166,12 +184,33 @@ class TaskRunner:
         if self._random_use.detect_use():
             record.flags |= NONDETERMINISTIC
         self._state.restore_warning_filters()
+        if has_survivors:  # The fork server kills them when this process exits.
+            self.is_reusable = False
+            return record
         if context.finalizers or self._state.has_changed() or is_clock_shifted():
             self.is_reusable = False
         elif details.log and details.log.touched_files:
             value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.
             self.is_reusable = not details.failure and self._release_files(details.log)
         return record
+
+    def _await_survivors(self) -> bool:
+        """Wait for the programs that the task left running, and return whether any process remains.
+
+        Those of an idle pool are not awaited, and do not make the task volatile.
+        """
+        deadline = time.monotonic() + SURVIVOR_TIMEOUT
+        while commands := self._survivors.list_commands():
+            programs = [command for command in commands if not POOL_PROCESS.search(command)]
+            if not programs or time.monotonic() > deadline:
+                for name in sorted({os.path.basename(command.split()[0]) for command in programs}):
+                    mark_volatile(f"left the program {name!a} running")
+                    os.write(
+                        2, f"recell: killing {name!a}, which task {self.group.name} left running\n".encode()
+                    )
+                return True
+            time.sleep(_SURVIVOR_POLL_INTERVAL)
+        return False
 
     def _find_denied_path(self, error: BaseException) -> str:
         """Return a path if `error` may be due to this worker's account or machine."""
@@ -208,6 +247,22 @@ class TaskRunner:
 
     def _set_blocked(self, is_blocked: bool) -> None:
         self._store.send_message(SetBlocked(is_blocked))
+
+
+def _exit_forked_child(error: BaseException | None) -> NoReturn:
+    """End a child that has left the task's function, as the interpreter would at the end of a script."""
+    exit_code = 0 if error is None else 1
+    try:
+        if isinstance(error, SystemExit) and isinstance(error.code, int | None):
+            exit_code = (error.code or 0) & 0xFF
+        elif isinstance(error, SystemExit):
+            sys.stderr.write(f"{error.code}\n")
+        elif error is not None:
+            traceback.print_exception(error)
+        sys.stdout.flush()
+        sys.stderr.flush()
+    finally:
+        os._exit(exit_code)
 
 
 def _has_used_location(log: AccessLog) -> bool:

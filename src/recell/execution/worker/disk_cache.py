@@ -57,6 +57,8 @@ class CacheFile:
         self.extents: dict[int, Extent] = {}
         self.signature: FileSignature | None = None
         self.verification_deadline = 0.0
+        self._confirmation_lock = asyncio.Lock()
+        self._confirmation_time = 0.0
 
     @classmethod
     def create_in_memory(cls) -> "CacheFile":
@@ -77,6 +79,18 @@ class CacheFile:
             )
         except OSError:
             return False
+
+    async def confirm_digests(self) -> bool:
+        """As `verify_digests`, by a pass that starts after this call. Concurrent calls share a pass."""
+        request_time = time.monotonic()
+        async with self._confirmation_lock:
+            if self._confirmation_time <= request_time:
+                start_time = time.monotonic()
+                if not await asyncio.to_thread(self.verify_digests):
+                    self.verification_deadline = 0.0
+                    return False
+                self._confirmation_time = start_time
+        return True
 
     def verify_digests(self) -> bool:
         """Return whether the file is intact. This also brings it into the page cache."""

@@ -20,7 +20,7 @@ from recell.execution.protocol import (
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
-from recell.execution.worker.input_cache import Input, describe_input
+from recell.execution.worker.input_cache import Input
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
@@ -83,7 +83,7 @@ class LeaseRun:
             self._report.group = group.definition
             start_time = self._loop.time()
             inputs = await self._fetch_inputs()
-            contents = {content: describe_input(item) for content, item in inputs.items()}
+            contents = {content: self._files.describe_input(item) for content, item in inputs.items()}
             resources.shared_inputs = [inputs[content] for content in self._list_shared_contents()]
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
             if expected_duration is None and self._has_large_download:
@@ -260,6 +260,7 @@ class LeaseRun:
         report = self._report
         if report.records or report.attempts:
             self._report = Report(report.group_id, report.gc_epoch, report.group, report.uploads)
+            report.mapped_files = list(self._files.mapped)
             report.is_proxied = self._lease.is_proxied
             self._report_tasks.append(self._resources.reporter.start_report(report))
 

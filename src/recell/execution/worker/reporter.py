@@ -12,11 +12,13 @@ from recell.execution.child.channel import TaskRecord
 from recell.execution.messages import Failure, TaskGroup
 from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId
 from recell.execution.worker.claims import Claims
+from recell.execution.worker.disk_cache import CacheFile
 from recell.execution.worker.results import ResultWriter
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError
 from recell.rpc.background import BackgroundTasks
+from recell.tracing.outputs.effects import discard_staged
 
 # A waiting lease needs this many loop steps to start. Hashing results earlier would leave its slot idle.
 LEASE_START_STEP_COUNT = 3
@@ -28,7 +30,8 @@ class Report(msgspec.Struct):
     """Tasks of one lease that have `records` to save, or whose `attempts` are ready to report.
 
     `gc_epoch` is the worker's epoch when the lease began. No upload used a lower one, so a queue that
-    accepts it knows that GC has deleted none of them. `uploads` must finish before any entry is published.
+    accepts it knows that GC has deleted none of them. `uploads` must finish before any entry is published,
+    and `mapped_files`, which the tasks read, must still be intact.
     """
 
     group_id: GroupId
@@ -39,6 +42,7 @@ class Report(msgspec.Struct):
     attempts: list[Attempt] = []
     task_cost: float = 0.0
     is_proxied: bool = False
+    mapped_files: list[CacheFile] = []
 
 
 def convert_error(task_ids: Iterable[TaskId], error: Exception) -> list[Attempt]:
@@ -49,6 +53,19 @@ def convert_error(task_ids: Iterable[TaskId], error: Exception) -> list[Attempt]
     _logger.error("failing tasks: %s", error, exc_info=None if isinstance(error, RecellError) else error)
     failure = Failure(f"{type(error).__name__} on the worker: {error}")
     return [TaskFailure(task_id, failure, can_retry=False) for task_id in task_ids]
+
+
+def _discard_records(records: dict[TaskId, TaskRecord]) -> list[Attempt]:
+    """Return failures that repeat the tasks of `records` as a crash would, and remove their staged files."""
+    failure = Failure("A file in the worker's cache was damaged while the task read it")
+    attempts: list[Attempt] = []
+    for task_id, record in records.items():
+        log = record.details.log if record.details else None
+        discard_staged(log)
+        attempts.append(
+            TaskFailure(task_id, failure, crashed=True, can_retry=not (log and log.modified_in_place))
+        )
+    return attempts
 
 
 class Reporter:
@@ -91,7 +108,11 @@ class Reporter:
                 for _ in range(LEASE_START_STEP_COUNT):
                     await asyncio.sleep(0)
                 await asyncio.gather(*report.uploads)
-                attempts += await self._writer.store_results(report.group, report.records, save_blobs)
+                if all(await asyncio.gather(*(file.confirm_digests() for file in report.mapped_files))):
+                    report.mapped_files = []
+                    attempts += await self._writer.store_results(report.group, report.records, save_blobs)
+                else:
+                    attempts += _discard_records(report.records)
             await self._claims.complete_attempts(
                 report.group_id, report.gc_epoch, attempts, report.task_cost, attached
             )

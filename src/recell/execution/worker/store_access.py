@@ -1,6 +1,7 @@
 """The worker's store, as its task processes and its threads use it."""
 
 import asyncio
+import weakref
 from collections import Counter, deque
 from collections.abc import Callable
 
@@ -29,7 +30,8 @@ MAX_MEMORY_FILE_COUNT = 4
 class LeaseFiles(msgspec.Struct):
     """Keeps the files that the task process of a lease is about to open.
 
-    `uploads` must finish before the entries of its tasks are published.
+    `uploads` must finish before the entries of its tasks are published. `mapped` has the files that its
+    tasks may have mapped.
     """
 
     uploads: list[asyncio.Task[None]]
@@ -37,6 +39,12 @@ class LeaseFiles(msgspec.Struct):
     in_memory: deque[CacheFile] = msgspec.field(default_factory=lambda: deque(maxlen=MAX_MEMORY_FILE_COUNT))
     result: CacheFile | None = None
     block: CacheFile | None = None
+    mapped: weakref.WeakSet[CacheFile] = msgspec.field(default_factory=weakref.WeakSet)
+
+    def describe_input(self, item: Input) -> channel.LocalContent:
+        if isinstance(item, CacheFile) and item.chunked_frame_count:
+            self.mapped.add(item)
+        return describe_input(item)
 
 
 class StoreAccess(EventLoopStore):
@@ -119,10 +127,10 @@ class StoreAccess(EventLoopStore):
                 return files.block.path if files.block else ""
             case channel.GetContents(contents):
                 files.requested = await self.inputs.get_contents(contents)
-                return [describe_input(files.requested[content]) for content in contents]
+                return [files.describe_input(files.requested[content]) for content in contents]
             case channel.GetInMemory(content):
                 files.in_memory.append(await self.inputs.get_in_memory(content))
-                return describe_input(files.in_memory[-1])
+                return files.describe_input(files.in_memory[-1])
             case channel.PutFile(path):
                 return await self.contents.put_file(path)
             case channel.GetFile(content, path):

@@ -13,6 +13,8 @@ _LOCALIZED_PROGRAMS = frozenset(
     {"comm", "date", "join", "locale", "ls", "printf", "seq", "sort", "R", "Rscript"}
 )
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m", ".ncl")
+# The processes of a pool are idle between the observations that give them work.
+POOL_PROCESS = re.compile(r"\b(multiprocessing|loky)\.")
 LOCATION_REFERENCE = re.compile(
     r"\b(pwd|PWD|realpath|readlink|(get)?c?wd|abspath|absolute|resolve|__file__)\b"
 )

@@ -68,6 +68,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
 
     `program_directories` are the entries of PATH that are outside the roots. Below
     `application_prefixes`, such as ~/.cache, the files of installed libraries are ignored, except data.
+    `file_cache_prefixes` hold the copies of received Files, to which work must add no entry.
     `account` and `staging_directory` are those of the view.
     """
 
@@ -83,6 +84,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     account: Account | None = None
     staging_directory: str = ""
     has_sandbox: bool = False
+    file_cache_prefixes: tuple[str, ...] = ()
 
     def is_tracked(self, path: str) -> bool:
         path += "/"
@@ -148,6 +150,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
     ) | _make_prefixes([*internal_directories, *filter(None, cache_directories)])
     search_path = {os.path.normpath(entry) for entry in os.get_exec_path(view.environ) if entry[:1] == "/"}
     temporary_prefix = os.path.join(os.path.realpath(tempfile.gettempdir()), "")
+    recell_home = os.path.expanduser(os.environ.get("RECELL_HOME") or "~/.recell")
     return PathPolicy(
         change_feed_path=state.change_feed_path,
         notebook_prefix=os.path.join(view.directory, ""),
@@ -167,6 +170,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         account=view.account,
         staging_directory=view.staging_directory,
         has_sandbox=view.sandbox is not None,
+        file_cache_prefixes=tuple(_make_prefixes([os.path.join(recell_home, "files")])),
     )
 
 

@@ -2,11 +2,11 @@
 
 import errno
 import os
-import re
 from collections.abc import Callable
 
 import msgspec
 
+from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.recording.recorder import Recorder
@@ -24,9 +24,6 @@ from recell.tracing.seccomp.protocol import NOTE_PREFIX
 from recell.tracing.seccomp.syscalls import AT_REMOVEDIR, RENAME_NOREPLACE
 from recell.tracing.seccomp.tentative_opens import TentativeOpens
 from recell.tracing.seccomp.transport import Transport
-
-# The processes of a pool are idle between the observations that give them work.
-_POOL_PROCESS = re.compile(r"\b(multiprocessing|loky)\.")
 
 
 class SyscallHandler:
@@ -66,6 +63,8 @@ class SyscallHandler:
         try:
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
+            if self._creates_cached_copy_entry(call):
+                return -errno.EROFS
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
         except AccountError:
             return -errno.EACCES
@@ -74,6 +73,23 @@ class SyscallHandler:
                 return self._release_unobserved(f"made a system call that could not be observed ({error!a})")
             return None
         return result
+
+    def _creates_cached_copy_entry(self, call: Call) -> bool:
+        """Return whether `call` would add to the copy of a `recell.File`, which other work shares."""
+        match call.syscall.operation:
+            case "open" if call.options[0] & os.O_CREAT:
+                index = 0
+            case "create" | "mkdir" | "mknod":
+                index = 0
+            case "symlink":
+                index = 1
+            case "link" | "rename":
+                index = 1 + call.syscall.is_at
+            case _:
+                return False
+        path, directory = call.read_path(index)
+        path = os.path.normpath(os.path.join(directory, path))
+        return path.startswith(self.recorder.policy.file_cache_prefixes) and not os.path.lexists(path)
 
     def _release_unobserved(self, reason: str) -> int | None:
         """The kernel runs a call that cannot be decoded, so it must find the staged files in place."""
@@ -164,7 +180,7 @@ class SyscallHandler:
             arguments = call.read_program_arguments()
             self.recorder.record_execution(path, arguments)
             self._command_callers[call.thread_id] = create_command_caller(path, arguments)
-            if not _POOL_PROCESS.search(" ".join(arguments)):
+            if not POOL_PROCESS.search(" ".join(arguments)):
                 self._programs[call.thread_id] = os.path.basename(path)
 
     def _handle_mkdir(self, call: Call) -> int | None:

@@ -73,7 +73,7 @@ class _Tracee:
             return self._sandbox.handle_call(Call(notification, mode))
         if not (number := self.channel.observation_number[0]):
             self.channel.has_intercepted[0] = True
-            return None
+            return -errno.EACCES if self._is_survivor_write(notification) else None
         if not self._needs_handler(notification, mode):
             return None
         handler = self._get_handler(number)
@@ -118,7 +118,7 @@ class _Tracee:
         self.channel.send_message(reply)
 
     def abandon_observation(self) -> None:
-        """Discard what a process that exited had staged. Its surviving children run unobserved."""
+        """Discard what a process that exited had staged. A notebook's surviving children run unobserved."""
         self.channel.observation_number[0] = 0
         if self._handler:
             self._handler.recorder.discard_changes()
@@ -145,6 +145,14 @@ class _Tracee:
         self._gate = UpdateGate(self._gate_descriptors[0], process_id) if self._gate_descriptors else None
         self._update_journal = UpdateJournal(self._staging_root, process_id)
         return SUCCESS
+
+    def _is_survivor_write(self, notification: Notification) -> bool:
+        """Between observations, only a task process itself may write. Its descendants await their kill."""
+        if not self._gate_descriptors:  # Only a task process has an UpdateGate.
+            return False
+        call = Call(notification, Mode.RECORD)
+        is_tracked_write = is_write(call) and notification not in self._untracked_calls
+        return is_tracked_write and call.get_process_id() != self._process_id
 
     def _needs_handler(self, notification: Notification, mode: int) -> bool:
         """Work that only uses untracked paths needs no recorder, and no round trip to collect a log."""

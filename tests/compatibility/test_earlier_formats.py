@@ -8,7 +8,8 @@ import tarfile
 
 import pytest
 
-from tests.support.format_fixtures import FIXTURE_DIRECTORY, NOTEBOOK_NAME, initialize_cluster
+from tests.support.format_fixtures import CELLS, FIXTURE_DIRECTORY, NOTEBOOK_NAME, initialize_cluster
+from tests.support.notebooks import build_notebook
 
 CHECK_SCRIPT = """
 import sys, recell
@@ -51,3 +52,26 @@ def test_bundle_imports(fixture_path, cluster):
     name = f"fixture/{fixture_path.name}"
     cluster.run_recell("import", fixture_path / "bundle", "--name", name)
     check_checkpoint(cluster, name, fixture_path)
+
+
+def test_early_release_is_continued_with_a_notice_but_not_reused(fixture_path, create_cluster, tmp_path):
+    if fixture_path.name not in ("0.1.0", "0.2.0"):
+        pytest.skip("this release has the present fingerprint versions")
+    cluster, notice = create_cluster(stores=1, workers=1), "predate the fixes"
+    assert notice in cluster.run_recell("import", fixture_path / "bundle", "--name", "old").stderr
+    assert notice in cluster.run_recell("show", "old").stderr
+    notebook_path, report_path = tmp_path / "project" / "stations.ipynb", tmp_path / "report.json"
+    notebook_path.parent.mkdir()
+    notebook_path.write_text(json.dumps(build_notebook([*CELLS, "print(total, len(fields.result()))"])))
+
+    def run_notebook(*options):
+        process = cluster.run_recell("run", notebook_path, "--name", "old", "--report", report_path, *options)
+        assert "600000 3" in process.stdout
+        return process, json.loads(report_path.read_text())["cells"]
+
+    process, cells = run_notebook("--from-cell", len(CELLS) + 1)
+    assert notice in process.stderr and cells[2]["status"] == "restored"
+    assert notice in cluster.run_recell("export", "old", tmp_path / "bundle").stderr
+    _, cells = run_notebook()
+    assert {cell["status"] for cell in cells} == {"executed"} and cells[2]["tasks"]["executed"] == 3
+    assert notice not in cluster.run_recell("show", "old").stderr

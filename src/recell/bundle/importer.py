@@ -27,6 +27,7 @@ from recell.formats.content import get_digest
 from recell.formats.digest import hash_parts
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError, SessionExpiredError
 from recell.formats.trace import View
+from recell.notebook.checkpoints import report_early_release
 from recell.tracing.view import capture_view
 
 # An attached bundle with more bytes of task entries has them published after the commit.
@@ -93,6 +94,7 @@ class Importer:
             await self._catalog.close_session()
         self._journal_path.unlink(missing_ok=True)
         records, other_differences, extractor = check.result()
+        report_early_release(self._name, records.cells)
         report = ImportReport(
             self._name,
             reader.digest,

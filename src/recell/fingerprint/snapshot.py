@@ -30,7 +30,7 @@ from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.system_calls import create_anonymous_file
 
 # Part of every function's identity. Increment it when equal encodings stop meaning equal behaviour.
-FINGERPRINT_VERSION = 1
+FINGERPRINT_VERSION = 2
 
 _MIN_MAPPED_SIZE = 1024 * 1024
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from recell.fingerprint.files import get_file_states
 from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
-from recell.notebook.cell_source import CellSource
+from recell.notebook.cell_source import CELL_VERSION, CellSource
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
@@ -129,7 +129,9 @@ class CellExecution:
     ) -> CellCapture:
         """Describe the cell, which produced `messages` and made the accesses in `log` under `view`."""
         runtime, tracker = self._runtime, self.tracker
-        record = CellRecord(self._source.digest, volatile_reasons=self._find_volatile_reasons())
+        record = CellRecord(
+            self._source.digest, volatile_reasons=self._find_volatile_reasons(), cell_version=CELL_VERSION
+        )
         record.is_cheap, record.has_unseeded_draws = (
             self._duration < MAX_CHEAP_DURATION,
             take_unseeded_draws(),

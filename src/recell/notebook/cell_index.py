@@ -28,6 +28,7 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
 from recell.formats.trace import Observation
+from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import (
     CellRecord,
@@ -98,6 +99,7 @@ LOST_RESULTS = "saved results were lost or invalidated"
 
 def create_unindexed_cell(record: CellRecord) -> SavedCell:
     """Return a cell with no inputs and no effects, whose `record` is not stored yet."""
+    record.cell_version = CELL_VERSION
     tree = build_tree(record.encode())
     return SavedCell(record, Entry(b"", tree.content), unsaved_trees=[tree])
 

@@ -10,7 +10,8 @@ import warnings
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.module_names import get_package
 
-_KEY_VERSION = b"cell-2"
+CELL_VERSION = 3
+_KEY_VERSION = b"cell-%d" % CELL_VERSION
 # Cell magics whose body is Python.
 _PYTHON_CELL_MAGIC = re.compile(r"\s*(%%(?:time|timeit|capture|prun)\b.*)\n?")
 _FORCE_MAGIC = re.compile(r"\A(\s*)%%recell +force *$", re.MULTILINE)

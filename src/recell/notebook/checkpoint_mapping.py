@@ -116,4 +116,5 @@ def load_checkpoint(name: str, cell: int | None = None) -> Mapping[str, Any]:
     session = get_session()
     mark_volatile(f"loaded the checkpoint {name}")
     checkpoint = find_checkpoint(session, name)
+    checkpoint.report_early_release()
     return CheckpointMapping(checkpoint, cell, session)

@@ -4,6 +4,8 @@ import collections
 import functools
 import os
 import re
+import sys
+from collections.abc import Iterable
 
 from recell.client.session import Session
 from recell.cluster.catalog_messages import NotebookNotFoundError, Run
@@ -54,6 +56,9 @@ class StoredCheckpoint:
     def sources(self) -> list[str]:
         return self.notebook.cells
 
+    def report_early_release(self) -> None:
+        report_early_release(self.revision, (cell.record for cell in self.cells))
+
     def list_cells(self, last_index: int | None = None) -> list[tuple[str, SavedCell]]:
         """Return the notebook's code cells 1 to `last_index`, or else all executions, with their sources."""
         cells, positions = list(zip(self.sources, self.cells, strict=True)), self.notebook.cell_positions
@@ -76,6 +81,16 @@ class StoredCheckpoint:
         for index, (_, cell) in enumerate(self.list_cells(last_index), 1):
             state = state.apply_record(cell.record, Origin(index, "", state))
         return state
+
+
+def report_early_release(name: str, records: Iterable[CellRecord]) -> None:
+    """Print a notice to stderr if a release with known wrong answers saved one of the `records`."""
+    if not all(record.cell_version for record in records):
+        print(
+            f"recell: {name} has cells that predate the fixes of wrong and stale answers in 0.3.0; "
+            "`recell run` without --from-cell executes them again",
+            file=sys.stderr,
+        )
 
 
 def get_default_name(session: Session, notebook_path: str) -> str:

@@ -24,6 +24,7 @@ class Continuation:
     def __init__(self, engine: Engine, checkpoint: StoredCheckpoint, last_index: int | None) -> None:
         from recell.client.recorded_inputs import CheckpointInputs
 
+        checkpoint.report_early_release()
         self.cells = checkpoint.list_cells(last_index)
         self.record = ContinuationRecord(checkpoint.revision, len(self.cells) + 1)
         self._engine, session = engine, engine.session

@@ -193,6 +193,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     is_replayed_early: bool = False  # See `Replayer._replay_earlier_users`.
     temporary_names: dict[str, list[str]] = {}
     library_objects: dict[str, dict[str, Group]] = {}
+    cell_version: int = 0  # The CELL_VERSION in `code`. Releases before 0.3.0 did not record it.
 
     def encode(self) -> Payload:
         """Link every content that a reader of the record may load."""

@@ -22,9 +22,10 @@ def command(old: str, new: str, as_json: bool) -> None:
     OLD and NEW are notebook names, optionally followed by ~N or @DIGEST as in `recell log`.
     """
     session = get_session()
-    differences = compare_checkpoints(
-        session.store, find_checkpoint(session, old), find_checkpoint(session, new)
-    )
+    checkpoints = find_checkpoint(session, old), find_checkpoint(session, new)
+    for checkpoint in checkpoints:
+        checkpoint.report_early_release()
+    differences = compare_checkpoints(session.store, *checkpoints)
     if as_json:
         print_json(differences)
         return

@@ -14,7 +14,7 @@ from recell.cli.output import print_json, print_table
 from recell.client.session import Session, start_session
 from recell.cluster.catalog_messages import Pin
 from recell.formats.content import get_digest
-from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 
 
 @click.command("export")
@@ -97,6 +97,7 @@ def _export_bundle(session: Session, name: str, url: str, options: ExportOptions
         )
     else:
         run = store.run(exporter.pin_run(find_checkpoint(session, name).run))
+    StoredCheckpoint(store, run).report_early_release()
     with show_progress("Exported") as on_progress:
         report = store.run(exporter.export_run(run, on_progress))
     for warning in report.warnings:

@@ -21,6 +21,7 @@ def command(name: str, cell: int | None, as_json: bool) -> None:
     """Show the variables of the checkpoint NAME, without loading them."""
     session = get_session()
     checkpoint = find_checkpoint(session, name)
+    checkpoint.report_early_release()
     state = checkpoint.build_state(cell)
     variables = {
         variable_name: {

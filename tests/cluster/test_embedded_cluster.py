@@ -12,6 +12,7 @@ from recell.cluster.deployment import machine
 from recell.formats.errors import InvalidInputError
 from recell.rpc.address import split_address
 from tests.support.cluster import LocalCluster, run_recell, wait_until
+from tests.support.notebooks import build_notebook
 
 
 @pytest.fixture
@@ -55,10 +56,12 @@ def test_idle_cluster_exits_and_restarts_on_a_free_port(embedded_cluster, monkey
     assert embedded_cluster.config.cluster_id == config.cluster_id
 
 
-def test_idle_exit_writes_the_coordinator_backup(embedded_cluster):
-    run_recell("list", env={"RECELL_IDLE_TIMEOUT": 1})
+def test_idle_exit_writes_the_coordinator_backup(embedded_cluster, tmp_path):
+    (path := tmp_path / "analysis.ipynb").write_text(json.dumps(build_notebook(["total = 1"])))
+    run_recell("run", path, "--name", "analysis", env={"RECELL_IDLE_TIMEOUT": 5})
     wait_until(lambda: not embedded_cluster.get_pid("store-0"))
-    assert (embedded_cluster.path / "data" / "store-0" / "coordinator-backup.json").exists()
+    backup = json.loads((embedded_cluster.path / "data" / "store-0" / "coordinator-backup.json").read_text())
+    assert any("analysis" in key for key in backup["records"])
 
 
 def test_network_home_gets_a_private_local_directory(tmp_path, monkeypatch):

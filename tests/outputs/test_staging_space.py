@@ -84,6 +84,27 @@ def test_cell_is_volatile_if_it_exceeded_its_quota(tmp_path, command):
     assert os.listdir(mount.source) == ["out"]
 
 
+def test_cell_is_volatile_if_another_program_freed_its_full_disk(small_volume):
+    (small_volume / "other").mkdir()
+    (small_volume / "other/filler").write_bytes(bytes(6_000_000))
+    source = "os.system('head -c 4000000 /dev/zero > out; sleep 3; rm other/filler')"
+    with TracedProcess(small_volume, RECELL_IGNORE_PATHS="other") as process:
+        reasons = process.execute(source).trace.volatile_reasons
+        assert reasons == [f"wrote to {small_volume}, whose file system is full"]
+        assert process.execute("os.system('head -c 4000000 /dev/zero > out')").describe_changes() == []
+
+
+@pytest.mark.parametrize("command", ["echo 1 > {}", "mkdir {}"])
+def test_cell_is_volatile_if_an_entry_that_it_created_is_absent(tmp_path, command):
+    """To the tracer, an untraced removal looks like a creation that a file-count quota refused."""
+    source = f"os.system({command.format('out')!r})"
+    with TracedProcess(tmp_path) as process:
+        process.execute("from recell.tracing.hooks.patching import call_untraced")
+        source += f"; call_untraced(os.{'rmdir' if 'mkdir' in command else 'unlink'}, 'out')"
+        reasons = process.execute(source).trace.volatile_reasons
+    assert reasons == [f"could not create {tmp_path}/out, or another process removed it"]
+
+
 def test_overflow_is_noticed_after_the_task_has_freed_the_space(small_volume, tmp_path):
     source = "os.system('f=$(mktemp); head -c 12000000 /dev/zero > $f; wc -c < $f > size; rm $f')"
     with TracedProcess(tmp_path, TMPDIR=str(small_volume)) as process:

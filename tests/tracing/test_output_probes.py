@@ -152,3 +152,11 @@ def test_file_that_is_created_by_appending_and_deleted_is_an_input(process, dire
     execution = process.execute("open('rows', 'a').close(); os.remove('rows')", stage_writes)
     (directory / "rows").write_text("1")
     assert execution.describe_changes() == ["rows created"]
+
+
+def test_size_of_a_file_that_is_opened_for_appending_is_an_input(process, directory, stage_writes):
+    (directory / "rows").write_text("header")
+    execution = process.execute("with open('rows', 'a') as f: f.tell() or f.write('header')", stage_writes)
+    assert execution.describe_changes() == []
+    (directory / "rows").unlink()
+    assert execution.describe_changes() == ["rows missing"]

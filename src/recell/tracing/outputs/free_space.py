@@ -63,9 +63,9 @@ def is_over_quota(probe_path: str) -> bool:
 class SpaceMonitor:
     """Samples the file system of `directory` while it has `users`. `last_full_time` is monotonic."""
 
-    def __init__(self, directory: str) -> None:
+    def __init__(self, directory: str, interval: float = SAMPLE_INTERVAL) -> None:
         self.last_full_time = -math.inf
-        self._directory = directory
+        self._directory, self._interval = directory, interval
         self._users: set[object] = set()
         self._last_use_time = 0.0
         self._is_needed = threading.Event()
@@ -90,5 +90,5 @@ class SpaceMonitor:
         while self._is_needed.wait():
             self._is_needed.clear()
             while self._users or time.monotonic() - self._last_use_time < _IDLE_TIMEOUT:
-                time.sleep(SAMPLE_INTERVAL)
+                time.sleep(self._interval)
                 self.take_sample()

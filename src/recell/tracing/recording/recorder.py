@@ -8,7 +8,7 @@ import re
 import stat
 import time
 
-from recell.formats.trace import ObservationKind
+from recell.formats.trace import EffectKind, ObservationKind
 from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
@@ -175,7 +175,7 @@ class Recorder:
             self.record_probe(path)
         elif self._check_writable(path if status else os.path.dirname(path)):
             if self._close_watch and flags & os.O_ACCMODE:
-                self._space.add_write()
+                self._space.add_write(self.outputs.resolve_parents(path))
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
             if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
                 if is_exclusive or not flags & os.O_CREAT:
@@ -186,6 +186,8 @@ class Recorder:
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
                 self.record_read(path)
+            else:
+                self.record_probe(path)  # The descriptor's position reveals the size.
             self._authorize_real_change(path, is_creation=status is None)
             if not self.signatures_before_update:
                 self._pass_gate()
@@ -208,6 +210,8 @@ class Recorder:
         if not self.policy.contains_root(path) if status else self._check_writable(os.path.dirname(path)):
             self.inputs.weaken_probe(path, Tolerance.DIRECTORY, ABSENT_OR_DIRECTORY)
             self.outputs.add_directory(path)
+            if status is None and not self.overlay.directory:
+                self._space.add_creation(self.outputs.resolve_parents(path))
 
     def record_removal(self, path: str, is_directory: bool) -> None:
         """Record an unlink or rmdir. A recursive removal would have removed any other entries too."""
@@ -228,6 +232,7 @@ class Recorder:
             if self._close_watch:
                 self._close_watch.add_removal(self.outputs.resolve_parents(path))
             if status:
+                self._space.add_removal(self.outputs.resolve_parents(path))
                 self._space.check_before_deletion(path, status)
         elif self.overlay.list_directory(self.outputs.resolve_directory(path)):
             self.record_listing(path)
@@ -238,6 +243,7 @@ class Recorder:
             self.inputs.weaken_probe(path, Tolerance.TREE, None)
             self.outputs.clear_tree(path)
             if self._close_watch:
+                self._space.add_removal(self.outputs.resolve_parents(path))
                 self._close_watch.forget_directory(self.outputs.resolve_parents(path))
                 remove_hidden_entries(path)
 
@@ -274,6 +280,7 @@ class Recorder:
                 self.outputs.add_entry(destination + suffix)
         for suffix in tree if is_source_tracked else ():
             self.outputs.add_removal(source + suffix)
+            self._space.add_removal(physical_source + suffix)
         if self._close_watch:
             self._close_watch.add_rename(physical_source, self.outputs.resolve_parents(destination), tree)
 
@@ -382,6 +389,20 @@ class Recorder:
         log.change_times = self.outputs.change_times
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
+        existing_paths = (
+            write.source or write.path for write in log.writes if write.kind != EffectKind.DELETE
+        )
+        # The removal of a lock file or a journal is not recorded.
+        for path in filter(self.is_created_in_place, self.signatures_before_update):
+            self._space.add_removal(self.outputs.resolve_parents(path))
+        tree_removal_times = {
+            self.outputs.resolve_parents(key[:-1]): when
+            for key, when in log.change_times.items()
+            if key[-1] == "/"
+        }
+        if reason := self._space.finish(existing_paths, tree_removal_times):
+            log.mark_volatile(reason)
+            return
         suspects = self.outputs.suspect_directories
         for device, directory in (self.outputs.directories_by_device | suspects).items():
             if reason := self._space.find_shortage(device, directory, should_probe=device in suspects):

@@ -11,6 +11,7 @@ from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
 from recell.notebook.cell_source import CELL_VERSION, CellSource
 from recell.notebook.dependencies import resolve_reads
+from recell.notebook.interrupts import record_interrupts
 from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.held_objects import capture_library_objects
@@ -32,6 +33,7 @@ from recell.notebook.variables.live_variables import is_tracked_name
 from recell.tracing.environment.library_graph import take_imports
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.hooks.faults import fault_reasons
 from recell.tracing.library_state.plugins import PluginCalls
 from recell.tracing.observations.resolution import Trace, observe_location, resolve_trace
 from recell.tracing.recording.access_log import AccessLog
@@ -59,6 +61,7 @@ class CellExecution:
 
     def __init__(self, runtime: Runtime, state: State, source: CellSource) -> None:
         self._runtime, self._state, self._source = runtime, state, source
+        record_interrupts()
         read_names = source.predict_reads()
         predicted_names = state.find_global_closure(read_names, source.predict_names()[1] - read_names)
         state.wait_until_saved(predicted_names)
@@ -87,6 +90,8 @@ class CellExecution:
         take_imports()
         take_unseeded_draws()
         take_drawn_names()
+        self._earlier_fault_count = len(fault_reasons)
+        self.faults: list[str] = []
         runtime.shell.namespace.set_listener(self.tracker)
         self._start_time = preparation_time.read_clock()
 
@@ -102,6 +107,7 @@ class CellExecution:
         self._duration = math.inf if has_pending_tasks else preparation_time.read_clock() - self._start_time
 
     def stop_observing(self) -> None:
+        self.faults = list(dict.fromkeys(fault_reasons[self._earlier_fault_count :]))
         self._runtime.running_cell = None
         self._runtime.shell.namespace.remove_traps()
         self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
@@ -202,7 +208,7 @@ class CellExecution:
             libraries.local_modules,
             values,
             trace.observations,
-            trace.volatile_reasons,
+            [*trace.volatile_reasons, *self.faults],
         )
         time_zone = Observation(
             ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ)

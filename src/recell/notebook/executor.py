@@ -45,6 +45,7 @@ from recell.notebook.state import Origin, State
 from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
+from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
@@ -129,7 +130,7 @@ class Executor:
         with cell.scopes:
             self.runtime.modules.import_reachable_modules()
             self.runtime.background_work.record_busy_jobs()
-        if isinstance(self._shell.cell_error, KeyboardInterrupt):
+        if isinstance(self._shell.cell_error, KeyboardInterrupt) or INTERRUPTED in cell.execution.faults:
             cell.tasks.cancel()
         try:
             if not cell.tasks.wait(0):

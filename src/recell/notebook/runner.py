@@ -35,6 +35,7 @@ from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.saving.commit_pacing import is_commit_due
 from recell.notebook.state import State
 from recell.notebook.widget_state import build_widget_metadata
+from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.locations.paths import format_subject
 
 if TYPE_CHECKING:
@@ -122,8 +123,11 @@ class NotebookRunner:
         engine.files.postpones_deletions = True
         try:
             while len(engine.steps) < self._last_index and self._run_next_cell():
-                pass
+                _raise_if_interrupted()
             engine.files.apply_deletions()
+        except SystemExit:
+            _raise_if_interrupted()
+            raise
         finally:
             self._writer.stop_delaying()
             self._messages |= {
@@ -229,6 +233,7 @@ class NotebookRunner:
         self._report_undone_updates(self._engine.completed_work.prepare_execution(report.index))
         cell, error = self._run_source(report.index)
         self._messages[report.index] = self._shell.output_recorder.get_messages()
+        _raise_if_interrupted()
         is_expected = isinstance(error, Exception) and has_tag(
             self._cells[report.index - 1], "raises-exception"
         )
@@ -383,3 +388,9 @@ class NotebookRunner:
         # Releasing the notebook's values flushes their files. The exit handlers of cells run before this one.
         atexit.register(lambda: executor.runtime.variables.activate_state(State()))
         return executor
+
+
+def _raise_if_interrupted() -> None:
+    """End the run after a SIGINT, also if a cell or a library's handler raised no KeyboardInterrupt."""
+    if INTERRUPTED in fault_reasons:
+        raise KeyboardInterrupt

@@ -18,6 +18,7 @@ from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.libraries.patching import patch_function
 from recell.libraries.plugins import PLUGIN_SELECTORS
+from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.accessors import find_accessor_modules, find_pending_accessor_modules
 from recell.notebook.libraries.deferred_imports import DeferredImports
@@ -34,7 +35,7 @@ from recell.notebook.process.plot_backend import PlotBackend
 from recell.notebook.process.random_state import create_random_states
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.process.warning_filters import WarningFilters
-from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.errors import ReplayError, record_engine_errors
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.isolation import execute_in_isolation
 from recell.notebook.replay.lineage import get_use_setting
@@ -156,9 +157,10 @@ class Runtime:
     def prepare_use(self, state: State, bindings: list[Binding], module_names: set[str]) -> None:
         if not (bindings or module_names):
             return
-        with preparation_time:
-            self.imports.complete_imports(module_names)
-            self.libraries.watch_modules(module_names)
+        with preparation_time, record_engine_errors():
+            with defer_first_interrupt():
+                self.imports.complete_imports(module_names)
+                self.libraries.watch_modules(module_names)
             has_pending_changes = self.replayer.has_pending_changes(state)
             if has_pending_changes or any(map(state.is_unsaved, bindings)):
                 with suspend_tracing():

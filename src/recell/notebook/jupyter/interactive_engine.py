@@ -16,11 +16,11 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.continuation import Continuation
 from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.executor import Executor, RunningCell
+from recell.notebook.interrupts import defer_first_interrupt, ignore_first_interrupt
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards, describe_outdated_inputs
 from recell.notebook.jupyter.idle_imports import import_during_checks
-from recell.notebook.jupyter.interrupts import ignore_first_interrupt
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
@@ -160,11 +160,12 @@ class InteractiveEngine:
     def leave_idle_state(self, has_new_settings: bool = False) -> None:
         """Turn what changed since the last cell into a step."""
         self.checkpoints.resume_session()
-        execution, self._idle_execution = self._idle_execution, None
-        if execution is not None and (
-            capture := self.executor.capture_idle_changes(execution, has_new_settings)
-        ):
-            self._append_capture(self._shell.execution_count - 1, "", capture, None)
+        with defer_first_interrupt():
+            execution, self._idle_execution = self._idle_execution, None
+            if execution is not None and (
+                capture := self.executor.capture_idle_changes(execution, has_new_settings)
+            ):
+                self._append_capture(self._shell.execution_count - 1, "", capture, None)
         self._races.adopt_winners()
 
     def enter_idle_state(self) -> None:
@@ -205,7 +206,18 @@ class InteractiveEngine:
         is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
         early_reads = request.early_reads or EarlyReads(self.engine.state)
         is_finished = is_finished and early_reads.wait_for_producers(TASK_GRACE_PERIOD)
-        with forbid_waiting(), ignore_first_interrupt():
+        with ignore_first_interrupt():
+            self._record_execution(request, cell, error, early_reads, is_finished)
+
+    def _record_execution(
+        self,
+        request: CellRequest,
+        cell: RunningCell,
+        error: BaseException | None,
+        early_reads: EarlyReads,
+        is_finished: bool,
+    ) -> None:
+        with forbid_waiting():
             capture = self.executor.capture_cell(cell, error)
         if early_reads.has_observed_progress():
             capture.record.volatile_reasons.append("saw unfinished tasks of an earlier cell")
@@ -234,17 +246,24 @@ class InteractiveEngine:
                 index, source, capture, self.engine.store_cell(self.executor.build_cell(capture, cell))
             )
         except (RecellError, KeyboardInterrupt) as error:
-            self._add_notice(
-                f"The cell was not saved: {error or 'interrupted'}. Its values exist only in this kernel."
-            )
-            return self.executor.append_cell(index, source, capture, self.executor.abandon_cell(capture))
+            return self._append_unsaved_cell(index, source, capture, error)
+
+    def _append_unsaved_cell(
+        self, index: int, source: str, capture: CellCapture, error: BaseException
+    ) -> Step:
+        self._add_notice(
+            f"The cell was not saved: {str(error) or 'interrupted'}. Its values exist only in this kernel."
+        )
+        return self.executor.append_cell(index, source, capture, self.executor.abandon_cell(capture))
 
     def _defer_saving(
         self, request: CellRequest, cell: RunningCell, capture: CellCapture, early_reads: EarlyReads
     ) -> Step:
-        step = self.executor.append_cell(
-            cell.index, cell.source.text, capture, self.executor.save_values(capture)
-        )
+        try:
+            provisional_cell = self.executor.save_values(capture)
+        except (RecellError, KeyboardInterrupt) as error:
+            return self._append_unsaved_cell(cell.index, cell.source.text, capture, error)
+        step = self.executor.append_cell(cell.index, cell.source.text, capture, provisional_cell)
         is_saved, lookup = threading.Event(), self.engine.index.lookups[cell.source.digest]
 
         def wait_until_saved(group: Group) -> None:

@@ -15,6 +15,7 @@ from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.module_names import get_package
+from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.libraries.array_type_probes import defer_dask_probe
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.unfiltered_thread import call_unfiltered
@@ -71,10 +72,20 @@ class DeferredImports:
             names.add("distributed")
         for package in set(map(_get_import_group, names)):
             self._used_packages.add(package)
-            for module_name in self._pending.pop(package, ()):
+            if package in self._pending:
+                self._import_package(package)
+
+    @defer_first_interrupt()  # A native module cannot be initialized a second time.
+    def _import_package(self, package: str) -> None:
+        module_names = self._pending.pop(package, [])
+        for index, module_name in enumerate(module_names):
+            try:
                 # The import may have needed a `sys.path` entry that is gone. Loading a value reports that.
                 with contextlib.suppress(ImportError):
                     self._import_module(package, module_name)
+            except KeyboardInterrupt:
+                self._pending[package] = module_names[index:]
+                raise
 
     def _import_module(self, package: str, module_name: str) -> None:
         self._attempted_modules.add(module_name)

@@ -1,9 +1,11 @@
 """The error with which a replay gives way to a real execution."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 
 from recell.formats.errors import ContentMissingError
 from recell.notebook.state import Origin
+from recell.tracing.hooks.faults import record_fault
 
 
 class ReplayError(ContentMissingError):
@@ -24,3 +26,15 @@ class ReplayError(ContentMissingError):
 
 class UnavailableInputError(ReplayError):
     """This site lacks an input of the cell, so executing it would not help either."""
+
+
+@contextlib.contextmanager
+def record_engine_errors() -> Iterator[None]:
+    """Record an error of restoration as a fault, because the cell whose read caused it may catch it."""
+    try:
+        yield
+    except ReplayError:  # `Replayer.failure` keeps those that matter.
+        raise
+    except Exception as error:
+        record_fault(f"received {type(error).__name__} while a saved value was restored")
+        raise

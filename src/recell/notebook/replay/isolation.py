@@ -39,6 +39,7 @@ from recell.notebook.variables.group_values import deserialize_group, serialize_
 from recell.notebook.variables.live_classes import preserve_classes
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 from recell.notebook.variables.value_description import describe_values, hash_live_values
+from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.scope import suspend_tracing
 
 
@@ -182,6 +183,7 @@ def _use_empty_namespace(process: Process) -> Iterator[LiveVariables]:
 
 @contextlib.contextmanager
 def _convert_failure(origin: Origin) -> Iterator[None]:
+    earlier_fault_count = len(fault_reasons)
     try:
         yield
     except (ClusterError, ContentMissingError):
@@ -189,3 +191,8 @@ def _convert_failure(origin: Origin) -> Iterator[None]:
     except Exception as error:
         if not origin.record.has_failed():
             raise ReplayError(f"it raised {error!r}", [origin]) from error
+    if faults := fault_reasons[earlier_fault_count:]:
+        if INTERRUPTED in faults:
+            raise KeyboardInterrupt
+        if not set(faults) <= set(origin.record.volatile_reasons):
+            raise ReplayError(f"it {faults[0]}", [origin])

@@ -270,6 +270,9 @@ class Replayer:
                 raise
             self.on_notice(f"{error}. It is assumed to have changed no library, as none was seen to change")
             return None
+        except BaseException:  # The libraries have an unknown part of the cell's changes.
+            self._add_foreign_changes(record.library_changes)
+            raise
         if is_repeated and (settings := sorted(outcome.library_changes.keys() & list_seen_changes(record))):
             self._add_foreign_changes(settings)
             raise ReplayError(f"it changed {_describe_libraries(settings)} a second time", [origin])

@@ -12,8 +12,10 @@ from typing import Any, Protocol
 from recell.fingerprint.context import copy_loaded_arrays
 from recell.formats.content import ContentStore, get_size
 from recell.formats.errors import SerializationError
+from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.records import Variable, get_owner_module
+from recell.notebook.replay.errors import record_engine_errors
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.external_variables import install_external_values
@@ -105,7 +107,7 @@ class LiveVariables:
         """Switch to `state`. Loaded groups that it shares are kept, and `values` adds further ones."""
         if state is self.state and not (values or self.is_accessed):
             return
-        with self._lock:
+        with self._lock, defer_first_interrupt():
             self.is_accessed = False
             self.reclaim_arrays()
             self._values |= values or {}
@@ -281,7 +283,7 @@ class LiveVariables:
     def _load_groups(
         self, bindings: list[Binding], modules: set[str], overwritten_names: Iterable[str]
     ) -> None:
-        with self._lock, suspend_tracing(), preparation_time:
+        with self._lock, suspend_tracing(), preparation_time, record_engine_errors():
             self._restorer.prepare_use(self.state, bindings, modules)
             # Replayed groups come first, so that the loaded ones get the same classes.
             for binding in bindings:
@@ -295,7 +297,11 @@ class LiveVariables:
             for binding, frames in zip(stored, payloads, strict=True):
                 is_small = get_size(binding.group.content) <= MAX_COPIED_SIZE
                 try:
-                    with copy_loaded_arrays() if is_small else contextlib.nullcontext():
+                    # Unpickling imports modules, which an interrupt would leave partly initialized.
+                    with (
+                        defer_first_interrupt(),
+                        copy_loaded_arrays() if is_small else contextlib.nullcontext(),
+                    ):
                         values = deserialize_group(binding.group, frames, self.namespace.globals)
                 except SerializationError:
                     values = self._restorer.rebuild_group(self.state, binding)
@@ -307,6 +313,16 @@ class LiveVariables:
         """Make `values` the objects of `binding`, unless it has some."""
         if self.is_loaded(binding):
             return
+        with defer_first_interrupt():
+            try:
+                self._bind_members(binding, values, overwritten_names)
+            except BaseException:  # A loaded variable that the namespace lacks would count as deleted.
+                self.discard_values([binding])
+                raise
+
+    def _bind_members(
+        self, binding: Binding, values: dict[str, Any], overwritten_names: Iterable[str]
+    ) -> None:
         members = {name: values[name] for name in self.state.list_members(binding)}
         values = install_external_values(members, may_mutate=not self.is_replay)
         self._set_members(binding, values)

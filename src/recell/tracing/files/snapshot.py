@@ -54,13 +54,11 @@ class FileSnapshot:
 
     If `awaits_timestamps`, it also notices a finished write whose times have not reached the server yet. That
     may take a second, which a worker saves, because a client checks its observations.
-    `speculated_inputs` count as unchanged while they are being checked, in views with the given roots.
     """
 
     def __init__(self, digests: FileDigests, awaits_timestamps: bool = True) -> None:
         self._awaits_timestamps = awaits_timestamps
         self.digests = digests
-        self.speculated_inputs: dict[frozenset[tuple[str, str]], set[Observation]] = {}
         self._cache: StampCache | None = None
         self._check_lock = threading.RLock()
         # The generation of the cache, the time at which it began, and the reader for its checks.
@@ -109,10 +107,6 @@ class FileSnapshot:
         self._disagreements.update(new_changes)
         return new_changes
 
-    def get_last_change_time(self) -> float:
-        """Return the monotonic time after which a check is fresh, provided that no cell has executed."""
-        return self._get_generation()[1]
-
     def get_reader(self) -> StatusReader:
         """Return a reader whose directories are as fresh as the stamps."""
         return self._get_generation()[2]
@@ -123,9 +117,8 @@ class FileSnapshot:
             if not get_mount_table().has_shared_mounts:
                 return check_paths(paths, StatusReader())
             stamps = self._find_remembered(paths)
-            if count := len(paths) - len(stamps):
-                lock = self._check_lock if count > MAX_EARLY_FILE_COUNT else contextlib.nullcontext()
-                with report_activity("checking", count), lock:
+            if len(stamps) < len(paths):
+                with report_activity("checking", len(paths) - len(stamps)), self._check_lock:
                     stamps = self._find_remembered(paths)  # Another thread may have checked the same paths.
                     checked = self._check_paths([path for path in paths if path not in stamps], self._cache)
                     stamps = stamps | checked if stamps else checked

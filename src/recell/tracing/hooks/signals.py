@@ -13,6 +13,7 @@ import signal
 from typing import Any
 
 from recell.formats.system_calls import libc
+from recell.tracing.hooks.faults import install_exit_status_hooks
 from recell.tracing.hooks.patching import Function, wrap_function
 
 _UNRETRIED_FUNCTIONS = (
@@ -23,6 +24,7 @@ _UNRETRIED_FUNCTIONS = (
 
 def install_signal_hooks() -> None:
     wrap_function("signal", "signal", _set_handler)
+    install_exit_status_hooks()
 
 
 def _set_handler(original: Function, signalnum: int, handler: Any) -> Any:

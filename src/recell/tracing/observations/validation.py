@@ -1,6 +1,5 @@
 """Checks recorded observations against the present state of one view."""
 
-import itertools
 import os
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -31,7 +30,7 @@ from recell.tracing.files.local_records import (
     decode_unproven_observations,
 )
 from recell.tracing.files.mounts import get_mount_table
-from recell.tracing.files.snapshot import MAX_EARLY_FILE_COUNT, FileSnapshot
+from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.states import (
     ABSENT,
     get_directory_signature,
@@ -50,7 +49,6 @@ from recell.tracing.scope import suspend_tracing
 
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
 _STAMPED_KINDS = frozenset({*_CONTENT_KINDS, ObservationKind.PROBE})
-_ASSUMABLE_KINDS = frozenset({ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LISTING})
 _SAMPLE_COUNT = 16
 
 
@@ -78,9 +76,10 @@ class Validator:
 
     def find_changes(self, observations: Iterable[Observation]) -> list[Observation]:
         """Return the distinct `observations` that no longer hold or cannot be checked."""
-        if speculated := self._files.speculated_inputs.get(self._get_roots()):
-            observations = itertools.filterfalse(speculated.__contains__, observations)
-        return self._check_observations(list(observations))
+        observations = list(observations)
+        self._files.digests.add_observations(observations)
+        states = self._find_changed_states(observations)
+        return [item for item, state in states.items() if not self._apply_assumption(item, state)]
 
     def find_record_changes(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
         """As `find_changes`, for an encoded record. `on_wait` is called while other processes check it."""
@@ -94,23 +93,6 @@ class Validator:
             return self.find_changes(decode_record(frames, list[Observation]))
         self._files.digests.add_record(frames)
         return self.find_changes(decode_unproven_observations(frames, self._mapper.root_directories, on_wait))
-
-    def is_slow_to_check(self, frames: list[Buffer]) -> bool:
-        """Return whether the encoded record has more than a few files on shared file systems."""
-        return self._count_shared_files(frames) > MAX_EARLY_FILE_COUNT
-
-    def assume_files(self, frames: list[Buffer]) -> Callable[[], bool] | None:
-        """Assume that the files of the encoded record are unchanged, and return the function that checks it.
-
-        Return None instead if another of its inputs has changed. Otherwise only that function may use `self`.
-        """
-        observations = decode_record(frames, list[Observation])
-        if self.find_changes([item for item in observations if item.kind not in _ASSUMABLE_KINDS]):
-            return None
-        earlier = self._files.speculated_inputs.setdefault(self._get_roots(), set())
-        files = [item for item in observations if item.kind in _ASSUMABLE_KINDS and item not in earlier]
-        earlier.update(files)
-        return lambda: not self._check_observations(files)
 
     def observe_again(self, changes: list[Observation]) -> list[Observation]:
         """Return, for each of `changes`, the observation of the same input that holds in this view."""
@@ -162,14 +144,6 @@ class Validator:
         paths = list_shared_libraries(find_binaries(subject, self._view), self._view.environ)
         digests = [version.digest for version in self._files.get_versions(paths) if version]
         return hash_parts(*digests) if digests else ABSENT
-
-    def _check_observations(self, observations: list[Observation]) -> list[Observation]:
-        self._files.digests.add_observations(observations)
-        states = self._find_changed_states(observations)
-        return [item for item, state in states.items() if not self._apply_assumption(item, state)]
-
-    def _get_roots(self) -> frozenset[tuple[str, str]]:
-        return frozenset(self._mapper.root_directories.items())
 
     def _count_shared_files(self, frames: list[Buffer]) -> int:
         """Estimate from a sample, because decoding a large record would delay the check of local files."""

@@ -1,0 +1,75 @@
+"""Faults that work can survive with an incomplete result: interrupts, killed subprocesses and engine errors.
+
+A shell escape, `os.system` or an `except` clause hides them, so they are recorded where they occur.
+"""
+
+import os
+import signal
+from typing import Any
+
+from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.scope import is_recording, mark_volatile
+
+INTERRUPTED = "was interrupted"
+
+# A shell exits with this plus the number of the signal that killed its command.
+_SHELL_SIGNAL_OFFSET = 128
+# SIGPIPE is the normal end of a pipeline's writer.
+_FAULT_SIGNALS = {item.value: item.name for item in signal.Signals if item != signal.SIGPIPE}
+
+# Every fault of this process, oldest first. Each completes the sentence "The work ...".
+fault_reasons: list[str] = []
+# The signals that this process sent, by the id of the receiving process or group.
+_sent_signals: dict[int, set[int]] = {}
+
+
+def record_fault(reason: str) -> None:
+    fault_reasons.append(reason)
+    mark_volatile(reason)
+
+
+def install_exit_status_hooks() -> None:
+    for name in ("kill", "killpg"):
+        wrap_permanently("os", name, _send_signal)
+    for name in ("wait", "waitpid", "wait3", "wait4"):
+        wrap_function("os", name, _wait_for_child)
+    wrap_function("os", "system", _run_command)
+    # `Popen.poll` keeps its own reference to `os.waitpid`.
+    wrap_function("subprocess", "Popen._internal_poll", _poll_process)
+
+
+def _send_signal(original: Function, process_id: int, signal_number: int, /) -> None:
+    if signal_number:
+        _sent_signals.setdefault(abs(process_id), set()).add(signal_number)
+    original(process_id, signal_number)
+
+
+def _wait_for_child(original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+    result = original(*arguments, **keywords)
+    process_id, status = result[:2]
+    if os.WIFSIGNALED(status) or os.WIFEXITED(status):
+        _check_exit_code(process_id, os.waitstatus_to_exitcode(status))
+    return result
+
+
+def _poll_process(original: Function, process: Any, /, *arguments: Any, **keywords: Any) -> int | None:
+    was_running = process.returncode is None
+    exit_code: int | None = original(process, *arguments, **keywords)
+    if was_running and exit_code:
+        _check_exit_code(process.pid, exit_code)
+    return exit_code
+
+
+def _run_command(original: Function, /, *arguments: Any, **keywords: Any) -> int:
+    status: int = original(*arguments, **keywords)
+    if status == signal.SIGINT:  # system(3) ignores SIGINT in the caller, so only the status shows it.
+        record_fault(INTERRUPTED)
+    elif status > 0:
+        _check_exit_code(-1, os.waitstatus_to_exitcode(status))
+    return status
+
+
+def _check_exit_code(process_id: int, exit_code: int) -> None:
+    number = -exit_code if exit_code < 0 else exit_code - _SHELL_SIGNAL_OFFSET
+    if number in _FAULT_SIGNALS and number not in _sent_signals.get(process_id, ()) and is_recording():
+        record_fault(f"ran a program that was killed by {_FAULT_SIGNALS[number]}")

@@ -1,0 +1,188 @@
+"""Work that survives an interrupt, a killed program or an error of the engine is not saved.
+
+A fault occurs while the file "fault" exists. Its directory is ignored, so it is no input of the work.
+"""
+
+import pytest
+
+from tests.fuzzing.campaign import create_project
+from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
+from tests.support.kernels import start_kernel
+from tests.support.serialization import install_library
+
+IMPORTS = "import asyncio, contextlib, multiprocessing, os, recell, signal, subprocess, sys, time"
+# `trigger()` is true once after each `inject_fault`.
+FAULT_LIBRARY = """
+import os, signal
+def trigger():
+    return os.path.exists({path!r}) and not os.remove({path!r})
+def interrupt(count=1):
+    for _ in range(count * trigger()):
+        signal.raise_signal(signal.SIGINT)
+"""
+LAUNCHES = {
+    "escape": "get_ipython().system('sh model.sh')",
+    "system": "os.system('sh model.sh')",
+    "run": "subprocess.run(['sh', 'model.sh'])",
+    "shell status": "subprocess.run('sh model.sh; exit $?', shell=True)",
+    "poll": "next(code for code in iter(subprocess.Popen(['sh', 'model.sh']).poll, '') if code is not None)",
+}
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    project = create_project(tmp_path)
+    path = str(project.log_directory / "fault")
+    install_library(tmp_path / "site-packages", "faults", "1.0", FAULT_LIBRARY.format(path=path))
+    project.write_file("model.sh", f"exec > rows.txt; echo 1; rm {path} 2>/dev/null && kill -9 $$; echo 2")
+    return project
+
+
+def inject_fault(project):
+    (project.log_directory / "fault").touch()
+
+
+def open_faulty_kernel(project, target, statement):
+    """Start a kernel that executes `statement` before each call of `target`, a "module:Class.method"."""
+    module_name, method = target.split(":")
+    launcher = project.log_directory / "launcher.py"
+    launcher.write_text(
+        f"import faults, runpy, sys\nfrom recell.{module_name} import {method.split('.')[0]}\n"
+        "from recell.formats.errors import ClusterUnavailableError\n"
+        f"def call_with_fault(self, *arguments, original={method}):\n"
+        f"    {statement}\n    return original(self, *arguments)\n"
+        f"{method} = call_with_fault\n"
+        "runpy.run_module(sys.argv.pop(1), run_name='__main__')"
+    )
+    names = {"RECELL_NAME": project.name, "JPY_SESSION_NAME": str(project.notebook_path)}
+    return start_kernel(project.directory, project.environment | names, launcher=launcher)
+
+
+def check_killed_program(project, statement):
+    inject_fault(project)
+    result = project.run([IMPORTS, f"{statement};", "print(open('rows.txt').read().split())"])
+    assert result.texts[2] == "['1']\n"
+    assert project.run().texts[2] == "['1', '2']\n"
+    assert "killed by SIGKILL" in result.get_reason(2)
+    assert project.run().executed == []
+
+
+@pytest.mark.parametrize("launch", LAUNCHES)
+def test_cell_whose_program_was_killed_executes_again(project, launch):
+    check_killed_program(project, LAUNCHES[launch])
+
+
+@pytest.mark.parametrize("launch", ["system", "run"])
+def test_task_whose_program_was_killed_executes_again(project, launch):
+    del project.environment["PYTHONPATH"]
+    check_killed_program(
+        project, f"recell.task(lambda: [COUNT('task'), {LAUNCHES[launch]}][0]).submit().result()"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="Only the shell receives the exit status of its command")
+def test_killed_program_whose_status_the_shell_discards(project):
+    check_killed_program(project, "os.system('sh model.sh; true')")
+
+
+def test_signals_that_are_part_of_the_work_do_not_prevent_reuse(project):
+    project.run(
+        [
+            IMPORTS,
+            "with subprocess.Popen(['sleep', '600']) as process:\n    process.terminate()\ndel process",
+            "subprocess.run(['bash', '-o', 'pipefail', '-c', 'yes | head -n 1']);",
+            "os.system('exit 3');",
+        ]
+    )
+    assert project.run().executed == []
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "with contextlib.suppress(KeyboardInterrupt): faults.interrupt()",
+        "old = signal.signal(2, lambda *_: None); faults.interrupt(); signal.signal(2, old); del old",
+        "os.system('kill -INT $$' * faults.trigger());",
+    ],
+)
+def test_hidden_interrupt_ends_the_run_and_is_not_saved(project, statement):
+    setup = f"{IMPORTS}, faults\nsignal.signal(signal.SIGINT, signal.default_int_handler);"
+    inject_fault(project)
+    assert project.run([setup, statement, "print(1)"], exit_code=1).executed == [1, 2]
+    assert project.run().executed == [2, 3]
+    assert project.run().executed == []
+
+
+def test_interrupt_that_a_library_turns_into_exit_fails_the_run_and_cancels_tasks(project):
+    del project.environment["PYTHONPATH"]
+    project.write_file("batch.py", "import signal, sys\nsignal.signal(signal.SIGINT, lambda *_: sys.exit())")
+    cell = "ref = recell.task(lambda: time.sleep(600)).submit()\nsignal.raise_signal(signal.SIGINT)"
+    assert "Interrupted" in project.run([f"{IMPORTS}, batch", cell], exit_code=1).process.stderr
+
+
+def test_kernel_does_not_save_a_cell_that_caught_its_interrupt(project):
+    cell = "count = 0\nwith contextlib.suppress(KeyboardInterrupt): faults.interrupt(); count = 6\ncount"
+    with open_kernel(project) as kernel:
+        inject_fault(project)
+        executions = run_cells(kernel, project, [f"{IMPORTS}, faults", cell, cell])
+    assert [item.text for item in executions[1:]] == ["0", "6"]
+    assert "was interrupted" in executions[1].status_text
+
+
+@pytest.mark.parametrize("handler", ["raise", "pass"])
+def test_user_of_a_library_whose_replay_was_interrupted_is_not_saved(project, handler):
+    install_library(project.root / "site-packages", "table", "1.0", "rows = []")
+    writer = "table.rows.append(1)\ntry: faults.interrupt(); table.rows.append(2)\n"
+    writer += f"except BaseException: {handler}"
+    cells = ["import faults, table", writer, "print(table.rows)"]
+    project.run(cells[:2])
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells[:2])
+        inject_fault(project)
+        query = project.instrument_cell(cells[2])
+        kernel.execute_cell(query, expected_status="error")
+        assert "Restart the kernel" in kernel.execute_cell(query).status_text
+    assert project.run(cells).texts[2] == "[1, 2]\n"
+
+
+@pytest.mark.parametrize("interrupt_count", [1, 2])
+def test_interrupted_load_keeps_the_variable(project, interrupt_count):
+    project.run(cells := ["rows = [1, 2]"])
+    target = "notebook.variables.shared_indexes:SharedIndexes.attach_loaded_values"
+    with open_faulty_kernel(project, target, f"faults.interrupt({interrupt_count})") as kernel:
+        run_cells(kernel, project, cells)
+        inject_fault(project)
+        kernel.execute_cell(query := project.instrument_cell("rows"), expected_status="error")
+        assert kernel.execute_cell(query).text == "[1, 2]"
+
+
+def test_interrupt_waits_for_a_deferred_import(project):
+    # This stands in for a deferred package. Like a native module, it cannot be initialized twice.
+    source = "import faults\nassert not hasattr(faults, 'is_used')\nfaults.is_used = 1\nfaults.interrupt()\n"
+    source += "del faults.is_used\nsize, __version__ = 3, '1.0'"
+    install_library(project.root / "site-packages", "sklearn", "1.0", source)
+    project.run(cells := ["import sklearn"])
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        inject_fault(project)
+        kernel.execute_cell(query := project.instrument_cell("sklearn.size"), expected_status="error")
+        assert kernel.execute_cell(query).text == "3"
+
+
+def test_cell_that_catches_the_failure_of_a_load_is_not_saved(project):
+    reader = "try: count = len(globals()['row' + 's'])\nexcept Exception: count = 0\nprint(count)"
+    project.run(cells := ["rows = [1, 2]"])
+    target = "notebook.runtime:Runtime.take_replayed_values"
+    with open_faulty_kernel(project, target, "if faults.trigger(): raise ClusterUnavailableError") as kernel:
+        run_cells(kernel, project, cells)
+        inject_fault(project)
+        assert kernel.execute_cell(project.instrument_cell(reader)).text == "0\n"
+    assert project.run([*cells, reader]).texts[1] == "2\n"
+
+
+@pytest.mark.parametrize("statement", ["faults.interrupt()", "raise ClusterUnavailableError('outage')"])
+def test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_tasks(project, statement):
+    cell = "rows = [1, 2]\nref = recell.task(lambda: time.sleep(600)).submit()"
+    with open_faulty_kernel(project, "notebook.executor:Executor.save_values", statement) as kernel:
+        inject_fault(project)
+        assert run_cells(kernel, project, [IMPORTS, cell, "rows"])[2].text == "[1, 2]"

@@ -26,6 +26,9 @@ class SqliteCoordinator(Coordinator):
         self._path = Path(path).absolute()
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="coordinator")
         self._child: subprocess.Popen[bytes] | None = None
+        with contextlib.suppress(OSError):  # SQLite reports a database that it cannot open.
+            self._path.touch(0o600)
+            self._path.chmod(0o600)  # SQLite gives this mode to the files that it creates beside it.
         try:
             self._send_request(({}, {}, ()), open_mode="rwc")
         except ClusterUnavailableError:

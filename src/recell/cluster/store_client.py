@@ -154,7 +154,9 @@ class StoreClient(StoreRouter):
         "drain" starts moving its partitions away; it is done when no partition lists the node in `holders`.
         "resume" cancels that. "remove" forgets a node that is drained, or down and whose data is given up.
         """
-        await self.call_any(messages.CHANGE_MEMBER, messages.MemberRequest(node_id, action))
+        member = (await self.fetch_placement()).members.get(node_id)
+        request = messages.MemberRequest(node_id, action, member.disk_id if member else "")
+        await self.call_any(messages.CHANGE_MEMBER, request)
 
     @functools.cached_property
     def _hedger(self) -> ReadHedger:

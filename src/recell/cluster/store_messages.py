@@ -60,6 +60,8 @@ class WatchRequest(msgspec.Struct, array_like=True):
 class MemberRequest(msgspec.Struct, array_like=True):
     node_id: NodeId
     action: MemberAction
+    disk_id: str
+    """The member's disk. A delayed request must not apply to a later node with the same `node_id`."""
 
 
 # Answers a non-empty prefix of the keys, of about LOOKUP_BATCH_BYTES.

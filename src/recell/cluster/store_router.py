@@ -250,10 +250,12 @@ class StoreRouter:
         failure_time = now if failure_time is None else failure_time
         self.record_failure(str(error), now - failure_time)
         if now - failure_time >= self.retry_timeout:
-            raise ClusterUnavailableError(
+            failure = ClusterUnavailableError(
                 f"The cluster was unavailable for {self.retry_timeout:g} s ({error}); "
                 "check it with `recell cluster status`"
-            ) from None
+            )
+            failure.has_exhausted_retries = True
+            raise failure from None
         if not self._is_closed:
             delay = min(_MIN_RETRY_DELAY + (now - failure_time) / 2, MAX_RETRY_DELAY)
             await self._routes_changed.wait(delay * self._random.uniform(0.5, 1.0))

@@ -32,7 +32,7 @@ from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_client import MAX_BATCH_SIZE, StoreClient
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
-from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool
@@ -130,7 +130,13 @@ class StoreService:
                     for part in (self._tracker, self._peers, self._election, self._backfill, generation)
                 ),
                 send_heartbeats(
-                    self._tracker, self._election, self._peers, generation, self._backfill, self.maintenance
+                    self._tracker,
+                    self._election,
+                    self._peers,
+                    generation,
+                    self._backfill,
+                    self.maintenance,
+                    self.storage.engine,
                 ),
                 log_until_joined(self._tracker),
                 self._repair_corrupt_blobs(),
@@ -257,6 +263,9 @@ class StoreService:
     async def _change_member(self, request: messages.MemberRequest, peer: Connection) -> None:
         await self.refresh()
         while True:
+            member = self.placement.members.get(request.node_id)
+            if member and member.disk_id != request.disk_id and not self.placement.is_restored:
+                raise InvalidInputError(f"The disk of {request.node_id} was replaced; repeat the command")
             successor = plan_member_change(self.placement, request.node_id, request.action)
             if successor is self.placement or await self._tracker.publish_placement(successor):
                 return

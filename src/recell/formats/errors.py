@@ -42,6 +42,9 @@ class ClusterError(RecellError):
 class ClusterUnavailableError(ClusterError):
     """No replica answered before the deadline. This never means that the data is absent."""
 
+    has_exhausted_retries = False
+    """Whether this process has already retried the request for the whole retry timeout."""
+
 
 class AuthenticationError(ClusterError):
     """A credential is missing, revoked, expired or issued by another cluster."""

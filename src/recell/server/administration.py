@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable
 
@@ -36,12 +37,17 @@ def call_all_stores(
     return responses
 
 
-async def wait_for_recovery(config: ClusterConfig, report: Callable[[str], None]) -> None:
-    """Wait until every replica holds all of its data, which takes as long as the copying does."""
+async def wait_for_recovery(
+    config: ClusterConfig, report: Callable[[str], None], outage_timeout: float = math.inf
+) -> None:
+    """Wait until every replica holds all of its data, which takes as long as the copying does.
+
+    Raises ClusterUnavailableError once partitions have needed a stopped node for `outage_timeout` seconds.
+    """
     with contextlib.closing(await StoreClient.connect(config)) as store:
         while not await _is_recovery_confirmed(store):
             await asyncio.sleep(_POLL_INTERVAL)
-            await _wait_for_partitions(store, lambda partition: partition.is_clean, report)
+            await _wait_for_partitions(store, lambda partition: partition.is_clean, report, outage_timeout)
 
 
 async def _is_recovery_confirmed(store: StoreClient) -> bool:
@@ -61,10 +67,13 @@ async def _is_recovery_confirmed(store: StoreClient) -> bool:
 
 def remove_awaited_store(config: ClusterConfig, node_id: str) -> bool:
     """If a restored placement map is waiting for its nodes, give up `node_id` and return True."""
-    is_restored = any(item.is_restored for item in call_all_stores(config, GET_PLACEMENT, None))
-    if is_restored:
-        call_all_stores(config, CHANGE_MEMBER, MemberRequest(node_id, "remove"))
-    return is_restored
+    is_awaited = any(
+        placement.is_restored and node_id in {*placement.members, *placement.is_node_awaited}
+        for placement in call_all_stores(config, GET_PLACEMENT, None)
+    )
+    if is_awaited:
+        call_all_stores(config, CHANGE_MEMBER, MemberRequest(node_id, "remove", disk_id=""))
+    return is_awaited
 
 
 async def evacuate_store(
@@ -79,17 +88,32 @@ async def evacuate_store(
         if node_id in (await store.fetch_placement()).members:
             await store.change_member(node_id, "drain")
         await _wait_for_partitions(store, is_released, report)
+
+
+async def remove_store(config: ClusterConfig, node_id: str) -> None:
+    with contextlib.closing(await StoreClient.connect(config)) as store:
         await store.change_member(node_id, "remove")
 
 
 async def _wait_for_partitions(
-    store: StoreClient, is_finished: Callable[[Partition], bool], report: Callable[[str], None]
+    store: StoreClient,
+    is_finished: Callable[[Partition], bool],
+    report: Callable[[str], None],
+    outage_timeout: float = math.inf,
 ) -> None:
-    report_time = time.monotonic()
+    report_time = available_time = time.monotonic()
     while pending := [item for item in (await store.fetch_placement()).partitions if not is_finished(item)]:
+        unavailable_count = sum(not partition.replicas for partition in pending)
+        if not unavailable_count:
+            available_time = time.monotonic()
+        elif time.monotonic() - available_time > outage_timeout:
+            raise ClusterUnavailableError(
+                f"{unavailable_count} partitions need a store node that is down; run `recell cluster up`"
+            )
         if time.monotonic() - report_time > _REPORT_INTERVAL:
             report_time = time.monotonic()
-            unavailable_count = sum(not partition.replicas for partition in pending)
+            # A clean partition is pending only if it has no running node to move to.
+            unavailable_count += sum(partition.is_clean for partition in pending)
             report(
                 f"Waiting for {len(pending)} partitions ({unavailable_count} need a store node that is down)"
             )

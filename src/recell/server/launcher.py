@@ -8,13 +8,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.cluster.config import ClusterConfig, NodeConfig, load_config
 from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.locks import hold_lock
 from recell.cluster.deployment.processes import get_node_pid, read_last_log_line
 from recell.cluster.deployment.provision import save_cluster
 from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
 from recell.rpc.pool import ConnectionPool
-from recell.server.administration import evacuate_store, remove_awaited_store, wait_for_recovery
+from recell.server.administration import evacuate_store, remove_awaited_store, remove_store, wait_for_recovery
 from recell.server.cluster_status import fetch_cluster_status
 from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import Action, control_nodes
@@ -57,7 +58,7 @@ def restart_cluster(
     wait_until_ready(directory, config, etcd_nodes + stores, timeout)
     for group in filter(None, groups):
         if "store" in group[0].roles:
-            asyncio.run(wait_for_recovery(config, report))
+            asyncio.run(wait_for_recovery(config, report, timeout))
         _control_groups(directory, config, "stop", [group])
         _control_groups(directory, config, "start", [group])
         wait_until_ready(directory, config, etcd_nodes + stores + group, timeout)
@@ -65,26 +66,33 @@ def restart_cluster(
 
 
 def remove_node(
-    directory: ClusterDirectory,
-    config: ClusterConfig,
-    node: NodeConfig,
-    force: bool,
-    report: Callable[[str], None],
+    directory: ClusterDirectory, node_id: str, force: bool, report: Callable[[str], None]
 ) -> None:
     """Move a node's data and work to the other nodes, stop it and delete it from the cluster file.
 
-    With `force`, a store node is stopped first, and data that only it holds is given up.
+    With `force`, a store node is stopped first, and data that only it holds is given up. The directory is
+    not locked while data moves, because that may wait for `recell cluster up`.
     """
+    config = load_config(directory.cluster_file)
+    if force and all(node.id != node_id for node in config.nodes) and remove_awaited_store(config, node_id):
+        return
+    node = config.get_node(node_id)
     if "etcd" in node.roles or config.store_nodes == [node]:
         raise InvalidInputError(f"{node.id} cannot be removed: it is an etcd member or the only store node")
     if force:
         control_nodes(directory, config.launcher, "stop", [node])  # Its host may be unreachable.
-    if "store" in node.roles and not (force and remove_awaited_store(config, node.id)):
+    is_member = "store" in node.roles and not (force and remove_awaited_store(config, node.id))
+    if is_member:
         asyncio.run(evacuate_store(config, node.id, force, report))
-    for error in control_nodes(directory, config.launcher, "stop", [node]):
-        report(f"Could not stop {node.id}: {error}")
-    save_cluster(directory, replace(config, nodes=tuple(other for other in config.nodes if other != node)))
-    directory.get_node_file(node.id).unlink(missing_ok=True)
+    with hold_lock(directory.lock_file):
+        config = load_config(directory.cluster_file)
+        if is_member:
+            asyncio.run(remove_store(config, node.id))
+        for error in control_nodes(directory, config.launcher, "stop", [node]):
+            report(f"Could not stop {node.id}: {error}")
+        nodes = tuple(other for other in config.nodes if other.id != node.id)
+        save_cluster(directory, replace(config, nodes=nodes))
+        directory.get_node_file(node.id).unlink(missing_ok=True)
 
 
 def wait_until_ready(

@@ -5,10 +5,13 @@ import dataclasses
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
 from recell.cluster.config import ClusterConfig
+from recell.cluster.placement import Placement
 from recell.cluster.private_files import write_private_file
-from recell.cluster.replication.tracker import has_saved_placement
-from recell.formats.errors import ClusterUnavailableError
+from recell.cluster.replication.tracker import PLACEMENT_KEY, has_saved_placement
+from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.server.coordinator_guard import GuardedCoordinator
 from recell.storage.engine import StorageEngine
 
@@ -34,6 +37,17 @@ class StoreStartup:
                 "with an empty disk too"
             )
         await coordinator.verify_coordinator()
+        if encoded := (await coordinator.read(PLACEMENT_KEY)).get_value(PLACEMENT_KEY):
+            placement = msgspec.msgpack.decode(encoded, type=Placement)
+            if (config.replicas, config.partition_count) != (
+                placement.replica_count,
+                len(placement.partitions),
+            ):
+                raise ClusterError(
+                    f"the cluster was created with replicas = {placement.replica_count} and "
+                    f"partition_count = {len(placement.partitions)}, which cannot change; "
+                    "correct cluster.toml"
+                )
         if self.marker_file is not None and not has_marker:
             with contextlib.suppress(OSError):  # The directory of the node file may be read-only.
                 write_private_file(self.marker_file, "")

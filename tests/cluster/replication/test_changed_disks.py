@@ -1,10 +1,12 @@
 """Empty and outdated disks and placement maps never displace intact ones."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from recell.cluster.replication.tracker import PLACEMENT_KEY
+from recell.formats.errors import InvalidInputError
 from recell.server.coordinator_backup import restore_records
 from tests.cluster.replication.test_failover import StoredData
 from tests.support.simulation.cluster import SimulatedCluster
@@ -126,3 +128,20 @@ async def test_restore_continues_without_a_node_only_after_its_removal(has_place
         await client.change_member("store-0", "remove")
         await cluster.wait_until_stable()
         await data.verify()
+
+
+@simulated
+async def test_delayed_removal_spares_a_later_node_with_the_same_id():
+    async with SimulatedCluster() as cluster:
+        client, node = await cluster.connect_client(), cluster.nodes["store-2"]
+        node.crash()
+        await cluster.wait_until_stable()
+        with mock.patch.object(client, "call_any", wraps=client.call_any) as call_any:
+            await client.change_member(node.id, "remove")
+        restart_with_disk(node, cluster.create_disk())
+        await cluster.wait_until_stable()
+        node.crash()
+        await cluster.wait_until_stable()
+        with pytest.raises(InvalidInputError, match="was replaced"):
+            await client.call_any(*call_any.call_args.args)
+        assert node.id in cluster.placement.members

@@ -184,9 +184,7 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
 )
 def drain_node(node_id: str, directory: ClusterDirectory, force: bool) -> None:
     """Move a node's data and work elsewhere, then remove it. `up` adds nodes."""
-    with hold_lock(directory.lock_file):
-        config = load_config(directory.cluster_file)
-        launcher.remove_node(directory, config, config.get_node(node_id), force, click.echo)
+    launcher.remove_node(directory, node_id, force, click.echo)
     click.echo(f"Removed {node_id}.")
 
 
@@ -195,6 +193,7 @@ def drain_node(node_id: str, directory: ClusterDirectory, force: bool) -> None:
 @directory_option
 def save_backup(path: Path, directory: ClusterDirectory) -> None:
     """Save the notebook refs, imports and audit record to FILE."""
+    directory.check_output_path(path)
     config = load_config(directory.cluster_file)
     with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
         try:

@@ -41,6 +41,7 @@ def issue_credential(
 ) -> None:
     """Write a cluster file with a new credential for USER."""
     output_path = output_path or f"{user}.toml"
+    directory.check_output_path(output_path)
     with hold_lock(directory.lock_file):
         config = provision.issue_member_config(directory, user, role, datetime.timedelta(days=days))
     try:

@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+from recell.formats.errors import InvalidInputError
+
 
 class ClusterDirectory:
     """Paths below the directory that `recell cluster up --dir` names."""
@@ -15,6 +17,14 @@ class ClusterDirectory:
         self.ledger_file = self.path / "issued.json"
         self.lock_file = self.path / "run" / ".launcher.lock"
         """Held while the directory's files or set of running nodes change."""
+
+    def check_output_path(self, path: str | os.PathLike[str]) -> None:
+        """Raise InvalidInputError if writing `path` would replace one of the cluster's own files."""
+        target = Path(path).resolve()
+        reserved = [self.cluster_file, self.authority_file, self.ledger_file]
+        reserved += [self.path / name for name in ("nodes", "run", "data/coordinator.sqlite")]
+        if target.exists() and any(target.is_relative_to(item.resolve()) for item in reserved):
+            raise InvalidInputError(f"{path} is a file of the cluster in {self.path}; choose another path")
 
     def get_node_file(self, node_id: str) -> Path:
         return self.path / "nodes" / f"{node_id}.toml"

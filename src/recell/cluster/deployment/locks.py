@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -12,11 +13,14 @@ from recell.storage.lock_files import is_machine_local, open_lock_file
 
 # Byte 0 of a pid file is locked for exclusion. Byte 1 is locked once the file holds the owner's pid.
 _OWNER_BYTE, _PUBLISHED_BYTE = 0, 1
+_SCOPE_PREFIX = b"scope="
 
 
 class ProcessState(NamedTuple):
     pid: int
     is_listening: bool
+    is_local: bool
+    """Whether `pid` names that process here, and not on another machine or in another container."""
 
 
 @contextlib.contextmanager
@@ -54,7 +58,7 @@ class PidFile:
         os.set_inheritable(lock, True)
         self._descriptor = os.open(path, os.O_WRONLY) if is_machine_local(lock, path) else lock
         os.ftruncate(self._descriptor, 0)
-        os.write(self._descriptor, b"%d\n" % os.getpid())
+        os.write(self._descriptor, b"%d\n%s%s\n" % (os.getpid(), _SCOPE_PREFIX, _get_pid_scope()))
         fcntl.lockf(lock, fcntl.LOCK_EX, 1, _PUBLISHED_BYTE)
 
     def mark_listening(self) -> None:
@@ -69,10 +73,20 @@ def read_pid_file(path: Path) -> ProcessState | None:
                 fcntl.lockf(lock, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, _PUBLISHED_BYTE)
             except (BlockingIOError, PermissionError):
                 if fields := path.read_bytes().split():
-                    return ProcessState(int(fields[0]), is_listening=len(fields) > 1)
+                    scopes = {field for field in fields if field.startswith(_SCOPE_PREFIX)}
+                    is_local = scopes <= {_SCOPE_PREFIX + _get_pid_scope()}
+                    return ProcessState(int(fields[0]), b"listening" in fields, is_local)
     except FileNotFoundError:
         pass
     return None
+
+
+def _get_pid_scope() -> bytes:
+    """Return a name that is equal for two processes if pids mean the same to both."""
+    if sys.platform != "linux":
+        return sys.platform.encode()  # The host name of a laptop changes with its network.
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
+    return boot_id + b"/" + os.readlink(b"/proc/self/ns/pid")
 
 
 def _open_lock_file(path: Path) -> int:

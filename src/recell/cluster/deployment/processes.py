@@ -53,10 +53,14 @@ def stop_nodes(directory: ClusterDirectory, node_ids: Sequence[str], timeout: fl
 
 
 def signal_node(directory: ClusterDirectory, node_id: str, signal_number: int) -> None:
-    """Signal the node if it is running."""
-    if (pid := get_node_pid(directory, node_id)) is not None:
+    """Signal the node if it is running. Raises ClusterError if its pid is not valid here."""
+    if (state := read_pid_file(directory.get_pid_file(node_id))) is not None:
+        if not state.is_local:
+            raise ClusterError(
+                f"node {node_id} runs on another machine or in another container; run this command there"
+            )
         with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal_number)
+            os.kill(state.pid, signal_number)
 
 
 def read_last_log_line(directory: ClusterDirectory, node_id: str) -> str:

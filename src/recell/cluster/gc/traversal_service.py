@@ -12,7 +12,7 @@ from recell.cluster.gc.traversal import Traversal
 from recell.cluster.gc.verification import compare_replicas, read_replica, verify_storage
 from recell.cluster.replication.messages import PEER_ROLES
 from recell.cluster.store_service import StoreService
-from recell.formats.errors import ClusterUnavailableError
+from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 
@@ -87,7 +87,14 @@ class TraversalService:
         return step.result() if step.done() and not step.cancelled() else None
 
     async def _run_phase(self, traversal: Traversal, phase: Phase) -> PhaseResult:
-        await self._phases[phase](traversal)
+        try:
+            await self._phases[phase](traversal)
+        except ClusterUnavailableError as error:
+            if not error.has_exhausted_retries:
+                raise
+            traversal.check_placement()
+            # The client counts this wait as progress, so it would repeat the traversal forever.
+            raise ClusterError(str(error)) from None
         traversal.check_placement()
         return traversal.take_result()
 

@@ -137,10 +137,19 @@ class Controller:
         recovered_epochs = _merge_epochs(item.recovered_epochs for item in heartbeats if is_due)
         # Only GC needs this step, which makes a node that is down briefly copy its records again.
         record_epochs = _merge_epochs(item.record_epochs for item in heartbeats if is_due and requests)
+        damaged_ids = {item.node_id for item in heartbeats if item.has_corrupt_blobs}
+        needed_ids = {
+            node_id
+            for partition in (placement.partitions if requests else ())
+            if not damaged_ids.isdisjoint(partition.replicas + partition.sources)
+            for node_id in partition.holders
+        }
         deferred = {
             node_id: replace(members[node_id], is_up=False)
             for node_id in itertools.chain.from_iterable(requests)
-            if node_id in placement.members and not placement.members[node_id].is_up
+            if node_id in placement.members
+            and not placement.members[node_id].is_up
+            and node_id not in needed_ids
         }
         successor = plan_placement(placement, members | deferred, lost_disks, recovered_epochs, record_epochs)
         if deferred and not all(partition.replicas for partition in successor.partitions):

@@ -15,6 +15,7 @@ from recell.cluster.replication.messages import Heartbeat
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
+from recell.storage.engine import StorageEngine
 
 _RETRY_DELAY = 0.1
 _REPORT_INTERVAL = 5.0
@@ -33,6 +34,7 @@ async def send_heartbeats(
     generation: DiskGeneration,
     backfill: Backfill,
     maintenance: MaintenanceWindow,
+    engine: StorageEngine,
 ) -> None:
     """Join the cluster and follow the controller's placement version, until NodeReplacedError."""
     with contextlib.suppress(ClusterUnavailableError):
@@ -55,6 +57,7 @@ async def send_heartbeats(
             maintenance.list_deferred_nodes(),
             generation.witnessed_values,
             generation.is_disk_salvaged,
+            bool(engine.corrupt_digests),
         )
         try:
             if await election.send_heartbeat(heartbeat) > tracker.placement.version:

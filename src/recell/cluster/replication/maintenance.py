@@ -3,7 +3,7 @@
 A traversal keeps its marks in the memory of the primaries, so it starts over whenever a node fails or joins.
 If one node restarts more often than a traversal takes, none would ever finish. While a node directs a
 traversal, its heartbeats therefore ask the controller to leave such nodes out once they are down. The
-controller ignores the request if a partition needs one of them.
+controller ignores the request if a partition or a corrupt blob needs one of them.
 """
 
 import asyncio

@@ -85,6 +85,8 @@ class Heartbeat(msgspec.Struct):
     """The highest DiskGeneration that each other node has announced to the sender."""
     is_disk_salvaged: bool = False
     """Whether the sender's disk lost its identity through damage, and kept its blobs."""
+    has_corrupt_blobs: bool = False
+    """If True, no other holder of the sender's partitions is deferred: it may have the only intact copy."""
 
 
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)

@@ -1,0 +1,59 @@
+"""Administrative commands harm nothing else, and do not block the recovery that they wait for."""
+
+import os
+import re
+import subprocess
+
+import pytest
+
+from recell.cluster.store_messages import GET_PLACEMENT
+from recell.server.administration import call_all_stores
+from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
+
+
+def test_waiting_drain_lets_up_start_the_node_that_it_needs(create_cluster):
+    cluster = create_cluster(workers=0)
+    cluster.kill_nodes("store-1")
+    with subprocess.Popen([*RECELL_COMMAND, "cluster", "drain", "store-2", "--dir", cluster.path]) as drain:
+        try:
+            wait_until(
+                lambda: (
+                    call_all_stores(cluster.config, GET_PLACEMENT, None)[0].members["store-2"].is_draining
+                ),
+                background=drain,
+            )
+            run_recell("cluster", "up", "--dir", cluster.path, "--workers", 1, timeout=120)
+            assert drain.wait(120) == 0
+        finally:
+            drain.kill()
+    assert [node.id for node in cluster.config.nodes] == ["store-0", "store-1", "worker-0"]
+
+
+def test_down_signals_no_pid_of_another_namespace(create_cluster):
+    prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    if os.system(f"{' '.join(prefix)} true 2>/dev/null"):
+        pytest.skip("cannot create a PID namespace")
+    cluster = create_cluster(stores=1, workers=0)
+    command = [*prefix, *RECELL_COMMAND, "cluster", "down", "--dir", cluster.path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "another container" in result.stderr
+
+
+def test_cluster_files_stay_private_and_intact(create_cluster):
+    cluster = create_cluster(stores=1, workers=0)
+    assert {path.stat().st_mode & 0o777 for path in cluster.path.glob("data/coordinator.sqlite*")} == {0o600}
+    directory = cluster.directory
+    for path in (directory.cluster_file, directory.authority_file, directory.get_node_file("store-0")):
+        expected = path.read_bytes()
+        for arguments in (["credential", "issue", "alice", "-o"], ["cluster", "backup"]):
+            assert "choose another path" in cluster.run_recell(*arguments, path, check=False).stderr
+        assert path.read_bytes() == expected
+
+
+def test_edit_of_a_fixed_setting_is_refused(create_cluster):
+    cluster = create_cluster(workers=0)
+    original = cluster.cluster_file.read_text()
+    for name in ("replicas", "partition_count"):
+        cluster.stop()
+        cluster.cluster_file.write_text(re.sub(rf"{name} = \d+", f"{name} = 3", original))
+        assert "cannot change" in run_recell("cluster", "up", "--dir", cluster.path, check=False).stderr

@@ -99,12 +99,12 @@ def _print_timeline() -> None:
     print(json.dumps({"stages": seconds_by_stage, "overlapping": overlapping}))
 
 
-def _report_on_close(module: object) -> None:
-    close = module.NotebookRunner.close
-    module.NotebookRunner.close = lambda runner: (_print_timeline(), close(runner))
+def _report_after_run(module: object) -> None:
+    run_cells = module.NotebookRunner.run_cells
+    module.NotebookRunner.run_cells = lambda runner: (run_cells(runner), _print_timeline())
 
 
 if __name__ == "__main__":
     instrument_stages(STAGES)
-    call_after_import("recell.notebook.runner", _report_on_close)
+    call_after_import("recell.notebook.runner", _report_after_run)
     main()

@@ -160,12 +160,13 @@ def test_interrupt_waits_for_a_deferred_import(project):
     # This stands in for a deferred package. Like a native module, it cannot be initialized twice.
     source = "import faults\nassert not hasattr(faults, 'is_used')\nfaults.is_used = 1\nfaults.interrupt()\n"
     source += "del faults.is_used\nsize, __version__ = 3, '1.0'"
-    install_library(project.root / "site-packages", "sklearn", "1.0", source)
-    project.run(cells := ["import sklearn"])
+    install_library(project.root / "site-packages", "h5py", "1.0", source)
+    (project.root / "site-packages/h5py-1.0.dist-info/METADATA").write_text("Name: h5py\nVersion: 1.0")
+    project.run(cells := ["import h5py"])
     with open_kernel(project) as kernel:
         run_cells(kernel, project, cells)
         inject_fault(project)
-        kernel.execute_cell(query := project.instrument_cell("sklearn.size"), expected_status="error")
+        kernel.execute_cell(query := project.instrument_cell("h5py.size"), expected_status="error")
         assert kernel.execute_cell(query).text == "3"
 
 

@@ -52,8 +52,8 @@ node changed nothing (2.3 to 3.2 s of the stores' CPU time, against 2.7 to 2.8 s
 ## A damaged cache
 
 A hash alone does not cover a mapped file, which shows later writes. The task process therefore compares the file's size
-and times before and after the task, and ends without a result if they changed. Damage that changes neither, between the
-hash and the task's end, is not detected; it needs the page to leave memory and be read again.
+and times before and after the task, and ends without a result if they changed. For damage that changes neither, see
+[damaged-mapped-input.md](bugs/damaged-mapped-input.md).
 
 My first rule skipped the hash for further leases of the same group. The benchmark showed the mistake: a second edit with
 its threshold as a positional argument has the same group, and its workers used 0.07 s per GB instead of 0.28. A hash now

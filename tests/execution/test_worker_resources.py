@@ -166,6 +166,22 @@ def test_memory_limit_covers_subprocesses_and_counts_shared_pages_once(harness):
     assert status == "0" and "exceeded the worker's memory limit of 500 MiB" in message
 
 
+def test_memory_limit_covers_an_orphaned_subprocess(harness):
+    harness.start_worker("--memory", "300M")
+    source = """
+        @recell.task
+        def start_orphan():
+            source = "import time; data = b'x' * 400_000_000; time.sleep(30)"
+            subprocess.run(f'{sys.executable} -c "{source}" &', shell=True, capture_output=True)
+
+        try:
+            start_orphan.submit().result()
+        except recell.TaskError as error:
+            print(error)
+    """
+    assert "exceeded the worker's memory limit of 300 MiB" in harness.run_script(source)
+
+
 def test_waiting_tasks_hold_a_bounded_number_of_processes(harness):
     harness.start_worker("--slots", "2")
     source = """

@@ -40,6 +40,7 @@ def install_metadata_hooks() -> None:
     wrap_function("posixpath", "lexists", _test_link)
     wrap_function("pathlib", "Path.is_symlink", _test_link)
     wrap_function("fsspec.implementations.local", "LocalFileSystem.info", _get_file_information)
+    wrap_function("os", "readlink", _read_link)
     wrap_function("os", "access", _test_access)
     wrap_function("os", "getxattr", _read_extended_attributes)
     wrap_function("os", "listxattr", _read_extended_attributes)
@@ -111,6 +112,13 @@ def _read_extended_attributes(original: Function, /, *args: Any, **kwargs: Any) 
     if is_recording() and is_user_call(()):
         _record_path_fields(args[0] if args else kwargs.get("path") or ".", "st_ctime_ns")
     return original(*args, **kwargs)
+
+
+def _read_link(original: Function, path: Any, *, dir_fd: int | None = None) -> Any:
+    """The supervisor records this call only if `path` is a link, because libraries make it for any path."""
+    if dir_fd is None and is_recording() and is_user_call(_PATH_MODULES):
+        add_path_note(NoteKind.LINK, path)
+    return original(path, dir_fd=dir_fd)
 
 
 def _test_link(original: Function, path: Any) -> Any:

@@ -26,7 +26,7 @@ def install_path_hooks() -> None:
     wrap_function("sqlite3", "connect", _connect_database)
     wrap_function("os", "getcwd", _get_working_directory)
     wrap_function("posixpath", "abspath", _join_working_directory)
-    wrap_function("posixpath", "realpath", _make_path_absolute)
+    wrap_function("posixpath", "realpath", _resolve_links)
     wrap_function("posixpath", "relpath", call_untraced)
     wrap_function("pathlib", "Path.absolute", _join_working_directory)
     wrap_function("posixpath", "expanduser", _expand_home)
@@ -109,6 +109,16 @@ def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
     else:
         _note_library_path()
     return result
+
+
+def _resolve_links(original: Function, filename: Any, **kwargs: Any) -> Any:
+    """The result that user code gets depends on which components of `filename` are links."""
+    if is_recording() and is_user_call(_PATH_MODULES):
+        components = os.fsdecode(filename).split("/")
+        for index, name in enumerate(components):
+            if name not in ("", ".", ".."):
+                add_path_note(NoteKind.LINK, "/".join(components[: index + 1]))
+    return _make_path_absolute(original, filename, **kwargs)
 
 
 def _join_working_directory(original: Function, path: Any) -> Any:

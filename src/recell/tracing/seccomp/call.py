@@ -10,6 +10,7 @@ from recell.tracing.seccomp.kernel import ProcessMemory, read_process_fields
 from recell.tracing.seccomp.syscalls import AT_FDCWD, AUDIT_ARCHITECTURES, SYSCALLS, Syscall
 
 MAX_ARGUMENT_COUNT = 256
+WORKING_DIRECTORY_PREFIX = "/proc/self/cwd/"
 
 _ARCHITECTURE = AUDIT_ARCHITECTURES.get(MACHINE)
 _FOREIGN_SYSCALL = Syscall("foreign")
@@ -33,6 +34,8 @@ class Call:
         """Return the path whose arguments start at `index`, and its base directory if it is relative."""
         address = self.arguments[index + self.syscall.is_at]
         path = memory.read_string(self.thread_id, address) if address else ""
+        if path.startswith(WORKING_DIRECTORY_PREFIX):
+            return "./" + path.removeprefix(WORKING_DIRECTORY_PREFIX), self.get_descriptor_path(AT_FDCWD)
         if not path or path[0] == "/":
             return path, ""
         return path, self.get_descriptor_path(self.arguments[index] if self.syscall.is_at else AT_FDCWD)

@@ -6,7 +6,7 @@ import re
 
 from recell.formats.system_calls import MACHINE
 from recell.tracing.recording.policy import PathPolicy
-from recell.tracing.seccomp.call import memory
+from recell.tracing.seccomp.call import WORKING_DIRECTORY_PREFIX, memory
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
 from recell.tracing.seccomp.syscalls import AUDIT_ARCHITECTURES, SYSCALLS
 
@@ -48,4 +48,8 @@ class UntrackedCalls:
 def _is_untracked_path(policy: PathPolicy, encoded_path: bytes) -> bool:
     path = encoded_path.decode("utf-8", "surrogateescape")
     is_normalized = path[:1] == "/" and not _REDUNDANT_COMPONENT.search(path)
-    return is_normalized and not path.startswith(NOTE_PREFIX) and not policy.is_tracked(path)
+    return (
+        is_normalized
+        and not path.startswith((NOTE_PREFIX, WORKING_DIRECTORY_PREFIX))
+        and not policy.is_tracked(path)
+    )

@@ -1,0 +1,119 @@
+"""Repeated runs, between which the user changes files, leave what plain Python would."""
+
+import os
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from tests.support.notebooks import Project
+
+IMPORTS = "import itertools, os, shutil, subprocess\nfrom pathlib import Path\n"
+WRITE_PARTITION = (
+    "import pandas\n"
+    "pandas.DataFrame({'year': [1], 't': [PARAMETER]}).to_parquet('out', partition_cols=['year'], "
+    "basename_template='PARAMETER-{i}.parquet', existing_data_behavior='delete_matching')"
+)
+# A function's body, and the steps: a number runs it with that PARAMETER, and a string is a shell command.
+SCENARIOS = {
+    "first free name": (
+        "for index in itertools.count():\n"
+        "    try: os.mkdir(f'run{index}'); break\n"
+        "    except FileExistsError: pass\n"
+        "Path(f'run{index}/result').write_text('PARAMETER')",
+        [1, 2, 1],
+    ),
+    "move aside": (
+        "if os.path.exists('out'): os.rename('out', f'old{len(list(Path().glob(\"old*\")))}')\n"
+        "os.mkdir('out'); Path('out/result').write_text('PARAMETER')",
+        [1, "echo edited > out/result", 1, 2],
+    ),
+    "recursive copy": ("os.system('cp -r a b')", ["mkdir a; echo 1 > a/f", 1, "echo edited > b/f", 1]),
+    "replaced partition": (WRITE_PARTITION, [1, 2, 1, 2]),
+    "guarded removal": (
+        "if os.path.exists('out'): shutil.rmtree('out')\n"
+        "os.makedirs('out/a'); Path('out/a/PARAMETER').write_text('')",
+        [1, 2, 1, "rm -r out", 2],
+    ),
+    "optional file becomes a directory": (
+        "try: Path('out').unlink(missing_ok=True)\nexcept OSError: pass",
+        [1, "mkdir out; echo kept > out/f", 1],
+    ),
+    "empty directory is filled": (
+        "os.system('rm -d out')",
+        ["mkdir out", 1, "mkdir out; echo kept > out/f", 1],
+    ),
+    "new directory is entered": (
+        "if not os.path.exists('out'): os.mkdir('out')\n"
+        "subprocess.run('echo PARAMETER > f', shell=True, cwd='out')",
+        [1, 2, "rm -r out", 1],
+    ),
+    "scratch directory is entered and removed": (
+        "os.mkdir('work'); subprocess.run('echo PARAMETER > f; cp f ../out', shell=True, cwd='work')\n"
+        "shutil.rmtree('work')",
+        [1, 2, 1],
+    ),
+    "header is appended once": (
+        "with open('rows', 'a') as file: file.tell() or file.write('header')",
+        [1, 1, "rm rows", 1],
+    ),
+    "read through procfs": (
+        "Path('out').write_text(Path('/proc/self/cwd/in').read_text())",
+        ["echo 1 > in", 1, "echo 2 > in", 1],
+    ),
+    "file becomes a link": (
+        "try: t = os.readlink('in')\nexcept OSError: t = ''\nPath('out').write_text(t)",
+        ["echo 1 > in", 1, "mv in t; ln -s t in", 1],
+    ),
+    "resolved directory becomes a link": (
+        "Path('out').write_text(Path('in').resolve().name)",
+        ["mkdir in", 1, "mv in t; ln -s t in", 1],
+    ),
+    "listed file becomes a link": (
+        "Path('out').write_text(str([e.is_symlink() for e in os.scandir('d')]))",
+        ["mkdir d; echo 1 > d/in", 1, "mv d/in t; ln -s ../t d/in", 1],
+    ),
+    "touch then write": ("Path('out').touch(); Path('out').write_text('PARAMETER')", [1, 2, 1, "rm out", 1]),
+}
+
+
+OPEN_BUGS = {
+    "listed file becomes a link": pytest.mark.xfail(strict=True, reason="a listing omits link types")
+}
+
+
+def read_entries(directory):
+    return {
+        str(path.relative_to(directory)): os.readlink(path)
+        if path.is_symlink()
+        else path.is_file() and path.read_bytes()
+        for path in directory.rglob("*")
+        if path.suffix != ".ipynb"
+    }
+
+
+@pytest.mark.parametrize("is_task", [False, True], ids=["cell", "task"])
+@pytest.mark.parametrize(
+    "scenario", [pytest.param(name, marks=OPEN_BUGS.get(name, ())) for name in SCENARIOS]
+)
+def test_files_equal_those_of_plain_python(cluster, tmp_path, scenario, is_task):
+    body, steps = SCENARIOS[scenario]
+    project, plain_directory = Project(tmp_path), tmp_path / "plain"
+    plain_directory.mkdir()
+    for step in steps:
+        if isinstance(step, str):
+            for directory in (project.directory, plain_directory):
+                subprocess.run(step, shell=True, check=True, cwd=directory)
+            continue
+        definition = f"{IMPORTS}def run_step():\n" + textwrap.indent(
+            body.replace("PARAMETER", str(step)), "    "
+        )
+        subprocess.run([sys.executable, "-c", f"{definition}\nrun_step()"], check=True, cwd=plain_directory)
+        project.run(
+            [
+                definition,
+                "import recell; recell.task(run_step).submit().result()" if is_task else "run_step()",
+            ]
+        )
+        assert read_entries(project.directory) == read_entries(plain_directory)

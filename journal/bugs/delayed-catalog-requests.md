@@ -8,7 +8,8 @@
 - a request to open a session moved the live session to a later GC epoch, so `gc` deleted a running script's results;
 - a finished export's pin came back, and the next export to that path wrote the outdated checkpoint.
 
-A delayed commit could likewise recreate a deleted name, and a delayed unpin remove a later pin.
+A delayed commit could likewise recreate a deleted name, and a delayed unpin remove a later pin. A second independent
+test showed the former on real processes, and also a pin whose write was delayed inside an etcd follower.
 
 **Cause.** The transport repeats every catalog request as if it were idempotent. These were idempotent only if nothing
 else happened between the two copies.

@@ -159,8 +159,11 @@ def acknowledge_one_copy() -> None:
 
 
 def skip_fsync() -> None:
-    """Packs are opened without O_DSYNC."""
+    """Packs are opened without O_DSYNC, and nodes serve although all their disks have lost writes."""
     os.O_DSYNC = 0
+    from recell.cluster.replication import failure_detector
+
+    failure_detector.can_replace_disk = lambda *_: True
 
 
 def force_proxies() -> None:

@@ -5,7 +5,12 @@ import re
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
+from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.planning import ClusterRequest, configure_cluster
+from recell.cluster.deployment.provision import save_cluster
+from recell.cluster.deployment.topology import parse_hosts
 from recell.cluster.store_messages import GET_PLACEMENT
 from recell.server.administration import call_all_stores
 from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
@@ -57,3 +62,18 @@ def test_edit_of_a_fixed_setting_is_refused(create_cluster):
         cluster.stop()
         cluster.cluster_file.write_text(re.sub(rf"{name} = \d+", f"{name} = 3", original))
         assert "cannot change" in run_recell("cluster", "up", "--dir", cluster.path, check=False).stderr
+
+
+def test_refused_forced_drain_leaves_the_node_running(create_cluster):
+    cluster = create_cluster(stores=2, workers=0)
+    result = cluster.run_recell("cluster", "drain", "store-1", "--force", check=False)
+    assert "add a store node first" in result.stderr
+    assert cluster.get_pid("store-1")
+
+
+def test_new_host_gets_no_id_of_a_removed_one(tmp_path):
+    directory = ClusterDirectory(tmp_path / "cluster")
+    config = configure_cluster(directory, ClusterRequest(hosts=parse_hosts("a\nb\nc\nd")))
+    save_cluster(directory, replace(config, nodes=tuple(node for node in config.nodes if node.host != "d")))
+    config = configure_cluster(directory, ClusterRequest(hosts=parse_hosts("e")))
+    assert [node.id for node in config.nodes if node.host == "e"] == ["store-4"]

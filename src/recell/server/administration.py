@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from recell.cluster.config import ClusterConfig
 from recell.cluster.placement import Partition
+from recell.cluster.replication.planner import plan_member_change
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_messages import CHANGE_MEMBER, GET_PLACEMENT, MemberRequest
 from recell.formats.errors import ClusterUnavailableError
@@ -63,6 +64,13 @@ async def _is_recovery_confirmed(store: StoreClient) -> bool:
     members = (await store.fetch_placement()).members
     checks = [is_member_recovered(node_id, item.address) for node_id, item in members.items() if item.is_up]
     return bool(checks) and all(await asyncio.gather(*checks))
+
+
+def check_drain(config: ClusterConfig, node_id: str) -> None:
+    """Raise InvalidInputError if the cluster would refuse to drain `node_id`."""
+    placement = call_all_stores(config, GET_PLACEMENT, None)[0]
+    if node_id in placement.members and not placement.is_restored:
+        plan_member_change(placement, node_id, "drain")
 
 
 def remove_awaited_store(config: ClusterConfig, node_id: str) -> bool:

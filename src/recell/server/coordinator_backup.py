@@ -17,6 +17,7 @@ import msgspec
 from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator
+from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
 from recell.cluster.placement import Placement, create_placement
 from recell.cluster.private_files import write_private_file
 from recell.cluster.replication.tracker import PLACEMENT_KEY
@@ -98,7 +99,7 @@ def load_node_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
 
 async def restore_records(coordinator: Coordinator, config: ClusterConfig, records: dict[str, bytes]) -> int:
     """Add the missing `records`, and have store nodes accept the result. Returns the notebooks added."""
-    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, *_PREFIXES)
+    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, GC_STATE_KEY, *_PREFIXES)
     instance = snapshot.get_value(INSTANCE_KEY)
     if instance not in (None, records[INSTANCE_KEY]):
         raise InvalidInputError(
@@ -129,6 +130,10 @@ async def restore_records(coordinator: Coordinator, config: ClusterConfig, recor
     if instance is None or ROLLBACK_KEY in snapshot.records:
         copies = [snapshot.get_value(PLACEMENT_KEY), records.get(PLACEMENT_KEY)]
         writes[PLACEMENT_KEY] = _encode_restored_placement(config, copies)
+        # Workers that kept running know the lost GC epoch. Epochs count cycles, so the clock exceeds it.
+        state = decode_gc_state(snapshot.get_value(GC_STATE_KEY))
+        epoch = max(state.epoch, int(time.time()))
+        writes[GC_STATE_KEY] = msgspec.msgpack.encode(GcState(epoch, state.horizon))
     if not await coordinator.transact({INSTANCE_KEY: snapshot.get_revision(INSTANCE_KEY)}, writes):
         raise ClusterError("the coordinator was initialized during the restore; repeat the command")
     return notebook_count

@@ -15,7 +15,13 @@ from recell.cluster.deployment.processes import get_node_pid, read_last_log_line
 from recell.cluster.deployment.provision import save_cluster
 from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
 from recell.rpc.pool import ConnectionPool
-from recell.server.administration import evacuate_store, remove_awaited_store, remove_store, wait_for_recovery
+from recell.server.administration import (
+    check_drain,
+    evacuate_store,
+    remove_awaited_store,
+    remove_store,
+    wait_for_recovery,
+)
 from recell.server.cluster_status import fetch_cluster_status
 from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import Action, control_nodes
@@ -80,6 +86,8 @@ def remove_node(
     if "etcd" in node.roles or config.store_nodes == [node]:
         raise InvalidInputError(f"{node.id} cannot be removed: it is an etcd member or the only store node")
     if force:
+        if "store" in node.roles:
+            check_drain(config, node.id)
         control_nodes(directory, config.launcher, "stop", [node])  # Its host may be unreachable.
     is_member = "store" in node.roles and not (force and remove_awaited_store(config, node.id))
     if is_member:

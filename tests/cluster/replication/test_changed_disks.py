@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from recell.cluster.gc.roots import begin_cycle, read_roots
 from recell.cluster.replication.tracker import PLACEMENT_KEY
 from recell.formats.errors import InvalidInputError
 from recell.server.coordinator_backup import restore_records
@@ -145,3 +146,13 @@ async def test_delayed_removal_spares_a_later_node_with_the_same_id():
         with pytest.raises(InvalidInputError, match="was replaced"):
             await client.call_any(*call_any.call_args.args)
         assert node.id in cluster.placement.members
+
+
+@simulated
+async def test_restore_does_not_lower_the_gc_epoch():
+    async with SimulatedCluster() as cluster:
+        node = cluster.nodes["store-0"]
+        lost_epoch = (await begin_cycle(node.coordinator)).state.epoch
+        await lose_and_restore_coordinator(cluster, has_placement=True)
+        await cluster.recover()
+        assert (await read_roots(node.coordinator)).state.epoch >= lost_epoch

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from recell.cluster.config import ClusterConfig, LauncherConfig, NodeConfig, NodeRole, load_config
-from recell.cluster.deployment import ports, provision, topology
+from recell.cluster.deployment import ledger, ports, provision, topology
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.machine import choose_slot_count
 from recell.cluster.deployment.processes import get_node_pid
@@ -111,7 +111,8 @@ def _extend_cluster(
                 f"{option} conflicts with how the cluster in {directory.path} was created"
             )
     nodes = list(config.nodes)
-    topology.add_host_nodes(nodes, request.hosts or (), request.base_port)
+    former_ids = {credential.user for credential in ledger.list_credentials(directory)}
+    topology.add_host_nodes(nodes, request.hosts or (), request.base_port, former_ids)
     if sum("etcd" in node.roles for node in nodes) > len(config.etcd_nodes):
         raise InvalidInputError("the etcd members of an existing cluster cannot be changed")
     counts: dict[NodeRole, int | None] = {"store": request.store_count, "worker": request.worker_count}

@@ -1,7 +1,7 @@
 """Turns node counts and host lists into node configurations."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Annotated
 
 import msgspec
@@ -48,13 +48,18 @@ def parse_hosts(text: str) -> list[HostSpec]:
     return specs
 
 
-def add_host_nodes(nodes: list[NodeConfig], specs: Sequence[HostSpec], base_port: int) -> None:
-    """Append a node for each role in `specs` that its host does not have yet."""
+def add_host_nodes(
+    nodes: list[NodeConfig], specs: Sequence[HostSpec], base_port: int, former_ids: Collection[str] = ()
+) -> None:
+    """Append a node for each role in `specs` that its host does not have yet.
+
+    No node gets one of `former_ids`: a removed host keeps its node file, and would evict that node.
+    """
     for spec in specs:
         roles: dict[NodeRole, int] = {"store": spec.store, "worker": spec.worker, "etcd": spec.etcd}
         for port_offset, (role, count) in enumerate(roles.items()):
             if count and not any(node.host == spec.host and role in node.roles for node in nodes):
-                node_id = _choose_node_id(nodes, role)
+                node_id = _choose_node_id(nodes, role, former_ids)
                 nodes.append(
                     NodeConfig(
                         id=node_id,
@@ -91,6 +96,6 @@ def add_local_nodes(nodes: list[NodeConfig], role: NodeRole, total_count: int) -
         nodes.append(NodeConfig(id=node_id, roles=(role,), address=address, machine=node_id))
 
 
-def _choose_node_id(nodes: Sequence[NodeConfig], role: NodeRole) -> str:
-    used_ids = {node.id for node in nodes}
+def _choose_node_id(nodes: Sequence[NodeConfig], role: NodeRole, former_ids: Collection[str] = ()) -> str:
+    used_ids = {node.id for node in nodes}.union(former_ids)
     return next(node_id for index in itertools.count() if (node_id := f"{role}-{index}") not in used_ids)

@@ -56,3 +56,20 @@ print(*count_calls.map(range(6)).result())
 def test_compilation_with_an_object_mode_block_is_not_shared(cluster, tmp_path):
     pytest.importorskip("numba")
     assert run_script(Project(tmp_path), OBJECT_MODE_SCRIPT) == "1 1 1 1 1 1\n"
+
+
+GUFUNC_SCRIPT = """
+import os, numbagg, numpy, recell
+
+@recell.task
+def sum_groups(index):
+    os.environ["ENDS_PROCESS"] = "1"
+    return numbagg.group_nansum(numpy.full(4, float(index)), numpy.array([0, 0, 1, 1]))[0]
+
+print(*(sum_groups.submit(index).result() for index in range(4)))
+"""
+
+
+def test_gufunc_loads_in_a_process_that_has_compiled_nothing(cluster, tmp_path):
+    pytest.importorskip("numbagg")
+    assert run_script(Project(tmp_path), GUFUNC_SCRIPT) == "0.0 2.0 4.0 6.0\n"

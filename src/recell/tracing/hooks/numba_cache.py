@@ -41,6 +41,7 @@ def load_or_compile(key: bytes, target_context: Any, compile_function: Callable[
         return compile_function()
     # The parent of the staging directories is private to the fork server, and is removed with it.
     path = Path(state.staging_directory).with_name(f"{key.hex()}.numba")
+    target_context.refresh()  # Until a compilation does this, the context has no implementations.
     with suspend_tracing(), contextlib.suppress(FileNotFoundError):
         result_class = sys.modules["numba.core.compiler"].CompileResult
         return result_class._rebuild(target_context, *pickle.loads(path.read_bytes()))._replace(metadata={})

@@ -3,6 +3,7 @@ import msgspec
 import pytest
 
 from tests.support.http_server import run_http_server
+from tests.support.notebooks import Project
 from tests.support.s3_server import BUCKET, get_storage_options, run_s3_server
 from tests.support.traced_process import TracedProcess
 
@@ -84,6 +85,19 @@ def test_s3_listing_depends_only_on_the_levels_that_it_covers(s3_environment, pr
     assert listing.describe_changes() == []
     s3.pipe_file(f"{prefix}/pr/1990", b"1")
     assert listing.describe_changes() == [f"s3://{prefix} listing"]
+
+
+def test_concurrent_s3_reads_finish_and_are_saved_after_a_change(s3_environment, cluster, tmp_path):
+    options = get_storage_options(s3_environment)
+    s3, paths = fsspec.filesystem("s3", **options), [f"{BUCKET}/parts/{index}" for index in range(64)]
+    s3.pipe(dict.fromkeys(paths, b"1"))
+    project = Project(tmp_path)
+    project.environment |= s3_environment
+    cells = [f"import fsspec\nprint(sum(map(int, fsspec.filesystem('s3').cat({paths}).values())))"]
+    assert project.run(cells).texts == ["64\n"]
+    s3.pipe_file(paths[0], b"2")
+    assert project.run(cells).texts == ["65\n"]
+    assert project.run(cells).statuses == ["restored"]
 
 
 def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process):

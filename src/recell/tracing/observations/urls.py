@@ -7,7 +7,10 @@ extent.
 
 import contextlib
 import contextvars
+import functools
 import json
+import os
+import threading
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -110,12 +113,28 @@ def _fetch_http_version(url: str) -> str:
     return etag
 
 
+@functools.cache
+def _start_event_loop(process_id: int) -> object:
+    """Return an event loop whose threads belong to the engine.
+
+    The reads on fsspec's loop occupy its executor while they wait for their versions. That loop also must not
+    start before the tracer, which could not observe it.
+    """
+    import asyncio
+    from concurrent.futures import ThreadPoolExecutor
+
+    loop = asyncio.new_event_loop()
+    loop.set_default_executor(ThreadPoolExecutor(thread_name_prefix="recell-url-versions"))
+    threading.Thread(target=loop.run_forever, name="recell-url-versions", daemon=True).start()
+    return loop
+
+
 def _fetch_s3_version(url: str, encoded_options: str, is_listing: bool) -> str:
     import fsspec
 
     encoded_options, _, extent = encoded_options.partition("\n")
     options = _private_options.get(encoded_options) or json.loads(encoded_options)
-    overrides = {"asynchronous": False, "loop": None, "use_listings_cache": False}
+    overrides = {"asynchronous": False, "loop": _start_event_loop(os.getpid()), "use_listings_cache": False}
     file_system = fsspec.filesystem("s3", **{**options, **overrides})
     if is_listing:
         if extent == DELIMITED_EXTENT:

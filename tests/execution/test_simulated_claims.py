@@ -257,3 +257,19 @@ async def test_failover_makes_idle_workers_send_no_heartbeats():
         cluster.nodes["store-0"].crash(is_silent=True)
         await asyncio.sleep(10)
         assert methods and HEARTBEAT.encoded_name not in methods
+
+
+@simulated
+async def test_queued_tasks_survive_a_store_that_returns_after_the_retry_timeout(monkeypatch):
+    workload = Workload(0)
+    async with workload.cluster as cluster:
+        with monkeypatch.context() as patch:
+            patch.setattr(workload, "connect_client", cluster.connect_client)  # It keeps the default timeout.
+            await workload.submit_tasks("alice", 40)
+        for node in cluster.nodes.values():
+            await asyncio.sleep(15)
+            node.crash()
+            await asyncio.sleep(125)
+            await cluster.recover()
+        await workload.start_worker("worker")
+        await workload.wait_for_outcomes()

@@ -33,6 +33,8 @@ from recell.rpc.errors import ConnectionLostError, decode_error
 
 # After a failover, workers get this long to reclaim their running tasks before the calls arrive again.
 RESUBMIT_DELAY = 0.25
+# An outage has ended once a queue has held a resubmitted batch for this long.
+MIN_ACCEPTED_DURATION = 10.0
 # Seconds without a suitable worker until the user is told, and until an environment mismatch is an error.
 BLOCKAGE_NOTICE_DELAY = 1.5
 ENVIRONMENT_TIMEOUT = 30.0
@@ -172,6 +174,8 @@ class QueueClient:
                 )
             request.groups = list(groups.values())
             await connection.call(protocol.SUBMIT, request)
+            for batch in batches:
+                batch.accepted_time = asyncio.get_running_loop().time()
         except LimitExceededError as error:
             await self._send_halves(address, list(filter(self._is_active, batches)), error)
         except RecellError as error:
@@ -264,6 +268,8 @@ class QueueClient:
         batches = list(filter(self._is_active, batches))
         self._withdraw_batches(batches, interrupt=False)
         for batch in batches:
+            if asyncio.get_running_loop().time() - batch.accepted_time >= MIN_ACCEPTED_DURATION:
+                batch.submission.failure_time = None
             self._background.start_task(self._resubmit_calls(batch.submission, batch.indexes, error))
 
     async def _resubmit_calls(self, submission: Submission, indexes: set[int], error: RecellError) -> None:

@@ -70,6 +70,7 @@ class RoutedBatch(msgspec.Struct, eq=False):
     is_proxied: bool = False
     connection: Connection | None = None
     running_count: int = 0
+    accepted_time: float = float("inf")
 
 
 class Submission(msgspec.Struct, eq=False):

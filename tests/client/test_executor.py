@@ -39,3 +39,24 @@ def test_executor_runs_each_call_once_across_processes(cluster, tmp_path):
     for expected_counts in ({"power": 7}, {}):
         project.run_python(script_path)
         assert project.take_counts()[1] == expected_counts
+
+
+UNREAD_MAP_SCRIPT = """
+import glob, time, recell
+
+def write_file(index):
+    time.sleep(0.5)
+    open(f"{index}.txt", "w").close()
+
+with recell.Executor() as executor:
+    executor.map(write_file, range(3))
+assert len(glob.glob("*.txt")) == 3
+executor = recell.Executor()
+executor.map(time.sleep, [3000])
+executor.shutdown(cancel_futures=True)
+"""
+
+
+def test_shutdown_awaits_or_cancels_a_map_that_nobody_iterates(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.run_python(project.write_file("script.py", UNREAD_MAP_SCRIPT))

@@ -56,7 +56,9 @@ class Executor(concurrent.futures.Executor):
         """Submit all calls as one batch, and yield their results in order. `chunksize` is ignored."""
         deadline = None if timeout is None else time.monotonic() + timeout
         task = self._create_task(fn)
-        return _iterate_results(task.map(*iterables) if iterables else RefList(), deadline)
+        refs = task.map(*iterables) if iterables else RefList()
+        self._track_batch(refs)
+        return _iterate_results(refs, deadline)
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         self._is_shut_down = True
@@ -68,6 +70,25 @@ class Executor(concurrent.futures.Executor):
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_pending": set(), "_finished": []}
+
+    def _track_batch(self, refs: RefList) -> None:
+        """Add one pending future for all `refs`, through which `shutdown` awaits or cancels them."""
+        future: Future[None] = Future()
+        unfinished = (ref for ref in refs if not ref.done())
+
+        def release_batch(future: Future[None]) -> None:
+            self._pending.discard(future)
+            refs.cancel()
+
+        def wait_for_next() -> None:
+            if (ref := next(unfinished, None)) is not None:
+                call_when_done(ref, wait_for_next)
+            elif future.set_running_or_notify_cancel():
+                future.set_result(None)
+
+        self._pending.add(future)
+        future.add_done_callback(release_batch)
+        wait_for_next()
 
     def _complete_futures(self) -> None:
         """Complete the futures whose tasks have finished, fetching their results together."""

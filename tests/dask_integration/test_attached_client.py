@@ -18,6 +18,16 @@ def test_client_does_not_displace_the_scheduler(project):
     assert (edited.executed, edited.counts) == ([5, 6], {})
 
 
+def test_batch_size_is_an_option_only_of_map(project):
+    source = """
+def get_batch_size(index, batch_size=32):
+    return batch_size
+assert client.submit(get_batch_size, 0, batch_size=4).result() == 4
+assert client.gather(client.map(get_batch_size, [0], batch_size=4)) == [32]
+"""
+    project.run([CLIENT, source])
+
+
 def test_futures_interface(project):
     result = project.run(
         [

@@ -22,7 +22,7 @@ from recell.client.task import Task, put, put_many
 
 # Options of `submit` and `map` that only affect where or when a task runs.
 _SCHEDULING_HINTS = frozenset(
-    {"allow_other_workers", "batch_size", "fifo_timeout", "key", "priority", "resources", "workers"}
+    {"allow_other_workers", "fifo_timeout", "key", "priority", "resources", "workers"}
 )
 
 # Closing a Client that was opened beside another leaves that other one as the default.
@@ -51,7 +51,13 @@ class AttachedClient(ClusterHandle):
         task, keywords = _create_task(func, **kwargs)
         return Future(task.submit(*replace_futures(args), **keywords), kwargs.get("key"))
 
-    def map(self, func: Callable[..., Any], *iterables: Iterable[Any], **kwargs: Any) -> list[Future]:
+    def map(
+        self,
+        func: Callable[..., Any],
+        *iterables: Iterable[Any],
+        batch_size: int | None = None,
+        **kwargs: Any,
+    ) -> list[Future]:
         task, keywords = _create_task(func, **kwargs)
         refs = task.map(*[replace_futures(list(iterable)) for iterable in iterables], **keywords)
         keys = kwargs["key"] if isinstance(kwargs.get("key"), list) else [None] * len(refs)

@@ -1,5 +1,6 @@
 """Small uses of Dask's private interfaces. graph/source.py and layers/ have the others."""
 
+import functools
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
@@ -58,14 +59,18 @@ def get_layer_state(layer: Any) -> dict[str, Any]:
 
 
 def reduce_expression(expression: Any) -> tuple[Any, tuple[Any, ...]]:
-    """Return the constructor and arguments of a dataframe expression, without its cached properties."""
+    """Return the constructor and arguments of a dataframe expression, without its cached properties.
+
+    Only `_meta` is kept, because inferring it again calls the user's functions with other globals.
+    """
     function, arguments = expression.__reduce__()
     if function is not getattr(expression.__class__, "_reconstruct", None):
         return function, arguments
     if type(expression).__name__ == "ReadParquetFSSpec":
         info = expression.operand("_dataset_info_cache")
         arguments = [make_dataset_portable(info) if info and item is info else item for item in arguments]
-    return function, (*arguments[:-1], {})
+    has_meta = isinstance(getattr(type(expression), "_meta", None), functools.cached_property)
+    return function, (*arguments[:-1], {"_meta": expression._meta} if has_meta else {})
 
 
 def rebuild_task(

@@ -116,6 +116,22 @@ def test_killed_export_and_import_resume(author, partner, bundle_path):
     check_results_arrive(partner, bundle_path)
 
 
+def test_resumed_export_has_the_file_that_a_deleted_earlier_run_wrote(tmp_path, create_cluster, bundle_path):
+    author = create_author(tmp_path, create_cluster(stores=2, workers=1))
+    cells = [
+        "import os, pathlib\nif not os.path.exists('ensemble.bin'):\n"
+        "    pathlib.Path('ensemble.bin').write_bytes(os.urandom(2**24))",
+        "print(pathlib.Path('ensemble.bin').read_bytes()[:8])",
+    ]
+    author.run(cells)
+    author.run(cells)
+    with start_stopped(author, "export", author.name, bundle_path, script=PARTIAL_EXPORT_COMMAND):
+        pass
+    author.run_command("delete", author.name)
+    author.run_command("gc", "--keep-unused", "0s")
+    assert run_json(author, "export", author.name, bundle_path)["bytes"] > 2**24
+
+
 def test_import_restarts_after_gc_reclaims_its_expired_session(author, create_cluster, bundle_path):
     partner = create_partner(author, create_cluster(stores=2, workers=1))
     author.run(CELLS)

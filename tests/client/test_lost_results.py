@@ -1,7 +1,12 @@
 """Every copy of a result is corrupted on disk while the cluster is down."""
 
+import contextlib
+
 import pytest
 
+from recell.client.lost_results import find_entries, load_task_results
+from recell.client.session import Session
+from recell.notebook.checkpoints import find_checkpoint
 from tests.support.notebooks import Project
 
 MARKER = b"content-to-lose"
@@ -43,3 +48,32 @@ def test_lost_result_is_recomputed_and_descendants_are_never_mixed(
     assert result.texts[3] == result.texts[4]
     assert (result.texts[3] == original) == is_deterministic
     assert result.counts == {"produce": 1, "second": 1} | ({} if is_deterministic else {"first": 1})
+
+
+@pytest.mark.parametrize("edit", ["", pytest.param("\nlabel = 1", marks=pytest.mark.xfail(strict=True))])
+def test_run_recomputes_a_lost_result_that_no_cell_reads(create_cluster, tmp_path, edit):
+    cluster = create_cluster()
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
+    imports, producer = build_cells("b'fixed'")[:2]
+    project.run([imports, producer])
+    corrupt_every_copy(cluster)
+    project.run_command("fsck", exit_code=1)  # A node notices corruption only when it reads the blob.
+
+    assert project.run([imports, producer + edit]).counts == {"produce": 1}
+
+    script = f"import recell; print(recell.load_checkpoint({project.name!r})['ref'].result()[-5:])"
+    assert project.run_python("-c", script).stdout == "b'fixed'\n"
+
+
+def test_cell_is_not_restored_without_the_entry_of_its_task(cluster, tmp_path):
+    project = Project(tmp_path)
+    cells = build_cells("os.urandom(8)")[:2]
+    project.run(cells)
+    with contextlib.closing(Session(cluster.config, str(tmp_path))) as session:
+        store, tree = session.store, find_checkpoint(session, project.name).cells[1].entry.tasks
+        entries = store.run(
+            find_entries(store.client, store.run(load_task_results(store.contents, [tree])), "")
+        )
+        store.run(store.client.discard(entries))
+    assert project.run([*cells, "print(produce.submit() == ref)"]).texts[2] == "True\n"

@@ -10,7 +10,8 @@ from recell.cluster.gc.client import call_collector
 from recell.cluster.replication.backfill import Backfill
 from recell.formats.content import get_digest, make_stored_content
 from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
-from recell.formats.errors import ClusterUnavailableError
+from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
+from recell.formats.task_tree import TaskTable, encode_task_tree
 from tests.support.gc_simulation import RESULT_SIZE, SimulatedUser, compute_fingerprint, create_gc_cluster
 from tests.support.simulation.loop import simulated
 
@@ -203,7 +204,7 @@ async def test_imports_keep_namespaced_entries_and_may_be_attached():
         await user.commit("imported", checkpoint, namespace="partner", import_record=record)
         await user.commit("imported", await user.put_checkpoint(), namespace="partner")
         await user.catalog.prune("imported", 1)
-        attached = ImportRecord("remote", "attached", "/bundle", is_attached=True)
+        attached = ImportRecord("remote", "attached", "/bundle", is_attached=True, bases=())
         await user.commit("attached", ABSENT_CONTENT, namespace="remote", import_record=attached)
         await user.catalog.close_session()
 
@@ -215,14 +216,46 @@ async def test_imports_keep_namespaced_entries_and_may_be_attached():
 
 
 @simulated
-async def test_superseded_digests_are_permanent_and_digest_only_results_are_optional():
+async def test_superseded_digests_are_reclaimed_and_digest_only_results_are_optional():
     async with create_gc_cluster() as cluster:
         user = await SimulatedUser.connect(cluster)
-        entry = await user.publish(EntryKind.SUPERSEDED, 0, Entry(b"", await user.put_result(0)))
+        await user.publish(EntryKind.SUPERSEDED, 0, Entry(b"", await user.put_result(0)))
         await user.publish(EntryKind.TASK, 1, Entry(b"", ABSENT_CONTENT, flags=DIGEST_ONLY))
         assert await user.find_problems() == []
-        assert (await user.collect_garbage()).live_entries == 1
-        await user.verify_contents(entry.result)
+        assert (await user.collect_garbage()).live_entries == 0
+
+
+@pytest.mark.parametrize("bases", [("base",), None])
+@simulated
+async def test_attached_import_keeps_its_base_and_stays_for_runs_that_require_it(bases):
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await user.catalog.open_session()
+        for name, record_bases in [("base", ()), ("update", bases)]:
+            record = ImportRecord(name, name, "/bundle", is_attached=True, bases=record_bases)
+            await user.commit(name, ABSENT_CONTENT, namespace=name, import_record=record)
+        await user.commit("own", ABSENT_CONTENT, required_imports=["update"])
+        for name, import_count in [("base", 2), ("update", 2), ("own", 0)]:
+            await user.catalog.prune(name, 0)
+            await user.collect_garbage()
+            assert len(await user.catalog.list_imports()) == import_count
+        with pytest.raises(SessionExpiredError, match="removed an import"):
+            await user.commit("late", ABSENT_CONTENT, required_imports=["update"])
+
+
+@simulated
+async def test_unreferenced_task_that_a_session_reuses_keeps_its_nested_tasks():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        nested = await user.run_task(0)
+        table = TaskTable("task", [compute_fingerprint(0)], [b""], [nested.result])
+        parent = Entry(b"", await user.put_result(1), tasks=await user.put(encode_task_tree([table])))
+        await user.publish(EntryKind.TASK, 1, parent)
+        await user.collect_garbage(keep_unused=86400)
+        await user.catalog.open_session()
+        await user.lookup(EntryKind.TASK, 1)
+        await user.collect_garbage()
+        assert await user.lookup(EntryKind.TASK, 0) == nested
 
 
 def corrupt_blob(node, key, digest):

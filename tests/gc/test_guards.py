@@ -366,6 +366,7 @@ async def delete_without_barrier(self, keys, digests):
 def read_roots_without_pins(self, snapshot, initialize=Roots.__init__):
     initialize(self, snapshot)
     self.runs = list(RUNS.get_records(snapshot).values())
+    self.pins = []
 
 
 async def read_without_resolving_again(self, digests, size=None):

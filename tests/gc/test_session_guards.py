@@ -1,20 +1,30 @@
 """The guards against GC that clients and kernels apply."""
 
+import asyncio
 import contextlib
 import os
+import subprocess
+import sys
 
 import nbformat
 import pytest
 
+from recell.client.refs import RefList
 from recell.client.session import Session
 from recell.cluster.catalog_messages import CLOSE_SESSION
+from recell.cluster.catalog_tables import SESSIONS
+from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.gc.client import call_collector
 from recell.cluster.gc.messages import COLLECT, GcRequest
 from recell.formats.checkpoint import Checkpoint, encode_checkpoint
 from recell.formats.content import Payload, pack_links
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
+from recell.notebook.cell_index import SavedCell
+from recell.notebook.engine import Step
 from recell.notebook.jupyter import kernel_checkpoints
+from recell.notebook.records import CellRecord
+from recell.notebook.state import Origin, State
 from tests.support.cluster import run_cluster, wait_until
 
 
@@ -31,7 +41,7 @@ def session(private_cluster, tmp_path):
 
 
 def collect_garbage(session):
-    session.store.run(call_collector(session.store.client, COLLECT, GcRequest(0)))
+    return session.store.run(call_collector(session.store.client, COLLECT, GcRequest(0)))
 
 
 def test_confirming_a_content_protects_its_descendants(session):
@@ -65,3 +75,62 @@ def test_idle_kernel_keeps_its_checkpoint_after_the_notebook_is_deleted(session,
         session.store.run(session.catalog.prune("idle", 0))
         collect_garbage(session)
         assert session.store.find_missing([checkpoint]) == []
+
+
+def test_commit_refuses_a_missing_reference_without_an_expiry(session):
+    (result,) = session.store.put([Payload([os.urandom(1000)])])
+    session.release()
+    collect_garbage(session)
+    session.resume()
+    (checkpoint,) = session.store.put([encode_checkpoint(Checkpoint([Entry(b"", result)], []))])
+    with pytest.raises(ContentMissingError, match="was not committed"):
+        session.store.run(session.commit("released", checkpoint, "run"))
+    assert session.store.run(session.catalog.get_head("released")) is None
+
+
+def test_idle_kernel_keeps_live_refs_and_uncommitted_steps(session, tmp_path, monkeypatch):
+    monkeypatch.setattr(kernel_checkpoints, "IDLE_TIMEOUT", 0)
+    monkeypatch.setattr(kernel_checkpoints, "_arrange_steps", lambda *arguments: ([], []))
+    live, dead, outputs = session.store.put([Payload([os.urandom(1000)]) for _ in range(3)])
+    refs = [RefList.from_contents([content]) for content in (live, dead)]
+    del refs[1]
+    record, state = CellRecord(b"scratch", outputs=outputs), State()
+    cell = SavedCell(record, Entry(b"", session.store.put([record.encode()])[0]))
+    notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
+    with contextlib.closing(kernel_checkpoints.KernelCheckpoints(session, "live", notebook)) as checkpoints:
+        checkpoints.commit_steps([Step(Origin(1, "scratch", state), cell, state, [])], is_idle=True)
+        wait_until(lambda: session.catalog.session is None)
+        wait_until(lambda: not collect_garbage(session).open_sessions)
+        assert session.store.find_missing([live, dead, cell.entry.result]) == [dead]
+
+
+# Holds the GIL until its standard input has a byte.
+BUSY_SCRIPT = """
+import ctypes
+from recell.client.session import get_session
+from recell.cluster import catalog_messages
+
+catalog_messages.SESSION_RENEWAL_INTERVAL = 1.0
+line = get_session().catalog.session.session_id.encode() + b"\\n"
+library = ctypes.PyDLL(None)
+library.write(1, line, len(line))
+library.getchar()
+"""
+
+
+def test_session_is_renewed_while_a_native_call_holds_the_gil(private_cluster):
+    async def read_revision():
+        config = private_cluster.config
+        with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
+            return (await coordinator.read(key)).get_revision(key)
+
+    environment = os.environ | {"RECELL_CLUSTER": str(private_cluster.cluster_file)}
+    with subprocess.Popen(
+        [sys.executable, "-c", BUSY_SCRIPT],
+        env=environment,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as process:
+        key, revisions = SESSIONS.make_key(process.stdout.readline().strip()), set()
+        wait_until(lambda: revisions.add(asyncio.run(read_revision())) or len(revisions) > 3)

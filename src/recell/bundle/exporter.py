@@ -115,8 +115,9 @@ class Exporter:
     async def export_run(self, run: Run, on_progress: ProgressCallback) -> ExportReport:
         """Write the bundle of the pinned `run`, then release the pin."""
         selection = Selection(self._store, run, self._options)
+        pins = [pin for pin in await list_exports(self._store) if pin.pin_id == self._export_id]
         try:
-            await selection.load_checkpoint()
+            await selection.load_checkpoint([item for pin in pins for item in pin.other_checkpoints])
             await asyncio.to_thread(self._check_location, {run.checkpoint, selection.checkpoint})
             writer = await asyncio.to_thread(BundleWriter, self._location, self._export_id)
         except (InvalidInputError, BundleAccessError, ContentMissingError):

@@ -155,6 +155,7 @@ class Importer:
                 manifest.details,
                 is_attached,
                 is_indexed=is_indexed,
+                bases=tuple(manifest.bases),
             )
             await self._catalog.commit(
                 self._name, manifest.checkpoint, reader.digest, reader.digest, import_record=record

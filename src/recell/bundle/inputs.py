@@ -16,7 +16,7 @@ from recell.cluster.catalog_messages import Run
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import get_digest
+from recell.formats.content import Content, get_digest
 from recell.formats.digest import Digest
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
@@ -27,18 +27,21 @@ _ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json
 
 
 async def find_earlier_outputs(
-    store: StoreClient, run: Run, inputs: Sequence[Observation]
+    store: StoreClient, run: Run, inputs: Sequence[Observation], pinned_checkpoints: Sequence[Content]
 ) -> list[FileEffect]:
     """Return the files among `inputs` that earlier runs of the notebook wrote.
 
     A cell that writes an intermediate only if it is absent reads it as an input from its second run on.
+    `pinned_checkpoints` are those of runs that may have been pruned since the export began.
     """
     states = {item.subject: item.state for item in inputs}
     if not states:
         return []
     contents = ContentClient(store)
     runs = sorted(await CatalogClient(store).get_log(run.name), key=lambda item: item.committed_at)
-    checkpoints = await load_records(contents, (item.checkpoint for item in runs), Checkpoint)
+    checkpoints = await load_records(
+        contents, [*pinned_checkpoints] or [item.checkpoint for item in runs], Checkpoint
+    )
     cells = [cell for checkpoint in checkpoints.values() for cell in checkpoint.cells]
     outputs: dict[str, FileEffect] = {}
     for effects in (await load_records(contents, (cell.effects for cell in cells), Effects)).values():

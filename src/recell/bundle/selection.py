@@ -77,7 +77,7 @@ class Selection:
         self._lost_result_count = 0
         self._visible_names: list[str] = []
 
-    async def load_checkpoint(self) -> None:
+    async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
         contents = self.staging.contents
         original = await load_checkpoint_records(contents, self._run.checkpoint)
         self.checkpoint = await self._exclusions.rewrite_checkpoint(original) or self._run.checkpoint
@@ -93,7 +93,9 @@ class Selection:
         )
         self._find_visible_names([self.records.source.notebook, *(bytes(frames[0]) for frames in outputs)])
         self._exclusions.check_patterns(item.subject for item in self._observations)
-        files = await find_earlier_outputs(self.staging.store, self._run, self._list_unwritten_files())
+        files = await find_earlier_outputs(
+            self.staging.store, self._run, self._list_unwritten_files(), pinned_checkpoints
+        )
         self.earlier_outputs = [item for item in files if not self._exclusions.is_file_excluded(item.path)]
         self.blob_sizes, missing = await self.staging.walk_contents(
             [self.checkpoint, *(item.content for item in self.earlier_outputs)]

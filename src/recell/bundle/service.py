@@ -166,8 +166,9 @@ class BundleService:
                 reader = await run_request(self._open_reader, record.location, record.namespace)
                 rows = filter(None, await reader.locate_blobs(digests))
             except RecellError as error:
-                runs = (await read_roots(self._coordinator)).runs
-                if names := sorted({run.name for run in runs if run.namespace == record.namespace}):
+                roots = await read_roots(self._coordinator)
+                runs = [run for run in roots.runs if record.namespace in roots.find_required_imports(run)]
+                if names := sorted({run.name for run in runs}):
                     search.error = ClusterUnavailableError(
                         f"a result may be in the attached bundle {record.location}, which is unreadable: "
                         f"{error}; restore the bundle, or give it up with `recell delete {names[0]}`"

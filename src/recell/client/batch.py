@@ -16,6 +16,7 @@ from recell.client.samples import SampleRanks
 from recell.client.written_files import WrittenFiles
 from recell.execution.messages import TaskGroup
 from recell.formats.arguments import Argument
+from recell.formats.content import Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.merkle import ContentTree
 from recell.formats.trace import Effects, Observation, ObservationKind
@@ -33,7 +34,7 @@ class Batch(ResultColumn):
     """`arguments` has one column per positional parameter. `trees` are uploaded before the first miss.
 
     `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
-    `written_files` are those of that log.
+    `written_files` are those of that log. `subtrees` are the task trees of the calls that submitted tasks.
     `withdrawn_indices` are calls that the submitter then made itself.
     With `samples`, equal calls that draw unseeded random numbers do not share a result.
     """
@@ -65,6 +66,7 @@ class Batch(ResultColumn):
         self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()
         self.changed_observations: list[Observation] = []
+        self.subtrees: set[Content] = set()
         self.effects: dict[int, Effects] = {}
         self.volatile_reasons: dict[int, list[str]] = {}
         self.withdrawn_indices: set[int] = set()

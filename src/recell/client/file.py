@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from recell.client.file_cache import FileCache
+from recell.client.live_references import add_holder
 from recell.cluster.process_store import get_process_store
 from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_links
 from recell.formats.digest import hash_parts
@@ -48,6 +49,11 @@ class File(os.PathLike[str]):
         self._members: list[_Member] = []
         self._contents: dict[bytes, Content] = {}
         self._capture_members()
+
+        add_holder(self)
+
+    def list_references(self) -> list[Content]:
+        return [member.content for member in self._members]
 
     @property
     def name(self) -> str:
@@ -99,6 +105,7 @@ def restore_file(packed_members: bytes, links: Links) -> File:
     file = File.__new__(File)
     file._source_path = file._copy_path = None
     file._members = msgspec.msgpack.decode(packed_members, type=list[_Member])
+    add_holder(file)
     return file
 
 

@@ -34,8 +34,8 @@ class Lineage:
             await self.recover_results(error)
         return await self._store.contents.get(contents)
 
-    async def recover_results(self, error: ContentMissingError) -> None:
-        """Rerun the producers of `error.digests`. Raises `error` if one has no repeatable producer."""
+    async def recover_results(self, error: ContentMissingError, requires_all: bool = True) -> None:
+        """Rerun the producers of `error.digests`. With `requires_all`, raises `error` if one has none."""
         lost = set(error.digests)
         if (client := self._store.client).uses_import:
             # A worker also reports an input as missing while its attached bundle is unreadable.
@@ -50,7 +50,7 @@ class Lineage:
                     if isinstance(batch, Batch) and index not in batch.volatile_reasons:
                         producers.setdefault(batch, set()).add(index)
                         lost.remove(digest)
-        if lost:
+        if lost and requires_all:
             raise error
         for batch, indices in producers.items():
             if new_indices := sorted(index for index in indices if (batch, index) not in self._recoveries):

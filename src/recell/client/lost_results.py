@@ -1,25 +1,26 @@
-"""Flags task entries whose content is lost, and finds the cell records that used a replaced result.
+"""Checks that the index still has the results that work used, and flags or discards unusable entries."""
 
-A task's result can change only after its entry is flagged DIGEST_ONLY or discarded. Its fingerprint is
-first appended to one well-known index key, so checking a cell costs one lookup while that key is empty.
-"""
-
+import contextlib
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from recell.cluster.blocking_store import BlockingStore
+from recell.cluster.concurrency import run_concurrently
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import wait_for_task_entries
-from recell.cluster.reachability import load_task_tables
+from recell.cluster.reachability import find_missing_contents, load_task_tables
+from recell.cluster.replication.entry_lists import make_retired_key
 from recell.cluster.store_client import StoreClient
 from recell.cluster.variants import lookup_variants
-from recell.formats.content import Content, get_digest
-from recell.formats.digest import DIGEST_SIZE, Digest
+from recell.formats.batches import split_by_length
+from recell.formats.content import Content
+from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
-from recell.formats.records import encode_record
+from recell.formats.errors import ContentMissingError
+from recell.formats.task_tree import TaskTable
 
-_SUPERSEDED_KEY = make_key(EntryKind.SUPERSEDED, bytes(DIGEST_SIZE))
+_CONCURRENT_TREE_COUNT = 256
 
 # The expected result of each task, by fingerprint and variant.
 TaskResults = Mapping[tuple[Digest, bytes], Content]
@@ -28,7 +29,6 @@ TaskResults = Mapping[tuple[Digest, bytes], Content]
 async def flag_entries(client: StoreClient, entries: Sequence[tuple[Key, Entry]]) -> None:
     """Mark entries of the shared namespace as not saved, so that the next execution replaces them."""
     if entries:
-        await _record_fingerprints(client, [key[1:] for key, _ in entries])
         await client.replace(
             [(key, old, replace(old, flags=old.flags | DIGEST_ONLY)) for key, old in entries]
         )
@@ -40,10 +40,8 @@ async def flag_tasks(client: StoreClient, tasks: TaskResults) -> None:
 
 async def discard_tasks(client: StoreClient, tasks: TaskResults, namespaces: Iterable[str]) -> None:
     """Remove the entries of `tasks`. Every cell record that used one of them then misses."""
-    if tasks:
-        await _record_fingerprints(client, [fingerprint for fingerprint, _ in tasks])
-        for namespace in namespaces:
-            await client.discard(await find_entries(client, tasks, namespace))
+    for namespace in namespaces:
+        await client.discard(await find_entries(client, tasks, namespace))
 
 
 async def find_entries(client: StoreClient, tasks: TaskResults, namespace: str) -> list[tuple[Key, Entry]]:
@@ -68,42 +66,70 @@ async def load_task_results(contents: ContentClient, trees: Iterable[Content]) -
     }
 
 
-async def are_tasks_saved(client: StoreClient, tasks: TaskResults, namespace: str) -> bool:
-    """Return whether the index has the result of each task, and protect those entries from GC."""
-    if namespace:
-        imported = {(key, entry.variant) for key, entry in await find_entries(client, tasks, namespace)}
+async def find_unsaved_tasks(client: StoreClient, tasks: TaskResults, namespace: str) -> TaskResults:
+    """Return the `tasks` whose results the index lacks, and protect the entries of the others from GC."""
+    for name in dict.fromkeys([namespace, SHARED_NAMESPACE]):
+        entries = await find_entries(client, tasks, name)
+        # A thin bundle's entry answers by digest.
+        saved = {(key, entry.variant) for key, entry in entries if name or not entry.flags & DIGEST_ONLY}
+        if len(saved) == len(tasks):
+            return {}
         tasks = {
             (fingerprint, variant): result
             for (fingerprint, variant), result in tasks.items()
-            if (make_key(EntryKind.TASK, fingerprint, namespace), variant) not in imported
+            if (make_key(EntryKind.TASK, fingerprint, name), variant) not in saved
         }
+    return tasks
+
+
+async def flag_incomplete_tasks(client: StoreClient, tasks: TaskResults) -> None:
+    """Flag the `tasks` whose results or written files lack a blob."""
     entries = await find_entries(client, tasks, SHARED_NAMESPACE)
-    return sum(not entry.flags & DIGEST_ONLY for _, entry in entries) == len(tasks)
+    contents = [content for _, entry in entries for content in entry.get_contents()]
+    lost = set(await find_missing_contents(client, contents))
+    await flag_entries(client, [item for item in entries if not lost.isdisjoint(item[1].get_contents())])
+
+
+async def confirm_task_tree(store: BlockingStore, tree: Content, namespace: str, checks_blobs: bool) -> bool:
+    """Return whether the index has the result of each task in `tree`, nested ones included.
+
+    Otherwise the tasks that submitted an unsaved one are discarded, since reusing them would not restore it.
+    If it `checks_blobs`, the tasks that lack a blob are flagged first.
+    """
+    client, contents = store.client, store.contents
+    with contextlib.suppress(ContentMissingError):
+        tasks = await load_task_results(contents, [tree])
+        if checks_blobs:
+            await flag_incomplete_tasks(client, tasks)
+        if not await find_unsaved_tasks(client, tasks, namespace):
+            return True
+    with contextlib.suppress(ContentMissingError):
+        (tables,) = await contents.load_records([tree], list[TaskTable])
+        parents = {row[:2]: row[2] for table in tables if table.subtrees for row in table.iterate_rows()}
+        for name in {namespace, SHARED_NAMESPACE}:
+            for batch in split_by_length(await find_entries(client, parents, name), _CONCURRENT_TREE_COUNT):
+                are_saved = await run_concurrently(
+                    confirm_task_tree(store, entry.tasks, namespace, checks_blobs=False) for _, entry in batch
+                )
+                await client.discard(
+                    [item for item, is_saved in zip(batch, are_saved, strict=True) if not is_saved]
+                )
+    return False
+
+
+async def was_result_discarded(client: StoreClient, fingerprint: Digest, namespace: str) -> bool:
+    """Return whether the index remembers a discarded entry of the task `fingerprint`."""
+    keys = [make_key(EntryKind.TASK, fingerprint, name) for name in {namespace, SHARED_NAMESPACE}]
+    return any(await client.lookup(list(map(make_retired_key, keys))))
 
 
 class SupersededResults:
     def __init__(self, store: BlockingStore) -> None:
         self._store = store
-        self._loaded_records: set[Content] = set()
-        self._fingerprints: set[Digest] = set()
 
     async def load_fingerprints(self) -> set[Digest]:
-        client, contents = self._store.client, self._store.contents
-        records = {entry.result for entry in (await client.lookup([_SUPERSEDED_KEY]))[0]}
-        for fingerprints in await contents.load_records(list(records - self._loaded_records), list[Digest]):
-            self._fingerprints.update(fingerprints)
-        self._loaded_records |= records
-        return self._fingerprints
+        """The index keeps no list of discarded tasks; see `was_result_discarded`."""
+        return set()
 
     async def is_tree_superseded(self, tree: Content, namespace: str) -> bool:
-        client, contents = self._store.client, self._store.contents
-        if not await self.load_fingerprints():
-            return False
-        tasks = await load_task_results(contents, [tree])
-        suspects = {task: result for task, result in tasks.items() if task[0] in self._fingerprints}
-        return not await are_tasks_saved(client, suspects, namespace)
-
-
-async def _record_fingerprints(client: StoreClient, fingerprints: list[Digest]) -> None:
-    (record,) = await ContentClient(client).put([encode_record(sorted(fingerprints))])
-    await client.publish([(_SUPERSEDED_KEY, Entry(get_digest(record), record))])
+        return not await confirm_task_tree(self._store, tree, namespace, checks_blobs=True)

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 from recell.client.file import copy_saved_file
+from recell.client.live_references import add_holder
 from recell.cluster.catalog_messages import Run
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.context import get_decoding_context
@@ -90,6 +91,8 @@ class CheckpointInputs:
     def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
         self._store, self._mapper = session.store, PathMapper(session.get_view())
         self.namespace = run.namespace
+        session.resume()
+        session.store.run(session._registration.confirmer.protect_checkpoint(run.checkpoint, run.namespace))
         later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
         self._cells, self._cell_count = (
             [*cells, *(cell for cell in later_cells if cell not in cells)],
@@ -99,6 +102,10 @@ class CheckpointInputs:
         self._commit_time = 0.0 if run.namespace else run.committed_at
         self._complete_directories: set[str] = set()
         self._deleted_later: set[str] = set()
+        add_holder(self)
+
+    def list_references(self) -> list[Entry]:
+        return self._cells
 
     @functools.cached_property
     def task_results(self) -> dict[tuple[Digest, bytes], Content]:

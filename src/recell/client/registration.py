@@ -2,29 +2,47 @@
 
 import asyncio
 
-from recell.client.lost_results import are_tasks_saved, load_task_results
+import msgspec
+
+from recell.client.confirmation import ReferenceConfirmer, list_checkpoint_entries
+from recell.client.session_watchdog import SessionWatchdog
+from recell.cluster import catalog_messages
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
-from recell.cluster.reachability import find_missing_contents
+from recell.cluster.catalog_messages import ImportRecord
+from recell.execution.task_context import get_task_context
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import Content
+from recell.formats.content import NO_CONTENT, Content, get_roots
+from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, SessionExpiredError
 
 
 class Registration:
-    """After an expiry it registers again, and later commits first reconfirm all that they reference."""
+    """After an expiry it registers again. Every commit first confirms all that it references."""
 
     def __init__(self, store: BlockingStore, catalog: CatalogClient) -> None:
+        self.confirmer = ReferenceConfirmer(store, catalog)
         self._store = store
         self._catalog = catalog
         self._lock = asyncio.Lock()
         self._has_expired = False
+        self._committed_cells: set[Entry] = set()
+        self._imports: dict[str, ImportRecord] = {}
+        self._watchdog: SessionWatchdog | None = None
+        self._heartbeats: asyncio.Task[None] | None = None
         store.client.on_session_expired = self._register_again
 
     async def register(self) -> None:
         async with self._lock:
             if self._catalog.session is None:
-                await self._catalog.open_session()
+                await self._open_session()
+
+    async def use_import(self, namespace: str) -> None:
+        """Prepare for commits in `namespace`, whose import may be deleted and collected before them."""
+        for record in await self._catalog.list_imports():
+            if record.namespace == namespace:
+                self._imports[namespace] = record
+                await self.confirmer.find_incomplete_blobs([Entry(b"", record.details)])
 
     async def commit_checkpoint(
         self,
@@ -37,31 +55,91 @@ class Registration:
         while True:
             await self.register()
             token = self._catalog.session
-            if self._has_expired:
-                await self._reconfirm_checkpoint(name, checkpoint, namespace)
+            if self.confirmer.has_attached_blobs():  # Their import may have been cancelled since.
+                self.confirmer.clear_cache()
+            cells = await self._confirm_checkpoint(name, checkpoint, namespace)
+            imports = (
+                await self._catalog.list_imports()
+                if self._store.client.uses_import or self.confirmer.has_attached_blobs()
+                else []
+            )
+            uses_attached = self.confirmer.has_attached_blobs() or await self.confirmer.has_attached_cell(
+                cells
+            )
+            required = [
+                item.namespace
+                for item in imports
+                if item.namespace == namespace or (uses_attached and item.is_attached)
+            ]
+            record = None if namespace in required else await self._find_removed_import(namespace)
             if self._catalog.session is token:
                 try:
-                    return await self._catalog.commit(
-                        name, checkpoint, run_id, namespace, cell_outcomes=cell_outcomes
+                    await self._catalog.commit(
+                        name, checkpoint, run_id, namespace, record, cell_outcomes, required
                     )
                 except SessionExpiredError:
                     await self._register_again()
+                else:
+                    self._committed_cells = set(cells)
+                    return
 
     async def _register_again(self) -> None:
         token = self._catalog.session
         async with self._lock:
             if self._catalog.session is token:
                 self._has_expired = True
-                await self._catalog.open_session()
+                await self._open_session()
 
-    async def _reconfirm_checkpoint(self, name: str, checkpoint: Content, namespace: str) -> None:
-        client, contents = self._store.client, self._store.contents
-        if not await find_missing_contents(client, [checkpoint]):
-            cells = (await contents.load_records([checkpoint], Checkpoint))[0].cells
-            tasks = await load_task_results(contents, [cell.tasks for cell in cells])
-            if await are_tasks_saved(client, tasks, namespace):
-                return
-        raise ContentMissingError(
-            f"The checkpoint of {name} was not committed: this client was disconnected for so long that "
-            "garbage collection reclaimed some of its results. Run the notebook again"
+    async def _open_session(self) -> None:
+        await self._catalog.open_session()
+        # The session of a task's submitter is older, so it protects what the task uses.
+        if self._watchdog is None and get_task_context() is None:
+            interval = catalog_messages.SESSION_RENEWAL_INTERVAL
+            watchdog = self._watchdog = SessionWatchdog(
+                msgspec.json.encode(self._store.client.config), 2 * interval
+            )
+            self._heartbeats = asyncio.create_task(self._send_heartbeats(interval))
+            self._heartbeats.add_done_callback(lambda _: watchdog.close())  # Closing the store cancels it.
+        self._send_token()
+
+    async def _send_heartbeats(self, interval: float) -> None:
+        while True:
+            await asyncio.sleep(interval)
+            self._send_token()
+
+    def _send_token(self) -> None:
+        if self._watchdog:
+            self._watchdog.send_token(msgspec.json.encode(token) if (token := self._catalog.session) else b"")
+
+    async def _confirm_checkpoint(self, name: str, content: Content, namespace: str) -> list[Entry]:
+        """Return the cells of the checkpoint, or raise ContentMissingError.
+
+        A task without an entry prevents the commit only if an expiry can explain that. `invalidate` also
+        removes entries, and leaves the values of checkpoints intact.
+        """
+        if not await self._store.client.confirm_blobs(get_roots([content])):
+            (checkpoint,) = await self._store.contents.load_records([content], Checkpoint)
+            if not await self.confirmer.find_incomplete_blobs(list_checkpoint_entries(checkpoint)):
+                new_cells = [cell for cell in checkpoint.cells if cell not in self._committed_cells]
+                if (
+                    await self.confirmer.confirm_tasks(checkpoint.cells, namespace)
+                    or not self._has_expired
+                    or await self.confirmer.confirm_tasks(new_cells, namespace)
+                ):
+                    return checkpoint.cells
+        cause = (
+            "this client was disconnected for so long that garbage collection reclaimed some of its results"
+            if self._has_expired
+            else "the store lacks some of its results"
         )
+        raise ContentMissingError(
+            f"The checkpoint of {name} was not committed: {cause}. Run the notebook again"
+        )
+
+    async def _find_removed_import(self, namespace: str) -> ImportRecord | None:
+        """Return the record with which a commit restores the import of `namespace`, which GC has removed."""
+        if (record := self._imports.get(namespace)) is None or await self.confirmer.find_incomplete_blobs(
+            [Entry(b"", record.details)]
+        ):
+            return None
+        return msgspec.structs.replace(record, checkpoint=NO_CONTENT)

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeAlias
 
+from recell.client.live_references import add_holder
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.input_binding import InputBinding
 from recell.formats.content import NO_CONTENT, Content
@@ -49,6 +50,10 @@ class ResultColumn:
         self.prefetched_frames: dict[int, list[Buffer]] = {}
         self.next_read_index: int | None = None
         self._changed = threading.Condition(threading.Lock()) if self.pending_count else None
+        add_holder(self)
+
+    def list_references(self) -> Iterable[Content]:
+        return filter(None, self.results)
 
     def set_results(self, indices: Sequence[int], results: Sequence[Content]) -> None:
         finished = []

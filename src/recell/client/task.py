@@ -156,6 +156,8 @@ def put(value: object) -> Ref:
 
 def put_many(values: Iterable[object]) -> list[Ref]:
     store = get_process_store() if get_task_context() else get_session().store
+    if not get_task_context():
+        get_session().resume()
     items = serialize_many(values)
     payloads = [item for item in items if isinstance(item, Payload)]
     stored = iter(store.put(payloads) if payloads else ())

@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING, cast
 import msgspec
 
 from recell.client.failures import DeferredFailure, describe_unread_failures
+from recell.client.lost_results import was_result_discarded
 from recell.client.results import Segment, wait_for_segments
 from recell.client.written_files import WrittenFiles
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import RecellError
-from recell.formats.records import encode_record
-from recell.formats.task_tree import TaskTable
+from recell.formats.task_tree import TaskTable, encode_task_tree
 from recell.formats.trace import FileEffect, Observation, observe_versions
 
 if TYPE_CHECKING:
@@ -117,12 +117,16 @@ class TaskLog:
         observations.update(observe_versions(versions))
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
         return TaskSummary(
-            self._session.store.put([encode_record(tables)])[0] if tables else NO_CONTENT,
+            self._session.store.put([encode_task_tree(tables)])[0] if tables else NO_CONTENT,
             list(observations),
             effects,
             list(dict.fromkeys(reasons)),
             [self._summarize_group(name, batches) for name, batches in batches_by_name.items()],
         )
+
+    def _was_discarded(self, fingerprint: Digest) -> bool:
+        store = self._session.store
+        return store.run(was_result_discarded(store.client, fingerprint, self._session.namespace))
 
     def _get_segments(self) -> list[Segment]:
         return [(batch, range(len(batch.results))) for batch in self.batches if batch.pending_count]
@@ -148,7 +152,7 @@ class TaskLog:
                 components[f"argument {keyword}"] = hash_parts(msgspec.msgpack.encode(argument))
         changes = next((batch.changed_observations for batch in batches if batch.changed_observations), [])
         missed = next(filter(None, (batch.first_missed_fingerprint for batch in batches)), None)
-        was_discarded = missed is not None and not changes and self._session.was_result_discarded(missed)
+        was_discarded = missed is not None and not changes and self._was_discarded(missed)
         return GroupSummary(
             name, components, self._count_tasks(batches), list(dict.fromkeys(changes)), was_discarded
         )
@@ -161,7 +165,9 @@ def _iterate_failures(batch: "Batch") -> Iterator[DeferredFailure]:
 
 
 def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
-    table = TaskTable(name, [], [], [])
+    table = TaskTable(
+        name, [], [], [], sorted({tree for batch in batches for tree in batch.subtrees if tree})
+    )
     for batch in batches:
         unsaved = batch.errors.keys() | batch.volatile_reasons.keys()
         for target, column in (

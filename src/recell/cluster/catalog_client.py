@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from typing import Protocol
 
 from recell.cluster import catalog_messages as messages
@@ -68,17 +68,28 @@ class CatalogClient:
         namespace: str = SHARED_NAMESPACE,
         import_record: ImportRecord | None = None,
         cell_outcomes: tuple[tuple[str, str], ...] = (),
+        required_imports: Sequence[str] = (),
     ) -> None:
         """Make `checkpoint` the head of `name`, in place of any earlier checkpoint of `run_id`.
 
         The open session must have written or confirmed all that `checkpoint` references; if it is no longer
         registered, this raises SessionExpiredError. `import_record` is saved in the same transaction.
+        The same error is raised if GC has removed one of `required_imports`.
         """
         if (session := self.session) is None:
             raise SessionExpiredError(f"Committing {name!r} needs an open session")
         async with self._commit_lock:  # The catalog ignores a commit that a later one has overtaken.
             number = next(self._commit_numbers)
-            run = Run(name, run_id, checkpoint, namespace, self._client_id, number, cell_outcomes)
+            run = Run(
+                name,
+                run_id,
+                checkpoint,
+                namespace,
+                self._client_id,
+                number,
+                cell_outcomes,
+                required_imports=tuple(required_imports),
+            )
             await self.transport.call_any(
                 messages.COMMIT, messages.CommitRequest(session, run, import_record)
             )
@@ -112,14 +123,22 @@ class CatalogClient:
             return await self.transport.call_any(messages.PRUNE, request)
 
     async def pin(
-        self, pin_id: str, kind: PinKind, name: str, checkpoint: Content = NO_CONTENT, location: str = ""
+        self,
+        pin_id: str,
+        kind: PinKind,
+        name: str,
+        checkpoint: Content = NO_CONTENT,
+        location: str = "",
+        other_checkpoints: Sequence[Content] = (),
     ) -> Pin:
         """Pin `checkpoint` of `name` (default: its head), replacing any pin with `pin_id`.
 
         Raises NotebookNotFoundError unless a run of `name` still has that checkpoint.
         """
         async with self._open_request_session() as session:
-            request = messages.PinRequest(session, pin_id, kind, name, checkpoint, location)
+            request = messages.PinRequest(
+                session, pin_id, kind, name, checkpoint, location, tuple(other_checkpoints)
+            )
             return await self.transport.call_any(messages.PIN, request)
 
     async def unpin(self, pin_id: str, outcome: str = "finished") -> None:

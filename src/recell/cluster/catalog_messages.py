@@ -53,6 +53,8 @@ class Run(msgspec.Struct, frozen=True):
     """The status and reason of each code cell, for display."""
     user: str = ""
     committed_at: float = 0.0
+    required_imports: tuple[str, ...] = ()
+    """The namespaces of the imports whose bundles, while attached, may hold blobs of the checkpoint."""
 
 
 class NotebookRef(msgspec.Struct, frozen=True):
@@ -74,13 +76,15 @@ class Pin(msgspec.Struct, frozen=True):
     location: str
     user: str
     created_at: float
+    other_checkpoints: tuple[Content, ...] = ()
+    """Further roots: a kernel's uncommitted state, or the runs of an exported notebook, oldest first."""
 
 
 class ImportRecord(msgspec.Struct, frozen=True):
     """The bundle at `location`, imported as `name`. `details` is a GC root that the catalog never reads.
 
     While `is_attached`, the store may lack content of the checkpoints in `namespace`. GC removes the
-    record once no run or pin uses the namespace.
+    record once no run or pin uses the namespace, and no attached import in use extends it.
     """
 
     namespace: str
@@ -92,6 +96,8 @@ class ImportRecord(msgspec.Struct, frozen=True):
     """The imported checkpoint, which is also a GC root. The catalog sets it at the first commit."""
     is_indexed: bool = True
     """False until the index has the task entries of an attached bundle."""
+    bases: tuple[str, ...] | None = None
+    """The namespaces of the imports that it extends. Releases 0.1.0 and 0.2.0 did not record them."""
 
 
 class AuditEvent(msgspec.Struct, frozen=True):
@@ -121,6 +127,7 @@ class PinRequest(msgspec.Struct):
     name: str
     checkpoint: Content
     location: str
+    other_checkpoints: tuple[Content, ...] = ()
 
 
 class UnpinRequest(msgspec.Struct):

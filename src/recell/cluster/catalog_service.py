@@ -99,8 +99,9 @@ class CatalogService:
             writes[IMPORTS.make_key(record.namespace)] = encode(record)
             action = "import attached" if record.is_attached else "import finished"
             writes |= self._make_audit_write(peer, action, run.name, record.location)
+        import_keys = [IMPORTS.make_key(namespace) for namespace in run.required_imports]
         while True:
-            snapshot = await self._read_with_session(request.session, ref_key, run_key)
+            snapshot = await self._read_with_session(request.session, ref_key, run_key, *import_keys)
             owner = _authorize_change(snapshot, run.name, peer)
             previous = RUNS.get_record(snapshot, run_key)
             if (
@@ -112,7 +113,13 @@ class CatalogService:
             if _require_session(snapshot, request.session).request_number >= run.commit_number:
                 return
             writes[ref_key] = encode(NotebookRef(owner, run))
-            if await self._write_in_session(snapshot, request.session, [ref_key], writes, run.commit_number):
+            # Rewriting an import's record fails its removal by a GC cycle that has not seen this run.
+            writes |= {key: snapshot.get_value(key) for key in import_keys}
+            if not all(map(writes.get, import_keys)):
+                raise SessionExpiredError(f"GC has removed an import that {run.name!r} uses")
+            if await self._write_in_session(
+                snapshot, request.session, [ref_key, *import_keys], writes, run.commit_number
+            ):
                 return
 
     async def _check_writable(self, name: str, peer: Connection) -> None:
@@ -170,6 +177,9 @@ class CatalogService:
                     if runs
                     else f"There is no notebook named {request.name!r}; see `recell list`"
                 )
+            # An export includes files that other runs of the notebook wrote.
+            other_runs = runs if request.kind is PinKind.EXPORT else {}
+            others = [*request.other_checkpoints, *(run.checkpoint for run in other_runs.values())]
             pin = Pin(
                 request.pin_id,
                 request.kind,
@@ -177,12 +187,14 @@ class CatalogService:
                 request.location,
                 peer.identity.user,
                 self._get_time(),
+                tuple(dict.fromkeys(others)),
             )
+            keys = [pin_key, run_keys[-1], *list(other_runs)[:1]]  # A prune drops the oldest run first.
             writes: dict[str, bytes | None] = {pin_key: encode(pin)}
             if pin.kind is PinKind.EXPORT:
                 writes |= self._make_audit_write(peer, "export started", request.name, pin.location)
             if await self._write_in_session(
-                snapshot, request.session, [pin_key, run_keys[-1]], writes, _SINGLE_REQUEST_NUMBER, pin
+                snapshot, request.session, keys, writes, _SINGLE_REQUEST_NUMBER, pin
             ):
                 return pin
 

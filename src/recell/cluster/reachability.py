@@ -14,7 +14,21 @@ from recell.formats.task_tree import TaskTable
 
 async def find_missing_contents(client: StoreClient, contents: Sequence[Content]) -> list[Content]:
     """Protect every blob that `contents` reach from GC, and return the contents that are incomplete."""
-    parents: dict[Digest, list[Digest]] = {digest: [] for digest in get_roots(contents)}
+    incomplete = await find_incomplete_blobs(client, contents, set(), set())
+    return [content for content in contents if incomplete and get_digest(content) in incomplete]
+
+
+async def find_incomplete_blobs(
+    client: StoreClient, contents: Iterable[Content], confirmed: set[Digest], attached: set[Digest]
+) -> set[Digest]:
+    """Protect every blob that `contents` reach from GC, and return those that are or reach a missing one.
+
+    The walk does not enter the blobs in `confirmed`, and adds the complete ones to that set. Those that
+    only an attached bundle holds are also added to `attached`.
+    """
+    parents: dict[Digest, list[Digest]] = {
+        digest: [] for digest in get_roots(contents) if digest not in confirmed
+    }
     missing: list[Digest] = []
     level = list(parents)
     while level:
@@ -23,16 +37,20 @@ async def find_missing_contents(client: StoreClient, contents: Sequence[Content]
             if children is None:
                 missing.append(digest)
             for child in split_digests(children or b""):
+                if child in confirmed:
+                    continue
                 if child not in parents:
                     next_level.append(child)
                 parents.setdefault(child, []).append(digest)
         level = next_level
-    missing = await exclude_attached(client, missing)
+    absent, missing = set(missing), await exclude_attached(client, missing)
+    attached |= absent.difference(missing)
     incomplete: set[Digest] = set()
     while missing:
         incomplete.add(digest := missing.pop())
         missing += parents.pop(digest, ())
-    return [content for content in contents if incomplete and get_digest(content) in incomplete]
+    confirmed.update(parents)
+    return incomplete
 
 
 async def load_task_tables(contents: ContentClient, trees: Iterable[Content]) -> list[TaskTable]:

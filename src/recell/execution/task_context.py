@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 
 import msgspec
 
+from recell.formats.content import NO_CONTENT, Content
 from recell.formats.trace import FileEffect, Observation, View
 
 
@@ -12,7 +13,8 @@ class TaskContext(msgspec.Struct):
     """The running task.
 
     `finalizers` run after its result is serialized. They add what its nested tasks read and wrote to
-    `observations`, `effects` and `volatile_reasons`, which become part of the task's entry.
+    `observations`, `effects` and `volatile_reasons`, which become part of the task's entry, as does their
+    `task_tree`. `cleanups` run last, also after a failure.
     """
 
     view: View
@@ -21,6 +23,8 @@ class TaskContext(msgspec.Struct):
     observations: list[Observation] = []
     effects: list[FileEffect] = []
     volatile_reasons: list[str] = []
+    task_tree: Content = NO_CONTENT
+    cleanups: list[Callable[[], None]] = []
 
     @contextlib.contextmanager
     def release_slot(self) -> Iterator[None]:

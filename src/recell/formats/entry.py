@@ -35,7 +35,7 @@ class EntryKind(enum.IntEnum):
     CELL = 2
     CELL_READS = 3
     FILE_DIGEST = 4
-    SUPERSEDED = 5
+    SUPERSEDED = 5  # Occurs only in the stores of releases 0.1.0 and 0.2.0, until GC removes it.
     RETIRED = 7  # Discarded entries, which keep their blobs alive for sessions that already hit them.
 
 

@@ -52,7 +52,7 @@ class View(msgspec.Struct, frozen=True):
 
     `directory` is the notebook's directory, `roots` maps data root names to absolute paths.
     `replaced_variables` has the previous value of each variable that a library set while it was imported.
-    `options` has the changed options of libraries, by package.
+    `options` has the changed options of libraries, by package. `namespace` is that of the import in use.
     `staging_directory`, if set, is where tasks stage their files instead of the worker's TMPDIR.
     """
 
@@ -68,6 +68,7 @@ class View(msgspec.Struct, frozen=True):
     account: Account | None = None
     staging_directory: str = ""
     sandbox: Sandbox | None = None
+    namespace: str = ""
 
 
 class ObservationKind(enum.IntEnum):

@@ -109,6 +109,13 @@ def build_reads_tree(record: CellRecord) -> ContentTree:
     return build_tree(encode_record(record.dependencies))
 
 
+def list_rebase_entries(record: CellRecord, entry: Entry) -> list[IndexedEntry]:
+    """Return `entry` under the second key of `record`, if it has one."""
+    if not record.inherited_names:
+        return []
+    return [IndexedEntry(EntryKind.CELL, compute_rebase_fingerprint(record.code, record.dependencies), entry)]
+
+
 def create_candidate(code: Digest, reads_entry: Entry, fingerprint: Digest, entry: Entry) -> Candidate:
     return Candidate(
         IndexedEntry(EntryKind.CELL_READS, code, reads_entry),
@@ -197,15 +204,18 @@ class CellIndex:
         store.run(store.client.discard(pairs))
 
     def load_cell(self, candidate: Candidate) -> SavedCell:
-        """Raises ContentMissingError if the record or a task result of `candidate` is lost."""
+        """Raises ContentMissingError if the record, a value or a task result of `candidate` is lost."""
         reads, cell = candidate
-        if self._session.is_superseded(cell.entry.tasks):
-            raise ContentMissingError("A task result that the cell used is no longer the saved one")
+        confirmer = self._session._registration.confirmer
+        confirmer.clear_cache()
+        if not self._session.store.run(confirmer.confirm_cell(cell.entry, self._session.namespace)):
+            raise ContentMissingError("A value or a task result of the cell is no longer saved")
         record = load_record(self._session.store, cell.entry.result, CellRecord)
         # The indexed example previews the values of another execution, which a checkpoint must not hold.
         tree = build_reads_tree(record)
         own_reads = IndexedEntry(reads.kind, reads.fingerprint, Entry(reads.entry.variant, tree.content))
-        return SavedCell(record, cell.entry, [own_reads, cell], [tree] if own_reads != reads else [])
+        entries = list(dict.fromkeys([own_reads, cell, *list_rebase_entries(record, cell.entry)]))
+        return SavedCell(record, cell.entry, entries, [tree] if own_reads != reads else [])
 
     def load_observations(self, entry: Entry) -> list[Observation]:
         return load_record(self._session.store, entry.observations, list[Observation])

@@ -30,8 +30,6 @@ class Continuation:
         self._engine, session = engine, engine.session
         if checkpoint.run.namespace:
             session.use_namespace(checkpoint.run.namespace)
-        # Confirming the contents protects them from GC if their owner deletes the notebook now.
-        session.store.find_missing([checkpoint.run.checkpoint])
         entries = [cell.entry for _, cell in self.cells]
         self._earlier_binding = get_binding()
         set_process_binding(CheckpointInputs(session, checkpoint.run, entries))

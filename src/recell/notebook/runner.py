@@ -264,7 +264,11 @@ class NotebookRunner:
             if cell is None or capture is None or (error is not None and not is_expected):
                 self._handle_failure(cell, error, report)
                 return
-            saved_cell = self._engine.store_cell(executor.build_cell(capture, cell))
+            try:
+                saved_cell = self._engine.store_cell(executor.build_cell(capture, cell))
+            except ContentMissingError as missing_error:
+                self._handle_failure(cell, missing_error, report)
+                return
             step = executor.append_cell(cell.index, cell.source.text, capture, saved_cell)
             cell.report_tasks(report)
         self._messages[report.index], report.status = step.messages, "executed"

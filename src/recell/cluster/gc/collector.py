@@ -12,6 +12,7 @@ from recell.cluster.catalog_tables import make_audit_write
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc import marks, messages
 from recell.cluster.gc.driver import TraversalDriver
+from recell.cluster.gc.guard import GC_STATE_KEY, decode_gc_state
 from recell.cluster.gc.messages import (
     FsckReport,
     GcReport,
@@ -52,6 +53,7 @@ class Collector:
         server.register(messages.COLLECT, self._wrap_in_window(self._collect_garbage))
         server.register(messages.CHECK, self._wrap_in_window(self._check_store))
         server.register(messages.MEASURE_USAGE, self._wrap_in_window(self._measure_usage))
+        server.register(messages.GET_EPOCH, self._get_epoch)
         server.register(messages.PING, lambda request, peer: self._traversal_count > 0)
 
     def get_metrics(self) -> dict[str, float]:
@@ -65,6 +67,9 @@ class Collector:
                 return await handler(request, peer)
 
         return handle_request
+
+    async def _get_epoch(self, request: None, peer: Connection) -> int:
+        return decode_gc_state((await self._coordinator.read(GC_STATE_KEY)).get_value(GC_STATE_KEY)).epoch
 
     async def _collect_garbage(self, request: GcRequest, peer: Connection) -> GcReport:
         if not request.keep_unused >= 0:

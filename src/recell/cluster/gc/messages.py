@@ -113,6 +113,7 @@ CHECK = Method("gc.check", None, FsckReport)
 MEASURE_USAGE = Method("gc.measure_usage", None, UsageReport)
 # Returns whether the node directs a traversal that every node has begun.
 PING = Method("gc.ping", None, bool)
+GET_EPOCH = Method("gc.get_epoch", None, int)
 
 BEGIN_TRAVERSAL = Method("gc.begin_traversal", TraversalPlan, None)
 END_TRAVERSAL = Method("gc.end_traversal", str, None)

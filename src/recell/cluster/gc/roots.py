@@ -21,14 +21,25 @@ class Roots:
 
     def __init__(self, snapshot: Snapshot) -> None:
         self.state = decode_gc_state(snapshot.get_value(GC_STATE_KEY))
-        self.runs = [
-            *RUNS.get_records(snapshot).values(),
-            *(pin.run for pin in PINS.get_records(snapshot).values()),
-        ]
+        self.pins = list(PINS.get_records(snapshot).values())
+        self.runs = [*RUNS.get_records(snapshot).values(), *(pin.run for pin in self.pins)]
         self.imports = list(IMPORTS.get_records(snapshot).values())
         sessions = SESSIONS.get_records(snapshot).values()
         self.session_epochs = [session.epoch for session in sessions if session.epoch != NO_SESSION_EPOCH]
         self.attached_namespaces = {record.namespace for record in self.imports if record.is_attached}
+
+    def find_required_imports(self, run: Run) -> set[str]:
+        """Return the namespace of `run` and those of the attached imports that it needs, with their bases."""
+        required, count = {run.namespace, *self.attached_namespaces.intersection(run.required_imports)}, 0
+        while count < (count := len(required)):
+            for record in self.imports:
+                if record.is_attached and record.namespace in required:
+                    # An earlier release's record may extend any import.
+                    bases = (
+                        [item.namespace for item in self.imports] if record.bases is None else record.bases
+                    )
+                    required.update(bases)
+        return required
 
     def compute_horizon(self, epoch: int) -> int:
         return min([epoch, *self.session_epochs])
@@ -38,10 +49,15 @@ class Roots:
         # A cell entry does not name its namespace, so an import itself keeps all of its task entries alive.
         holders: list[Run | ImportRecord] = [*self.runs, *(item for item in self.imports if item.checkpoint)]
         for holder in holders:
-            is_attached = holder.namespace in self.attached_namespaces
+            namespaces = self.find_required_imports(holder) if isinstance(holder, Run) else {holder.namespace}
+            is_attached = not self.attached_namespaces.isdisjoint(namespaces)
             tag = marks.OPTIONAL_CHECKPOINT if is_attached else marks.CHECKPOINT
             root_marks.append(marks.make_content_mark(tag, holder.checkpoint, holder.namespace))
-        return root_marks
+        return root_marks + [
+            marks.make_content_mark(marks.OPTIONAL_CHECKPOINT, checkpoint, pin.run.namespace)
+            for pin in self.pins
+            for checkpoint in pin.other_checkpoints
+        ]
 
 
 async def read_roots(coordinator: Coordinator) -> Roots:
@@ -64,7 +80,8 @@ async def begin_cycle(coordinator: Coordinator) -> Roots:
 async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
     """Remove expired sessions and kernel pins, unused imports and the oldest audit events."""
     snapshot = await coordinator.read(*_ROOT_PREFIXES, AUDIT_EVENTS.prefix)
-    used_namespaces = {run.namespace for run in Roots(snapshot).runs}
+    roots = Roots(snapshot)
+    used_namespaces = {item for run in roots.runs for item in roots.find_required_imports(run)}
     keys = [key for key, session in SESSIONS.get_records(snapshot).items() if session.is_expired]
     keys += [
         key

@@ -28,7 +28,6 @@ class Sweeper:
             async for records in iterate_records(traversal.store.storage, prefixes, kinds):
                 sizes = {key: len(key) + len(record) for key, record in records}
                 marked = traversal.marks.select_marked(list(sizes), marks.ENTRY)
-                marked.update(key for key in sizes if key[0] == EntryKind.SUPERSEDED)
                 unused = self._select_garbage(traversal, sizes, marked)
                 traversal.marks.add([marks.ENTRY + key for key in sizes if key not in unused])
                 partly_used = traversal.marks.select_marked(list(unused), marks.PARTLY_USED)
@@ -39,6 +38,8 @@ class Sweeper:
                     await traversal.store.delete(sorted(garbage), [])
         # The scan did not see what an aborted cycle deleted here, and a backup may still hold that.
         await traversal.store.delete([], [])
+        if EntryKind.TASK not in kinds:
+            await self._mark_parent_tasks(traversal)
 
     async def sweep_blobs(self, traversal: Traversal) -> None:
         for prefixes in traversal.list_primary_prefixes():
@@ -53,6 +54,15 @@ class Sweeper:
     async def compact_storage(self, traversal: Traversal) -> None:
         async with self._compaction_lock:
             traversal.counts["freed_disk_bytes"] = await compact_packs(traversal.store.storage)
+
+    async def _mark_parent_tasks(self, traversal: Traversal) -> None:
+        """Mark the tasks with nested tasks that will survive, because one phase sweeps both."""
+        for prefixes in traversal.list_primary_prefixes():
+            async for records in iterate_records(traversal.store.storage, prefixes, [EntryKind.TASK]):
+                pairs = zip(records, decode_records([record for _, record in records]), strict=True)
+                if parents := {key: 0 for (key, _), entries in pairs if any(item.tasks for item in entries)}:
+                    unused = self._select_garbage(traversal, parents, set())
+                    traversal.marks.add([marks.ENTRY + key for key in parents if key not in unused])
 
     def _select_garbage(
         self, traversal: Traversal, sizes: Mapping[ObjectName, int], marked: set[ObjectName]

@@ -10,7 +10,7 @@ from recell.execution.child.content_files import FileSignature
 from recell.execution.messages import Failure
 from recell.formats.arguments import Argument
 from recell.formats.blob import Blob
-from recell.formats.content import Content
+from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.trace import FileEffect, Observation
@@ -130,6 +130,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     observations: list[Observation] = []
     effects: list[FileEffect] = []
     volatile_reasons: list[str] = []
+    task_tree: Content = NO_CONTENT
 
 
 class TaskRecord(msgspec.Struct, array_like=True, gc=False):

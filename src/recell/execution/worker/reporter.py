@@ -1,16 +1,20 @@
 """Saves and reports finished tasks in the background, while their slot runs the next lease."""
 
 import asyncio
+import contextlib
+import itertools
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterable
 
 import msgspec
 
+from recell.cluster.gc.messages import GET_EPOCH
+from recell.cluster.reachability import find_missing_contents
 from recell.execution.attachments import MAX_ATTACHED_CONTENT_SIZE, MAX_ATTACHED_SIZE
 from recell.execution.child.channel import TaskRecord
 from recell.execution.messages import Failure, TaskGroup
-from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId
+from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId, TaskResult, VolatileResult
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.disk_cache import CacheFile
 from recell.execution.worker.results import ResultWriter
@@ -79,6 +83,7 @@ class Reporter:
     ) -> None:
         self.pending_count = 0
         self._client = store.client
+        self._client.on_session_expired = self._adopt_current_epoch
         self._uploader = store.uploader
         self._writer = ResultWriter(store, claims, slot_count)
         self._claims = claims
@@ -90,6 +95,32 @@ class Reporter:
         self.pending_count += 1
         self._counters["tasks_total"] += len(report.records) + len(report.attempts)
         return self._background.start_task(self._send_report(report))
+
+    async def _adopt_current_epoch(self) -> None:
+        self._client.gc_epoch = await self._client.call_any(GET_EPOCH, None)
+
+    async def _repeat_report(
+        self, report: Report, attempts: list[Attempt], blobs: list[Blob]
+    ) -> list[Attempt]:
+        """Report and return those `attempts` whose contents are confirmed under the current epoch.
+
+        The session of the lease has ended, but a later one may wait for the same tasks.
+        """
+        while True:
+            await self._adopt_current_epoch()
+            gc_epoch = self._client.gc_epoch
+            await self._client.put_blobs(blobs)
+            contents = {
+                item.task_id: item.entry.get_contents()
+                for item in attempts
+                if isinstance(item, TaskResult | VolatileResult)
+            }
+            lost = set(await find_missing_contents(self._client, list(itertools.chain(*contents.values()))))
+            attempts = [item for item in attempts if lost.isdisjoint(contents.get(item.task_id, ()))]
+            claimed = [item for item in attempts if item.task_id in self._claims.task_ids]
+            with contextlib.suppress(SessionExpiredError):
+                await self._claims.complete_attempts(report.group_id, gc_epoch, claimed, report.task_cost)
+                return attempts
 
     async def _send_report(self, report: Report) -> None:
         unreported = {*report.records, *(attempt.task_id for attempt in report.attempts)}
@@ -113,13 +144,14 @@ class Reporter:
                     attempts += await self._writer.store_results(report.group, report.records, save_blobs)
                 else:
                     attempts += _discard_records(report.records)
-            await self._claims.complete_attempts(
-                report.group_id, report.gc_epoch, attempts, report.task_cost, attached
-            )
-            unreported.clear()
+            try:
+                await self._claims.complete_attempts(
+                    report.group_id, report.gc_epoch, attempts, report.task_cost, attached
+                )
+            except SessionExpiredError:
+                attempts = await self._repeat_report(report, attempts, attached)
+            unreported.difference_update(attempt.task_id for attempt in attempts)
         except Exception as error:
-            if isinstance(error, SessionExpiredError) and self._client.gc_epoch == report.gc_epoch:
-                self._client.gc_epoch = 0
             if failures := convert_error(unreported, error):
                 await self._claims.complete_attempts(report.group_id, report.gc_epoch, failures)
                 unreported.clear()

@@ -9,10 +9,14 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import CancelledError, Future
 
+from recell.client.live_references import list_live_references
 from recell.client.session import Session
 from recell.cluster.catalog_messages import PinKind
+from recell.formats.checkpoint import Checkpoint, encode_checkpoint
 from recell.formats.content import Content
+from recell.formats.entry import Entry
 from recell.formats.errors import RecellError
+from recell.formats.records import encode_record
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
 from recell.notebook.jupyter.checkpoint_names import choose_name, hash_location
@@ -24,7 +28,7 @@ from recell.notebook.saving.commit_pacing import is_commit_due
 from recell.notebook.state import Origin
 from recell.tracing.scope import suspend_thread
 
-# After this many seconds without a cell, the kernel holds GC back by only a pin on its checkpoint.
+# After this many seconds without a cell, the kernel holds GC back by only a pin on what it can still use.
 IDLE_TIMEOUT = 30.0
 SAVE_POLL_INTERVAL = 2.0
 
@@ -139,8 +143,19 @@ class KernelCheckpoints:
         store, catalog = self._session.store, self._session.catalog
         with self._lock, contextlib.suppress(RecellError, CancelledError):
             if self._idle_commit is commit:
-                store.run(catalog.pin(self._pin_id, PinKind.KERNEL, self._writer.name, commit.result()))
+                pin = (self._pin_id, PinKind.KERNEL, self._writer.name, commit.result())
+                store.run(catalog.pin(*pin, other_checkpoints=[self._store_live_references()]))
                 self._session.release()
+
+    def _store_live_references(self) -> Content:
+        """Return a checkpoint that reaches every step, committed or not, and what live objects can load."""
+        store, cells = self._session.store, [step.cell for step in self._steps]
+        contents, loaded_cells = list_live_references()
+        store.put_trees([tree for cell in cells for tree in cell.unsaved_trees])
+        (links,) = store.put([encode_record(None, contents)])
+        entries = [*(cell.entry for cell in cells), *loaded_cells, Entry(b"", links)]
+        index_entries = [item for cell in cells for item in cell.index_entries]
+        return store.put([encode_checkpoint(Checkpoint(entries, index_entries))])[0]
 
 
 def _arrange_steps(steps: Sequence[Step], cells: list[OrderedCell]) -> tuple[list[Step], list[int]]:

@@ -11,7 +11,7 @@ import msgspec
 from recell.cluster.blocking_store import BlockingStore
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.digest import hash_parts
-from recell.formats.entry import Entry, EntryKind
+from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.notebook.cell_index import (
     Candidate,
@@ -20,9 +20,10 @@ from recell.notebook.cell_index import (
     SavedCell,
     build_reads_tree,
     create_candidate,
+    list_rebase_entries,
 )
 from recell.notebook.process.settings import ProcessSettings
-from recell.notebook.records import compute_cell_fingerprint, compute_rebase_fingerprint
+from recell.notebook.records import compute_cell_fingerprint
 from recell.notebook.state import State
 
 
@@ -89,10 +90,7 @@ class CellPublication:
                 return winner
 
     def _list_entries(self) -> list[IndexedEntry]:
-        if not self._record.inherited_names:
-            return list(self._own)
-        fingerprint = compute_rebase_fingerprint(self._record.code, self._record.dependencies)
-        return [*self._own, IndexedEntry(EntryKind.CELL, fingerprint, self._entry)]
+        return [*self._own, *list_rebase_entries(self._record, self._entry)]
 
     def _list_candidates(self, reads_variants: set[bytes], is_background: bool) -> list[Candidate]:
         code, read_sets = self._record.code, self._lookup.read_sets
@@ -107,7 +105,7 @@ class CellPublication:
         """Return the first of `candidates` that is this cell or a rival. Discard those that are lost."""
         for candidate in candidates:
             if candidate.cell == self._own.cell:
-                return SavedCell(self._record, self._entry, list(self._own))
+                return SavedCell(self._record, self._entry, self._list_entries())
             try:
                 if self._has_same_inputs(candidate.cell.entry, is_background):
                     return self._index.load_cell(candidate)

@@ -1,8 +1,15 @@
 """Discarding the saved results of a cell."""
 
-from recell.client.lost_results import discard_tasks, load_task_results
+import contextlib
+from collections.abc import Collection
+
+from recell.client.lost_results import load_task_results
 from recell.client.session import Session
-from recell.formats.entry import SHARED_NAMESPACE
+from recell.cluster.imports import wait_for_task_entries
+from recell.cluster.variants import lookup_variants
+from recell.formats.digest import Digest
+from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
+from recell.formats.errors import ContentMissingError
 from recell.notebook.cell_index import CellIndex, SavedCell
 
 
@@ -14,6 +21,34 @@ def invalidate_cell(session: Session, cell: SavedCell) -> int:
     """
     store = session.store
     tasks = store.run(load_task_results(store.contents, [cell.entry.tasks]))
-    store.run(discard_tasks(store.client, tasks, {session.namespace, SHARED_NAMESPACE}))
+    namespaces = {session.namespace, SHARED_NAMESPACE}
+    cells = [
+        (item.fingerprint, item.entry.variant) for item in cell.index_entries if item.kind is EntryKind.CELL
+    ]
+    # The index may hold other results of the same work than the checkpoint, which used other tasks.
+    cell_entries = store.run(_find_entries(session, EntryKind.CELL, cells, namespaces))
+    pending, visited, entries = set(tasks), set(tasks), cell_entries
+    while True:
+        with contextlib.suppress(ContentMissingError):
+            trees = [entry.tasks for _, entry in entries]
+            pending |= store.run(load_task_results(store.contents, trees)).keys() - visited
+        if not pending:
+            break
+        entries = store.run(_find_entries(session, EntryKind.TASK, pending, namespaces))
+        store.run(store.client.discard(entries))
+        pending, visited = set(), visited | pending
+    store.run(store.client.discard(cell_entries))
     CellIndex(session).discard_cell(cell)
     return len(tasks)
+
+
+async def _find_entries(
+    session: Session, kind: EntryKind, work: Collection[tuple[Digest, bytes]], namespaces: set[str]
+) -> list[tuple[Key, Entry]]:
+    """Return the entry of each (fingerprint, variant) in `work`, whatever its result."""
+    await wait_for_task_entries(session.store.client, session.namespace)
+    names = [
+        (make_key(kind, fingerprint, name), variant) for name in namespaces for fingerprint, variant in work
+    ]
+    entries = await lookup_variants(session.store.client, names)
+    return [(key, entry) for (key, _), entry in zip(names, entries, strict=True) if entry]

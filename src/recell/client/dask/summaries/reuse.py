@@ -210,6 +210,7 @@ class SavedBlocks:
             batch.fingerprints, batch.variants = list(entries), list_column(entries.values(), "variant")
             batch.set_results(range(len(entries)), list_column(entries.values(), "result"))
             batch.observations.update(*map(RowSet.iterate_observations, members))
+            batch.subtrees.update(list_column(entries.values(), "tasks"))
             if effects:
                 contents = list_column(entries.values(), "effects")
                 batch.effects = {index: effects[content] for index, content in enumerate(contents) if content}

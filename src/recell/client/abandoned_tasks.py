@@ -1,4 +1,4 @@
-"""Remembers what the tasks whose attempts were abandoned need: the user's own account, or staging space."""
+"""Remembers what the tasks whose attempts were abandoned need: another account, or other staging."""
 
 import functools
 from typing import NamedTuple
@@ -12,14 +12,16 @@ from recell.execution.task_context import get_task_context
 
 
 class _Requirements(NamedTuple):
-    """The fields are those of Failure."""
+    """The first fields are those of Failure. No saved entry answers a task that `needs_execution`."""
 
     needs_own_account: bool = False
     staging_directory: str = ""
+    needs_real_files: bool = False
+    needs_execution: bool = False
 
 
 class AbandonedTasks:
-    """A task's requirements only grow, so it is submitted again at most twice."""
+    """A task's requirements only grow, so each makes it start again at most once."""
 
     def __init__(self, private_worker: PrivateWorker) -> None:
         self._private_worker = private_worker
@@ -33,10 +35,17 @@ class AbandonedTasks:
         requirements = _Requirements(
             previous.needs_own_account or failure.needs_own_account,
             previous.staging_directory or failure.staging_directory,
+            previous.needs_real_files or failure.needs_real_files,
+            previous.needs_execution,
         )
         if requirements != previous:
             self._requirements[batch.sequence_number, index] = requirements
         return requirements != previous
+
+    def require_execution(self, batch: Batch, index: int) -> None:
+        """Submit task `index` without caching, because its saved files cannot be published."""
+        requirements = self._get_requirements(batch, index)._replace(needs_execution=True)
+        self._requirements[batch.sequence_number, index] = requirements
 
     async def start_worker(self, batch: Batch, failures: dict[int, Failure]) -> None:
         """Start the private worker if one of `failures` needs it. Those tasks fail if it exits."""
@@ -63,6 +72,8 @@ class AbandonedTasks:
             group,
             view=replace(group.view, staging_directory=requirements.staging_directory),
             worker_owner=self._private_worker.owner if requirements.needs_own_account else "",
+            is_unstaged=requirements.needs_real_files,
+            cache=group.cache and not requirements.needs_execution,
         )
 
     def _get_requirements(self, batch: Batch, index: int) -> _Requirements:

@@ -8,13 +8,14 @@ import msgspec
 
 from recell.client.batch import Batch
 from recell.client.history import archive_histories, expand_histories, replace_changes
-from recell.formats.content import NO_CONTENT, Content, ContentStore
+from recell.formats.content import NO_CONTENT, Content
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.history import has_selectors
 from recell.formats.records import load_available_records
-from recell.formats.trace import Effects, Observation, ObservationKind, View
-from recell.tracing.locations.paths import iterate_ancestors, split_listing_subject
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
+from recell.tracing.locations.paths import is_covered, iterate_ancestors, strip_selector
+from recell.tracing.outputs.errors import OutputConflictError
 
 if TYPE_CHECKING:
     from recell.client.session import Session
@@ -36,13 +37,22 @@ class Selection(msgspec.Struct, kw_only=True):
 
 
 class Candidate(Selection):
-    """The entries that may answer task `index` of `batch`. `match_candidates` sets the other fields."""
+    """The entries that may answer task `index` of `batch`.
+
+    `submission_time` is that of the call, if an execution began for it. `match_candidates` sets `effects`
+    and `conflicting_path`: an output of the last entry that has changed since its task examined it. If it
+    `has_type_conflict`, the observations hold, and the output's destination has another type.
+    """
 
     batch: Batch
     index: int
     entries: list[Entry]
     is_executed: bool = False
+    submission_time: float = 0.0
+    has_modified_in_place: bool = False
     effects: Effects | None = None
+    conflicting_path: str = ""
+    has_type_conflict: bool = False
 
 
 def match_candidates(candidates: list[Candidate], session: "Session") -> None:
@@ -68,11 +78,16 @@ def find_matches(
 def _select_entries(candidates: list[Candidate], view: View, session: "Session") -> None:
     keys = [_TASK_PREFIX + item.batch.fingerprints[item.index] for item in candidates]
     records = _fill_selections(candidates, keys, [item.entries for item in candidates], view, session)
-    for item in candidates:
-        is_rejected = item.is_executed and not (item.match or item.lost_entry)
-        if is_rejected and _lists_own_output_directory(item, session.store):
-            item.match = item.entries[-1]
-            item.observations = records[item.match.observations]
+    rejected = [item for item in candidates if item.is_executed and not (item.match or item.lost_entry)]
+    contents = filter(None, (item.entries[-1].effects for item in rejected))
+    effects = load_available_records(session.store, contents, Effects) if rejected else {}
+    for item in rejected:
+        if record := effects.get(item.entries[-1].effects):
+            if conflicts := _select_preconditions(item.changes, record):
+                item.conflicting_path = strip_selector(conflicts[0].subject)
+            elif item.submission_time and _lists_own_output_directory(item.changes, record):
+                item.match = item.entries[-1]
+                item.observations = records[item.match.observations]
 
 
 def _fill_selections(
@@ -118,38 +133,73 @@ def _fill_selections(
     return records
 
 
-def _lists_own_output_directory(candidate: Candidate, store: ContentStore) -> bool:
-    """Return whether the only changes are listings of directories that the task wrote into.
+def _select_preconditions(observations: list[Observation], effects: Effects) -> list[Observation]:
+    if not effects.files:
+        return []
+    from recell.tracing.outputs.destinations import select_preconditions
+
+    return select_preconditions(observations, effects.files)
+
+
+def _lists_own_output_directory(changes: list[Observation], effects: Effects) -> bool:
+    """Return whether the only `changes` are listings of directories that the task wrote into.
 
     Its siblings write there too, so no repetition would see a listing that holds.
     """
-    if any(item.kind is not ObservationKind.LISTING for item in candidate.changes):
-        return False
-    records = load_available_records(store, filter(None, [candidate.entries[-1].effects]), Effects).values()
-    parents = {
-        parent for record in records for file in record.files for parent in iterate_ancestors(file.path)
-    }
-    return all(split_listing_subject(item.subject)[0].rstrip("/") in parents for item in candidate.changes)
+    directories = {parent for file in effects.files for parent in iterate_ancestors(file.path + "/")}
+    return all(
+        item.kind is ObservationKind.LISTING and strip_selector(item.subject).rstrip("/") in directories
+        for item in changes
+    )
 
 
 def _install_effects(candidates: list[Candidate], view: View, session: "Session") -> None:
+    """Publish `candidates` together, but check again one whose precondition an earlier one may change."""
     records = load_available_records(
         session.store, (item.match.effects for item in candidates if item.match), Effects
     )
 
-    def install_files(group: list[Candidate]) -> None:
-        try:
-            effects = [records[item.match.effects] for item in group if item.match]
-            if files := [file for record in effects for file in record.files]:
-                session.install_effects(files, view, is_fresh=all(item.is_executed for item in group))
-        except (KeyError, ContentMissingError):
-            if len(group) == 1:
-                group[0].lost_entry, group[0].match = group[0].match, None
-            else:
-                for item in group:
-                    install_files([item])
-            return
-        for item, record in zip(group, effects, strict=True):
-            item.effects = record
+    group: list[Candidate] = []
+    changed_subjects: set[str] = set()
+    changed_directories: set[str] = set()
+    for candidate in candidates:
+        assert candidate.match
+        preconditions = _select_preconditions(
+            candidate.observations, records.get(candidate.match.effects, Effects())
+        )
+        subjects = (strip_selector(item.subject) for item in preconditions)
+        if any(item in changed_directories or is_covered(item, changed_subjects) for item in subjects):
+            _publish_group(group, records, view, session)
+            group, candidate.match, candidate.rejected_variants = [], None, []
+            _select_entries([candidate], view, session)
+        if match := candidate.match:
+            if match.effects not in records:
+                records |= load_available_records(session.store, filter(None, [match.effects]), Effects)
+            group += [candidate] if match.effects else []
+            files = records.get(match.effects, Effects()).files
+            changed_subjects.update(item.path for item in files if item.kind is not EffectKind.MAKE_DIRECTORY)
+            for directory in {item.path.rpartition("/")[0] for item in files} - changed_directories:
+                changed_directories.update(iterate_ancestors(directory + "/"))
+            changed_directories.update(item.path for item in files if item.kind is EffectKind.MAKE_DIRECTORY)
+    _publish_group(group, records, view, session)
 
-    install_files(candidates)
+
+def _publish_group(
+    group: list[Candidate], records: dict[Content, Effects], view: View, session: "Session"
+) -> None:
+    try:
+        effects = [records[item.match.effects] for item in group if item.match]
+        if files := [file for record in effects for file in record.files]:
+            session.install_effects(files, view, min(item.submission_time for item in group))
+    except (KeyError, ContentMissingError, OutputConflictError) as error:
+        if len(group) > 1:
+            for item in group:
+                _publish_group([item], records, view, session)
+        elif isinstance(error, OutputConflictError):
+            group[0].match, group[0].conflicting_path = None, error.args[0]
+            group[0].has_type_conflict = True
+        else:
+            group[0].lost_entry, group[0].match = group[0].match, None
+        return
+    for item, record in zip(group, effects, strict=True):
+        item.effects = record

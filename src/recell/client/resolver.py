@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
@@ -11,7 +12,7 @@ from recell.client.abandoned_tasks import AbandonedTasks
 from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.batch_workers import BatchWorkers
-from recell.client.failures import DeferredFailure, InputMismatchError
+from recell.client.failures import DeferredFailure, InputMismatchError, TaskError
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
@@ -23,6 +24,7 @@ from recell.execution.submission import Submission
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.tracing.environment.library_inputs import find_required_versions
+from recell.tracing.locations.paths import format_subject
 from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, find_account_mismatch
 from recell.tracing.scope import suspend_thread
 
@@ -54,6 +56,10 @@ class Resolver:
         # If GC reclaims one of these, the worker reports it missing and it is uploaded again.
         self._uploaded_functions: set[bytes] = set()
         self._is_matching = False
+        self._publication_count = 0
+        # For each task with a conflict: how many it has had, and the `_publication_count` at the last.
+        self._conflicts: dict[tuple[int, int], tuple[int, int]] = {}
+        self._conflict_lock = asyncio.Lock()
         self._matching_thread = ThreadPoolExecutor(1, "recell-matching", suspend_thread)
 
     @functools.cached_property
@@ -151,8 +157,10 @@ class Resolver:
             self._background.start_producer(submit_tasks(), [(batch, indices)])
 
     def _submit_calls(self, batch: Batch, group: TaskGroup, indices: list[int], calls: list[Call]) -> None:
+        submission_time = time.time()
+
         def receive_outcomes(outcomes: Outcomes) -> None:
-            self._apply_outcomes(batch, indices, calls, outcomes)
+            self._apply_outcomes(batch, indices, calls, outcomes, submission_time)
             if not submission.pending_count:
                 submissions.discard(submission)
 
@@ -163,7 +171,7 @@ class Resolver:
         submissions.add(submission)
 
     def _apply_outcomes(
-        self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes
+        self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes, submission_time: float
     ) -> None:
         if outcomes.volatile or outcomes.failed:  # They may have written in place.
             self._session.files.invalidate_all()
@@ -171,7 +179,10 @@ class Resolver:
         for saved in outcomes.saved:
             entry = saved.entries[0]
             if entry.variant or entry.effects or entry.flags:
-                self._candidates.append(Candidate(batch, indices[saved.index], saved.entries, saved.executed))
+                own_time = submission_time if saved.executed and not saved.is_merged else 0.0
+                self._candidates.append(
+                    Candidate(batch, indices[saved.index], saved.entries, saved.executed, own_time)
+                )
             else:
                 batch.executed_count += saved.executed
                 finished_indices.append(indices[saved.index])
@@ -180,8 +191,12 @@ class Resolver:
             index = indices[volatile.index]
             batch.volatile_reasons[index] = volatile.reasons
             if volatile.entry.effects:
-                entry = msgspec.structs.replace(volatile.entry, observations=b"", flags=0)
-                self._candidates.append(Candidate(batch, index, [entry], is_executed=True))
+                entry = msgspec.structs.replace(volatile.entry, flags=0)
+                if batch.definition.group.view.sandbox:  # Its observations are not of the real files.
+                    entry = msgspec.structs.replace(entry, observations=b"")
+                self._candidates.append(
+                    Candidate(batch, index, [entry], True, submission_time, volatile.has_modified_in_place)
+                )
             else:
                 batch.executed_count += 1
                 finished_indices.append(index)
@@ -229,6 +244,7 @@ class Resolver:
         finally:
             self._is_matching = False
             self._start_matching()
+        self._publication_count += sum(bool(item.effects and item.effects.files) for item in candidates)
         misses: Misses = {}
         hits: dict[Batch, dict[int, bytes]] = {}
         lost_entries = []
@@ -250,6 +266,8 @@ class Resolver:
                 hits.setdefault(batch, {})[index] = match.result
             elif candidate.is_executed and await self._repeat_unreadable(candidate):
                 continue
+            elif candidate.conflicting_path:
+                self._background.start_producer(self._repeat_conflicting(candidate), [(batch, [index])])
             elif (candidate.is_executed or candidate.lost_entry) and not _count_retry(batch, index):
                 batch.set_error([index], await asyncio.to_thread(self._describe_mismatch, candidate))
             else:
@@ -267,6 +285,38 @@ class Resolver:
             self._background.start_producer(self._separate_samples(*part), [part])
         await flag_entries(self._store.client, lost_entries)
         await self._enqueue_misses(misses)
+
+    async def _repeat_conflicting(self, candidate: Candidate) -> None:
+        """Execute again a task whose files cannot be published, because `conflicting_path` has changed.
+
+        Of the tasks that rewrite one file at the same time, one succeeds. After its second conflict, a task
+        therefore waits for the others that have had two. An attempt counts as a retry only if no other task
+        was published meanwhile.
+        """
+        batch, index = candidate.batch, candidate.index
+        conflict_count, publication_count = self._conflicts.get((batch.sequence_number, index), (0, -1))
+        self._conflicts[batch.sequence_number, index] = conflict_count + 1, self._publication_count
+        is_exhausted = publication_count == self._publication_count and not _count_retry(batch, index)
+        if is_exhausted and candidate.changes and index not in batch.volatile_reasons:
+            raise await asyncio.to_thread(self._describe_mismatch, candidate)
+        if is_exhausted or candidate.has_modified_in_place:
+            raise TaskError(
+                f"The files of task {batch.name} were not published, because another process changed "
+                f"{format_subject(candidate.conflicting_path)} while it ran"
+            )
+        batch.volatile_reasons.pop(index, None)
+        if candidate.has_type_conflict:
+            self._abandoned.require_execution(batch, index)
+        misses: Misses = {batch: {index: tuple(candidate.rejected_variants)}}
+        if conflict_count != 1:
+            await self._enqueue_misses(misses)
+            return
+        async with self._conflict_lock:
+            if batch.results[index] is None:
+                finished = asyncio.Event()
+                batch.index_listeners.setdefault(index, []).append(finished.set)
+                await self._enqueue_misses(misses)
+                await finished.wait()
 
     async def _separate_samples(self, batch: Batch, indices: list[int]) -> None:
         assert batch.samples is not None

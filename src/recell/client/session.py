@@ -105,9 +105,9 @@ class Session:
         return Validator(view or self.get_view(), self.files, self.assumed_inputs)
 
     def install_effects(
-        self, effects: Sequence[FileEffect], view: View | None = None, is_fresh: bool = False
+        self, effects: Sequence[FileEffect], view: View | None = None, submission_time: float = 0.0
     ) -> None:
-        """Publish the files of work that was reused, or that has just executed if `is_fresh`."""
+        """Publish the files of work that was reused, or that has just executed after `submission_time`."""
         from recell.client.private_worker import authorize_nested_publication
         from recell.tracing.outputs.effects import install_effects
 
@@ -115,7 +115,9 @@ class Session:
         if get_task_context():
             authorize_nested_publication(view, effects[0].path)
         try:
-            backup_paths = install_effects(effects, view, self.store, self.digests, is_fresh, self.files)
+            backup_paths = install_effects(
+                effects, view, self.store, self.digests, submission_time, self.files
+            )
         finally:
             self.files.invalidate(
                 filter(None, map(PathMapper(view).to_path, (item.path for item in effects)))

@@ -19,7 +19,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `retries` counts the attempts after a failed one, and `timeout` limits each attempt, in seconds.
     If `cache` is false, every call executes and its outcome is Volatile.
     `call_keywords` are the names under which the last arguments of each call are passed.
-    `worker_owner` is that of EncodedGroup.
+    `worker_owner` is that of EncodedGroup. If `is_unstaged`, the tasks change only real files.
     """
 
     name: str
@@ -33,6 +33,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     cache: bool = True
     call_keywords: list[str] = []
     worker_owner: str = ""
+    is_unstaged: bool = False
 
 
 class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -55,12 +56,14 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """The committed entry list of call `index`. The receiver validates it against its own view.
 
-    `executed` is true for the one call that caused the execution.
+    `executed` is true for the one call that caused the execution. If it `is_merged`, that call has
+    been withdrawn, and the execution may have begun before this one.
     """
 
     index: int
     entries: list[Entry]
     executed: bool = False
+    is_merged: bool = False
 
 
 class Volatile(msgspec.Struct, array_like=True, gc=False):
@@ -69,6 +72,7 @@ class Volatile(msgspec.Struct, array_like=True, gc=False):
     index: int
     entry: Entry
     reasons: list[str]
+    has_modified_in_place: bool = False
 
 
 class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -77,8 +81,9 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     `exception` is the serialized exception. It is empty if the task raised none (a crash, no matching
     worker) or if it cannot be serialized. `message` is always set, and names the task in the first case.
     `may_have_external_effect` says that the task opened a connection or was volatile.
-    The last two fields ask the client to submit the call again: to a worker under the user's own account
-    if it `needs_own_account`, and with `View.staging_directory` set to `staging_directory`.
+    The last three fields ask the client to submit the call again: to a worker under the user's own account
+    if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, and without staging
+    if it `needs_real_files`.
     """
 
     message: str
@@ -91,6 +96,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     may_have_external_effect: bool = False
     needs_own_account: bool = False
     staging_directory: str = ""
+    needs_real_files: bool = False
 
 
 class Failed(msgspec.Struct, array_like=True):

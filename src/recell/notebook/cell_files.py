@@ -20,6 +20,7 @@ from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell
 from recell.tracing.locations.paths import PathMapper, strip_selector
+from recell.tracing.outputs.errors import OutputConflictError
 from recell.tracing.outputs.log_files import get_handler, write_log_text
 
 
@@ -40,15 +41,24 @@ class CellFiles:
     def restore_files(self, cell: SavedCell) -> None:
         if not cell.entry.effects:
             return
+        try:
+            self._restore_postponing_deletions(cell)
+        except OutputConflictError:  # The entry in the way may be one whose deletion is postponed.
+            self.install_effects([cell])
+
+    def _restore_postponing_deletions(self, cell: SavedCell) -> None:
+        from recell.tracing.outputs.destinations import check_deletions, find_type_changes
         from recell.tracing.outputs.effects import collapse_effects
         from recell.tracing.outputs.trees import list_kept_paths, list_removals
 
-        entries, deleted_trees = collapse_effects(self._load_effects([cell]), self._create_mapper())
+        mapper = self._create_mapper()
+        entries, deleted_trees = collapse_effects(check_deletions(self._load_effects([cell]), mapper), mapper)
         kept_paths = list_kept_paths(entries)
-        removals = list_removals(deleted_trees, kept_paths)
+        types = list_removals(deleted_trees, ())
+        removals = types.keys() - kept_paths
         # A later cell must not write through a link that should be gone.
-        has_links = stat.S_IFLNK in removals.values()
-        if removals and (has_links or not self.postpones_deletions):
+        has_links = any(types[path] == stat.S_IFLNK for path in removals)
+        if has_links or (removals and not self.postpones_deletions) or find_type_changes(entries, types):
             self.install_effects([cell])
             return
         if entries:

@@ -32,6 +32,7 @@ from recell.notebook.saving.invalidation import invalidate_cell
 from recell.notebook.state import Origin, State
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.locations.path_literals import source_paths
+from recell.tracing.outputs.errors import OutputConflictError
 
 if TYPE_CHECKING:
     from recell.client.import_prefetch import ImportPrefetcher
@@ -121,6 +122,8 @@ class Engine:
         except ContentMissingError:
             self.index.discard_cell(outcome)
             return Miss(reason=LOST_RESULTS)
+        except OutputConflictError as error:
+            return Miss(reason=f"its output {error.args[0]} has another type")
         self.files.restore_logs(outcome)
         return step
 

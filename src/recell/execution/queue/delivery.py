@@ -16,6 +16,7 @@ class Delivery:
     def deliver_entries(
         self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
     ) -> None:
+        owner = tasks.owner
         self._table.set_state(tasks, TaskState.FINISHED)
         is_attributed = False
         for waiter in list(tasks.waiters):
@@ -23,7 +24,7 @@ class Delivery:
             is_attributed |= executed
             first_id = waiter.batch.first_call_id
             self.answer_waiter(waiter).saved += [
-                Saved(call.id - first_id, entries_by_id[task_id], executed)
+                Saved(call.id - first_id, entries_by_id[task_id], executed, executed and waiter is not owner)
                 for task_id, call in waiter.calls.items()
             ]
 

@@ -399,7 +399,8 @@ class TaskQueue:
         """Answer the owner, and give every other call an execution of its own."""
         if owner := task.owner:
             index = owner.get_index(result.task_id)
-            self._delivery.answer_waiter(owner).volatile.append(Volatile(index, result.entry, result.reasons))
+            outcome = Volatile(index, result.entry, result.reasons, result.has_modified_in_place)
+            self._delivery.answer_waiter(owner).volatile.append(outcome)
         self.table.set_state(task, _FINISHED)
         for waiter in list(task.waiters):
             call = waiter.calls[result.task_id]

@@ -30,17 +30,23 @@ from recell.formats.records import encode_record
 from recell.formats.trace import (
     EffectKind,
     Effects,
+    Observation,
+    ObservationKind,
     compute_variant,
     encode_effects,
 )
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.resolution import resolve_trace
 from recell.tracing.outputs.accounts import is_foreign
+from recell.tracing.outputs.destinations import select_preconditions
 from recell.tracing.outputs.effects import BatchedFiles, discard_staged, save_effects
 from recell.tracing.outputs.handoff import offer_file, remove_entries
+from recell.tracing.recording.access_log import AccessLog, Write
 
 OFFER_LIFETIME = 300.0
 UNCACHED_REASON = "has cache=False"
+# The state of an input whose version is unknown. No file has it.
+_CHANGED_STATE = b"changed"
 
 
 class _Offer(msgspec.Struct):
@@ -143,12 +149,21 @@ class ResultWriter:
                 ),
             )
             return TaskFailure(task_id, failure, can_retry=not has_modified_in_place)
+        if reasons and details.log and not group.view.sandbox:
+            trace.writes = _select_staged_writes(trace.writes, details.log)
         try:
             written = save_effects(trace.writes, files)
         except OSError as error:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
         observations = sorted({*trace.observations, *details.observations})
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
+        if reasons and not group.view.sandbox:
+            # The files of nested tasks are in place, and may have been updated since.
+            effects.files = written
+            changes = [
+                Observation(ObservationKind.FILE, item, _CHANGED_STATE) for item in trace.changed_inputs
+            ]
+            observations = select_preconditions([*trace.observations, *changes], written)
         entry = Entry(
             compute_variant(observations),
             record.result,
@@ -183,6 +198,16 @@ class ResultWriter:
             loop.call_soon_threadsafe(
                 loop.call_later, OFFER_LIFETIME, self._executor.submit, remove_entries, paths
             )
+
+
+def _select_staged_writes(writes: list[Write], log: AccessLog) -> list[Write]:
+    """Omit the `writes` that have taken effect. Publishing them again would undo later changes."""
+    return [
+        write
+        for write in ([] if log.is_unstaged else writes)
+        if write.kind is not EffectKind.WRITE
+        or (log.staging_directory and write.source.startswith(log.staging_directory))
+    ]
 
 
 def _get_outputs(record: TaskRecord) -> list[Buffer] | None:

@@ -180,7 +180,7 @@ class SamplingResolver(Resolver):
             super()._submit_calls(batch, replace(group, view=view), list(selected), list(selected.values()))
 
     def _apply_outcomes(
-        self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes
+        self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes, submission_time: float
     ) -> None:
         finished: dict[_Task, Volatile | None] = {
             self._running_tasks[batch, indices[item.index]]: item for item in outcomes.volatile
@@ -194,7 +194,9 @@ class SamplingResolver(Resolver):
             failures.append(failed)
             if task.finished:
                 task.finished.set()
-        super()._apply_outcomes(batch, indices, calls, replace(outcomes, volatile=[], failed=failures))
+        super()._apply_outcomes(
+            batch, indices, calls, replace(outcomes, volatile=[], failed=failures), submission_time
+        )
         for failed in failures:
             task = self._running_tasks[batch, indices[failed.index]]
             if task.saved and task.index in batch.errors:

@@ -42,8 +42,8 @@ _URL_KINDS = {NoteKind.URL: ObservationKind.URL, NoteKind.URL_LISTING: Observati
 class Trace(msgspec.Struct):
     """What one cell or task read and wrote. The paths of `writes` are subjects.
 
-    Work with `volatile_reasons` must not be indexed. The last four fields are those of AccessLog, with
-    subjects for the new paths and temporary trees.
+    Work with `volatile_reasons` must not be indexed. The next four fields are those of AccessLog, with
+    subjects for the new paths and temporary trees. `changed_inputs` changed after the work opened them.
     """
 
     observations: list[Observation] = []
@@ -53,6 +53,7 @@ class Trace(msgspec.Struct):
     derived_paths: dict[str, str] = {}
     new_paths: set[str] = set()
     temporary_trees: set[str] = set()
+    changed_inputs: list[str] = []
 
 
 def resolve_trace(
@@ -113,6 +114,7 @@ class _Resolver:
         self._digests = digests
         self._mapper = mapper
         self._reasons = list(log.volatile_reasons)
+        self._changed_inputs: list[str] = []
 
     def resolve_log(self, outputs: Sequence[Buffer] | None) -> Trace:
         log, view = self._log, self._view
@@ -153,6 +155,7 @@ class _Resolver:
             log.derived_paths,
             {subject for path in log.new_paths for subject in (path, self._to_subject(path))},
             set(map(self._to_subject, log.temporary_trees)),
+            self._changed_inputs,
         )
 
     def _resolve_contents(self) -> list[Observation]:
@@ -182,6 +185,7 @@ class _Resolver:
                 )
                 observations += [Observation(item.kind, name, version.digest, signature) for name in subjects]
             else:
+                self._changed_inputs.append(subject)
                 self._reasons.append(
                     f"read {format_subject(subject)}, which then changed or became unreadable"
                 )

@@ -1,4 +1,4 @@
-"""Keeps the files that reused work replaces or deletes, unless the store has their content."""
+"""Keeps the files that a publication replaces or deletes, unless the store has their content."""
 
 import contextlib
 import os
@@ -8,17 +8,27 @@ from recell.formats.content import MAX_INLINE_SIZE, ContentStore, make_stored_co
 from recell.formats.trace import View
 from recell.tracing.files.signatures import get_file_size
 from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.states import get_status
+from recell.tracing.outputs.trees import map_requests
 
 
 class Backups:
-    """`paths` are the copies made so far."""
+    """`paths` are the copies made so far. `submission_time` is that of `install_effects`."""
 
-    def __init__(self, view: View, store: ContentStore, files: FileSnapshot) -> None:
+    def __init__(self, view: View, store: ContentStore, files: FileSnapshot, submission_time: float) -> None:
         self.paths: list[str] = []
         self._view, self._store, self._files = view, store, files
+        self._submission_time = submission_time
 
-    def save_files(self, paths: list[str]) -> None:
-        """Back up the regular files at `paths`."""
+    def save_deleted_files(self, paths: list[str]) -> None:
+        """Back up `paths`, except those that a task which has just executed has seen and deleted itself."""
+        if self._submission_time:
+            statuses = zip(paths, map_requests(get_status, paths), strict=True)
+            paths = [path for path, status in statuses if status and status.st_ctime >= self._submission_time]
+        self.save_files(paths)
+
+    def save_files(self, paths: list[str], includes_stored: bool = False) -> None:
+        """Back up the regular files at `paths`. Unless `includes_stored`, omit those that the store has."""
         if not paths:
             return
         self._files.discard_stamps(paths)
@@ -30,7 +40,7 @@ class Backups:
         contents = {
             path: make_stored_content(digest, sizes[path])
             for path, digest in digests.items()
-            if sizes[path] > MAX_INLINE_SIZE
+            if sizes[path] > MAX_INLINE_SIZE and not includes_stored
         }
         missing = set(self._store.find_missing(list(contents.values()))) if contents else set()
         home = os.path.expanduser(self._view.environ.get("RECELL_HOME") or "~/.recell")

@@ -13,6 +13,7 @@ from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.locations.paths import PathMapper, is_covered
 from recell.tracing.outputs.backups import Backups
+from recell.tracing.outputs.destinations import check_deletions
 from recell.tracing.outputs.handoff import remove_entries
 from recell.tracing.outputs.publisher import Publisher
 from recell.tracing.recording.access_log import AccessLog, Write
@@ -76,14 +77,15 @@ def install_effects(
     view: View,
     store: ContentStore,
     digests: FileDigests,
-    is_fresh: bool = False,
+    submission_time: float = 0.0,
     snapshot: FileSnapshot | None = None,
 ) -> list[str]:
     """Bring the files of `view` to the state that applying `effects` in order leaves.
 
-    Equal files are not touched. Unless the work has just executed and `is_fresh`, a file that is replaced
-    or deleted is first copied to a backup if the store lacks its content. Returns the paths of those
-    backups. Raises ContentMissingError if the store lacks a needed content.
+    Equal files are not touched. A file that is replaced or deleted is first copied to a backup if the store
+    lacks its content. A task that has just executed has a `submission_time`, and backs up only the deleted
+    files that have changed since then. Returns the paths of the backups. Raises ContentMissingError if the
+    store lacks a needed content, and OutputConflictError if a destination has the wrong type.
     """
     if view.sandbox:
         from recell.tracing.sandbox.files import install_files
@@ -92,9 +94,9 @@ def install_effects(
         return []
     with suspend_tracing():
         files = snapshot or FileSnapshot(digests)
-        backups = Backups(view, store, files)
-        publisher = Publisher(store, files, None if is_fresh else backups)
-        publisher.publish_entries(*collapse_effects(effects, PathMapper(view)))
+        backups, mapper = Backups(view, store, files, submission_time), PathMapper(view)
+        publisher = Publisher(store, files, backups, is_fresh=bool(submission_time))
+        publisher.publish_entries(*collapse_effects(check_deletions(list(effects), mapper), mapper))
     return backups.paths
 
 

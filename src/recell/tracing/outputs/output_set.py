@@ -12,7 +12,7 @@ from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import iterate_ancestors
 from recell.tracing.outputs.free_space import may_be_truncated
 from recell.tracing.outputs.overlay import Overlay
-from recell.tracing.outputs.permissions import EXACT_MODE, infer_creation_mode
+from recell.tracing.outputs.permissions import EXACT_MODE, FILE_ONLY, REPLACES_ENTRY, infer_creation_mode
 from recell.tracing.recording.access_log import Write
 
 
@@ -42,6 +42,8 @@ class OutputSet:
         self._names: dict[str, set[str]] = {}
         self._cleared_trees: set[str] = set()
         self._physical_directories: dict[str, str] = {}
+        # The paths that were removed, or were the destination of a rename or link, with the types they had.
+        self._replaced_types: dict[str, set[int]] = {}
 
     def __bool__(self) -> bool:
         return bool(self._outputs)
@@ -70,9 +72,9 @@ class OutputSet:
         return self._overlay.locate(self.resolve_parents(path)) if self._outputs else path
 
     def add_entry(self, path: str, is_new: bool | None = None) -> None:
-        """Record that `path` is about to be created or replaced. The caller may know whether it `is_new`."""
+        """Record that `path` is about to be replaced by another entry, or opened if `is_new` is given."""
         self.on_change(path)
-        self._add_output(path, not os.path.lexists(self.locate(path)) if is_new is None else is_new)
+        self._add_output(path, not self._add_replacement(path) if is_new is None else is_new)
 
     def add_directory(self, path: str) -> None:
         """Record that `path` is about to be a directory, whether or not it is one now."""
@@ -84,9 +86,8 @@ class OutputSet:
 
     def add_removal(self, path: str) -> None:
         self.on_change(path)
+        self._add_replacement(path)
         self._add_output(path, is_new=False)
-        if os.path.islink(path):
-            self._physical_directories.clear()
 
     def add_mode_change(self, status: os.stat_result, mode: int) -> None:
         """Record that the output with `status` is about to get the permissions `mode`."""
@@ -130,6 +131,14 @@ class OutputSet:
         paths = {path for path, is_new in self._outputs.values() if is_new}
         return [path for path in paths if os.path.dirname(path) not in paths]
 
+    def find_retargeted_path(self) -> str | None:
+        """Return a path that the work changed through a link which it then removed or replaced, if any."""
+        if not any(stat.S_IFLNK in types for types in self._replaced_types.values()):
+            return None
+        self._physical_directories.clear()
+        outputs = self._outputs.items()
+        return next((item.path for key, item in outputs if self.resolve_parents(item.path) != key), None)
+
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""
         return self._names.get(self.resolve_directory(directory), set()) if self._outputs else set()
@@ -140,9 +149,13 @@ class OutputSet:
         for physical_path, (path, is_new) in sorted(self._outputs.items()):
             location = self._overlay.locate(physical_path)
             status = get_status(location, follow_symlinks=False)
+            types = self._replaced_types.get(physical_path, set())
             is_deleted = physical_path in self._cleared_trees if status else not self.is_temporary(path)
+            if status and any(stat.S_ISDIR(item) != stat.S_ISDIR(status.st_mode) for item in types):
+                is_deleted = True
             if is_deleted and self._cleared_trees.isdisjoint(iterate_ancestors(physical_path)):
-                writes.append(Write(EffectKind.DELETE, path))
+                is_tree = physical_path in self._cleared_trees or stat.S_IFDIR in types
+                writes.append(Write(EffectKind.DELETE, path, mode=0 if is_tree else FILE_ONLY))
             if status and stat.S_ISDIR(status.st_mode):
                 mode = self._get_mode(status, location != physical_path)
                 is_default = not (is_new or mode & EXACT_MODE) or mode == 0o777
@@ -151,6 +164,7 @@ class OutputSet:
                 writes.append(Write(EffectKind.SYMLINK, path, os.readlink(location)))
             elif status and stat.S_ISREG(status.st_mode):
                 mode = self._get_mode(status, location != physical_path)
+                mode |= REPLACES_ENTRY * (physical_path in self._replaced_types)
                 self.directories_by_device[status.st_dev] = os.path.dirname(path)
                 if may_be_truncated(status.st_size):
                     self.suspect_directories[status.st_dev] = os.path.dirname(path)
@@ -161,6 +175,15 @@ class OutputSet:
         if (status.st_ino, stat.S_IMODE(status.st_mode)) in self._assigned_modes:
             return EXACT_MODE | stat.S_IMODE(status.st_mode)
         return (is_staged and self._overlay.get_mode(status)) or infer_creation_mode(status)
+
+    def _add_replacement(self, path: str) -> bool:
+        """Record the type of the entry that is about to leave `path`, and return whether there is one."""
+        types = self._replaced_types.setdefault(self.resolve_parents(path), set())
+        if status := get_status(self.locate(path), follow_symlinks=False):
+            types.add(stat.S_IFMT(status.st_mode))
+            if stat.S_ISLNK(status.st_mode):
+                self._physical_directories.clear()
+        return status is not None
 
     def _add_output(self, path: str, is_new: bool) -> None:
         physical_path = self.resolve_parents(path)

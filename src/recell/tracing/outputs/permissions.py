@@ -15,6 +15,12 @@ from typing import NamedTuple
 
 # In `FileEffect.mode`: the work set these permissions with chmod. Otherwise they are an argument of `open`.
 EXACT_MODE = 1 << 16
+# The work put the file at its path by a rename or after an unlink, so it would replace a link there.
+REPLACES_ENTRY = 1 << 17
+# The work had read the file that this one replaces.
+REPLACES_INPUT = 1 << 18
+# The deletion is an unlink, which would not remove a directory.
+FILE_ONLY = 1 << 19
 
 
 class Permissions(NamedTuple):

@@ -6,13 +6,17 @@ client the bytes of large files where it can.
 
 A file appears complete, by a rename. The exception is an existing file that a rename would take away from its
 owner, or whose directory the user may not change: it is overwritten in place, as the work itself would do.
+
+Work may have copied a file before it replaced or deleted it. So the files that replace an input follow the
+others, in the order in which the work wrote them, and deletions come last. A client that is killed or fails
+at any step leaves the source or its copy.
 """
 
 import contextlib
 import os
 import posix
 import stat
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from recell.formats.batches import split_by_size
 from recell.formats.content import ContentStore, get_digest, get_size
@@ -24,8 +28,10 @@ from recell.tracing.files.signatures import get_file_size
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.states import TEMPORARY_PREFIX, get_status, read_link
 from recell.tracing.files.threads import map_file_operation
+from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.accounts import describe_user
 from recell.tracing.outputs.backups import Backups
+from recell.tracing.outputs.destinations import find_type_changes, resolve_destinations
 from recell.tracing.outputs.handoff import (
     MAX_ATTEMPT_COUNT,
     Handoffs,
@@ -35,6 +41,7 @@ from recell.tracing.outputs.handoff import (
 )
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
+    REPLACES_INPUT,
     Permissions,
     adjust_mode,
     apply_permissions,
@@ -56,9 +63,10 @@ _swept_directories: set[str] = set()
 
 
 class Publisher:
-    """`backups` is None for work that has just executed, whose files are usually new."""
+    """Work that `is_fresh` has just executed, so its files are usually new."""
 
-    def __init__(self, store: ContentStore, files: FileSnapshot, backups: Backups | None) -> None:
+    def __init__(self, store: ContentStore, files: FileSnapshot, backups: Backups, is_fresh: bool) -> None:
+        self._is_fresh = is_fresh
         self._store = store
         self._files = files
         self._backups = backups
@@ -68,14 +76,24 @@ class Publisher:
 
     def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
         """Make each path of `entries` what its effect describes, and remove all else in `deleted_trees`."""
-        if deleted_trees:
-            self._remove_trees(deleted_trees, list_kept_paths(entries))
+        resolved_entries, replaced_links = resolve_destinations(entries, deleted_trees)
+        link_targets, entries = resolved_entries.keys() - entries.keys(), resolved_entries
+        removals = list_removals(deleted_trees, ())
+        if removals and (obstacles := find_type_changes(entries, removals)):
+            # These cannot wait until the files are written, so even fresh work keeps backups.
+            types = {path: removals.pop(path) for path in list(removals) if is_covered(path, obstacles)}
+            self._backups.save_files(_list_regular_files(types), includes_stored=self._is_fresh)
+            remove_paths(types)
         files, directories, links = (
             {path: effect for path, effect in entries.items() if effect.kind == kind}
             for kind in (EffectKind.WRITE, EffectKind.MAKE_DIRECTORY, EffectKind.SYMLINK)
         )
         # Reused files are usually in place, and one batched check then settles their directories too.
-        equal_paths = self._find_equal_files(files) if files and self._backups else set()
+        equal_paths = set[str]()
+        if files and not self._is_fresh:
+            equal_paths = self._find_equal_files(
+                {path: files[path] for path in files.keys() - replaced_links}
+            )
         files = {path: effect for path, effect in files.items() if path not in equal_paths}
         modes = {
             path: item.mode & 0o777 | 0o700 if item.mode else 0o777 for path, item in directories.items()
@@ -85,18 +103,26 @@ class Publisher:
             self._publish_link(path, effect.content[1:])
         parents = {path.rpartition("/")[0] for path in files}
         self._create_directories((parents | directories.keys()) - list_kept_paths(equal_paths), modes)
-        if files:
-            self._publish_files(files)
+        try:
+            if files:
+                self._publish_files(files)
+        finally:
+            if link_targets:
+                self._files.invalidate(link_targets)
+        if removals:
+            types = {path: removals[path] for path in removals.keys() - list_kept_paths(entries)}
+            self._backups.save_deleted_files(_list_regular_files(types))
+            remove_paths(types)
         for path, effect in sorted(directories.items(), reverse=True):  # A directory may become read-only.
             if effect.mode & EXACT_MODE:
                 adjust_mode(path, effect.mode, os.stat(path))
 
     def _create_directories(self, paths: Iterable[str], modes: dict[str, int]) -> None:
-        self._new_directories |= create_directories(paths, modes, lambda path: self._remove_trees([path], ()))
+        self._new_directories |= create_directories(paths, modes)
 
     def _publish_link(self, path: str, target: bytes) -> None:
         if read_link(path) != target:
-            self._remove_trees([] if os.path.islink(path) else [path], set())
+            self._backups.save_files([path] if os.path.isfile(path) and not os.path.islink(path) else [])
             os.symlink(os.fsdecode(target), temporary_path := _make_temporary_path(path))
             os.replace(temporary_path, path)
 
@@ -125,17 +151,23 @@ class Publisher:
                     error.add_note(f"While publishing this output as {describe_user(posix.geteuid())}")
                     raise
 
+            # `effects` has the last change first.
+            inputs = [path for path in reversed(replaced) if effects[path].mode & REPLACES_INPUT]
+            others = [path for path in replaced if not effects[path].mode & REPLACES_INPUT]
             for batch in split_by_size(
-                replaced, lambda path: sizes[path] * is_batched(path), DOWNLOAD_BATCH_SIZE
+                others + inputs, lambda path: sizes[path] * is_batched(path), DOWNLOAD_BATCH_SIZE
             ):
                 paths = list(filter(is_batched, batch))
                 frame_lists = self._store.get([effects[path].content for path in paths])
                 data = {path: frames[0] for path, frames in zip(paths, frame_lists, strict=True)}
                 # Threads only contend for the GIL unless they wait for a server or move many bytes.
-                map_requests(publish_file, [path for path in batch if path in data or path in offers])
+                unordered = [path for path in batch if not effects[path].mode & REPLACES_INPUT]
+                map_requests(publish_file, [path for path in unordered if path in data or path in offers])
                 map_file_operation(
-                    publish_file, [path for path in batch if not (path in data or path in offers)]
+                    publish_file, [path for path in unordered if not (path in data or path in offers)]
                 )
+                for path in batch[len(unordered) :]:
+                    publish_file(path)
         self._files.digests.add_installed_files(self._large_files)
 
     def _find_equal_files(self, effects: dict[str, FileEffect]) -> set[str]:
@@ -155,24 +187,22 @@ class Publisher:
         return paths
 
     def _examine_destinations(self, effects: dict[str, FileEffect]) -> dict[str, os.stat_result | None]:
-        """Return the paths to publish, with the status of a regular file there. Remove other entries."""
+        """Return the paths to publish, with the status of a regular file there."""
         paths = [path for path in effects if path.rpartition("/")[0] not in self._new_directories]
         existing = {
             path: item
             for path, item in zip(paths, map_requests(_get_link_status, paths), strict=True)
-            if item
+            if item and stat.S_ISREG(item.st_mode)
         }
         candidates = {
             path: effects[path]
             for path in existing
             if existing[path].st_size == get_size(effects[path].content)
         }
-        equal_paths = self._find_equal_files(candidates) if candidates and self._backups is None else set()
-        replaced = {path: item for path, item in existing.items() if stat.S_ISREG(item.st_mode)}
-        self._remove_trees(existing.keys() - replaced.keys() - equal_paths, ())
-        if self._backups:
-            self._backups.save_files(list(replaced))
-        return {path: replaced.get(path) for path in effects if path not in equal_paths}
+        equal_paths = self._find_equal_files(candidates) if candidates and self._is_fresh else set()
+        if not self._is_fresh:
+            self._backups.save_files(list(existing))
+        return {path: existing.get(path) for path in effects if path not in equal_paths}
 
     def _publish_file(
         self,
@@ -271,11 +301,9 @@ class Publisher:
             os.replace(source, path)
             self._large_files.append((path, os.fstat(file.fileno()), get_digest(effect.content)))
 
-    def _remove_trees(self, roots: Collection[str], kept_paths: Collection[str]) -> None:
-        types = list_removals(roots, kept_paths)
-        if self._backups:
-            self._backups.save_files([path for path, file_type in types.items() if file_type == stat.S_IFREG])
-        remove_paths(types)
+
+def _list_regular_files(types: dict[str, int]) -> list[str]:
+    return [path for path, file_type in types.items() if file_type == stat.S_IFREG]
 
 
 def _probe_permissions(path: str, mode: int) -> Permissions:

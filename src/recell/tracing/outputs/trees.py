@@ -6,9 +6,9 @@ needs them.
 """
 
 import contextlib
+import errno
 import os
 import posix
-import shutil
 import stat
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import TypeVar
@@ -17,6 +17,8 @@ from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
 from recell.tracing.files.threads import MAX_IO_THREADS, map_file_operation
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
+from recell.tracing.outputs.errors import OutputConflictError
+from recell.tracing.outputs.overlay import remove_hidden_entries
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -84,12 +86,10 @@ def remove_paths(types: Mapping[str, int]) -> None:
     map_requests(remove_branch, [path for path in types if path not in children])
 
 
-def create_directories(
-    paths: Iterable[str], modes: Mapping[str, int], remove_file: Callable[[str], None]
-) -> set[str]:
+def create_directories(paths: Iterable[str], modes: Mapping[str, int]) -> set[str]:
     """Make each of `paths` a directory, and return those that were created, their parents included.
 
-    `remove_file` is called for a regular file that is in the way of a path in `modes`.
+    Raises OutputConflictError if an entry of another type is in the way.
     """
     created: set[str] = set()
     existing = {""}
@@ -108,11 +108,10 @@ def create_directories(
                 raise
             create_directory(parent)
             create_directory(path)
-        except OSError:
-            if path in modes and os.path.isfile(path):
-                remove_file(path)
-                os.makedirs(path, modes[path], exist_ok=True)
-            elif not os.path.isdir(path):
+        except OSError as error:
+            if not os.path.isdir(path):
+                if error.errno in (errno.EEXIST, errno.ENOTDIR):
+                    raise OutputConflictError(path) from error
                 raise
         existing.add(path)
 
@@ -129,9 +128,11 @@ def _get_file_type(entry: os.DirEntry[str]) -> int:
 
 
 def _remove_directory(path: str) -> None:
-    try:
-        posix.rmdir(path)
-    except FileNotFoundError:
-        raise
-    except OSError:  # It may hold files in transit.
-        shutil.rmtree(path)
+    """Remove `path` with any files in transit. It stays if another entry has arrived since it was listed."""
+    for _ in range(2):
+        try:
+            return posix.rmdir(path)
+        except OSError as error:
+            if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
+                raise
+        remove_hidden_entries(path)

@@ -79,6 +79,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `dual_paths` were named both as literals and relative to a root.
     `new_paths` were created by a cell, and `temporary_trees` are those that it removed again from TMPDIR.
     Removing `staged_paths` discards a task's files, and `staging_failure` says why they cannot be trusted.
+    A task that `is_unstaged` has already made all its `writes` on the real files.
     `denied_path` is one that a task could use only under its user's own account, and `unverified_path`
     one that it took for absent because it could not enter the working directory.
     For a cell, `overwritten_paths` were changed by another process after the cell closed them, and
@@ -110,6 +111,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     temporary_trees: list[str] = []
     staging_directory: str = ""
     staged_paths: list[str] = []
+    is_unstaged: bool = False
     staging_failure: str = ""
     denied_path: str = ""
     unverified_path: str = ""

@@ -324,6 +324,7 @@ class SyscallHandler:
         self.recorder.log.mark_volatile(reason)
         self._overlay.materialize_all()
         self._is_staging = False
+        self.recorder.log.is_unstaged = True
         self.recorder.outputs.discard_tree_removals()
 
     def _is_staged(self, path: str) -> bool:

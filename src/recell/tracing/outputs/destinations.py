@@ -1,0 +1,93 @@
+"""Checks that saved file changes mean, for the present destinations, what the work's own calls would.
+
+An unconditional write or unlink has no input. Yet it fails at a directory, and a write follows a link.
+"""
+
+import os
+import stat
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
+from recell.tracing.files.states import get_status
+from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
+from recell.tracing.outputs.errors import OutputConflictError
+from recell.tracing.outputs.permissions import FILE_ONLY, REPLACES_ENTRY
+from recell.tracing.outputs.trees import list_kept_paths, map_requests
+
+_PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LISTING, ObservationKind.LINK)
+_FILE_TYPES = {EffectKind.WRITE: stat.S_IFREG, EffectKind.SYMLINK: stat.S_IFLNK}
+
+
+def select_preconditions(
+    observations: Iterable[Observation], effects: Iterable[FileEffect]
+) -> list[Observation]:
+    """Return the `observations` of paths that `effects` replace or delete.
+
+    Publishing `effects` when one of these does not hold would undo a change that the work has not seen.
+    """
+    subjects = {item.path for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY}
+    return [
+        item
+        for item in (observations if subjects else ())
+        if item.kind in _PATH_KINDS and is_covered(strip_selector(item.subject), subjects)
+    ]
+
+
+def check_deletions(effects: Sequence[FileEffect], mapper: PathMapper) -> list[FileEffect]:
+    """Raise OutputConflictError if one of `effects` unlinks a path that is a directory.
+
+    If `effects` also create that directory, they have been applied before. Return them without that deletion.
+    """
+    deletions = [item for item in effects if item.kind is EffectKind.DELETE]
+    trees = {item.path for item in deletions if not item.mode & FILE_ONLY}
+    subjects = {
+        mapper.require_path(item.path): item.path for item in deletions if not is_covered(item.path, trees)
+    }
+    directories = {subjects[path] for path, kind in _get_file_types(subjects).items() if kind == stat.S_IFDIR}
+    if conflicts := directories - {item.path for item in effects if item.kind is EffectKind.MAKE_DIRECTORY}:
+        raise OutputConflictError(mapper.require_path(min(conflicts)))
+    return [item for item in effects if item.kind is not EffectKind.DELETE or item.path not in directories]
+
+
+def resolve_destinations(
+    entries: dict[str, FileEffect], deleted_trees: Collection[str]
+) -> tuple[dict[str, FileEffect], set[str]]:
+    """Return `entries` with the links followed that an open would follow, and the paths of the other links.
+
+    Raises OutputConflictError for a destination of another type. Those in `deleted_trees` are replaced.
+    """
+    paths = [
+        path
+        for path, effect in entries.items()
+        if effect.kind is not EffectKind.MAKE_DIRECTORY and not is_covered(path, deleted_trees)
+    ]
+    resolved, links = dict(entries), set()
+    for path, file_type in _get_file_types(paths).items():
+        effect = entries[path]
+        if file_type not in (stat.S_IFREG, stat.S_IFLNK):
+            raise OutputConflictError(path)
+        if file_type == stat.S_IFLNK and effect.kind is EffectKind.WRITE and not effect.mode & REPLACES_ENTRY:
+            target = os.path.realpath(path)
+            can_create = not os.path.lexists(target) and os.path.isdir(os.path.dirname(target))
+            is_other_output = target in resolved or is_covered(target, deleted_trees)
+            if is_other_output or not (can_create or os.path.isfile(target)):
+                raise OutputConflictError(path)
+            resolved[target] = resolved.pop(path)
+        elif file_type == stat.S_IFLNK:
+            links.add(path)
+    return resolved, links
+
+
+def find_type_changes(entries: Mapping[str, FileEffect], types: Mapping[str, int]) -> set[str]:
+    """Return the paths whose file type in `types` is not the one that `entries` need there."""
+    return {
+        path
+        for path in list_kept_paths(entries).intersection(types)
+        if types[path] != ((path in entries and _FILE_TYPES.get(entries[path].kind)) or stat.S_IFDIR)
+    }
+
+
+def _get_file_types(paths: Collection[str]) -> dict[str, int]:
+    """Return the `stat.S_IFMT` of each of `paths` that exists, without following a final link."""
+    statuses = map_requests(lambda path: get_status(path, follow_symlinks=False), list(paths))
+    return {path: stat.S_IFMT(item.st_mode) for path, item in zip(paths, statuses, strict=True) if item}

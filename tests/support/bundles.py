@@ -1,10 +1,14 @@
 """An author's notebook, and a partner who imports it on another cluster."""
 
+import contextlib
 import json
 import os
 from pathlib import Path
 
+import nbformat
+
 from tests.support.cluster import LocalCluster
+from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project
 
 FILE_COUNT = 6
@@ -51,3 +55,20 @@ def run_json(project: Project, *arguments: object) -> dict:
 
 def list_names(project: Project) -> str:
     return project.run_command("list").stdout
+
+
+@contextlib.contextmanager
+def start_saving_kernel(project: Project):
+    """Yield a function that saves cells as the project's notebook, and runs them in one Jupyter kernel."""
+
+    def run_cells(sources: list[str], first_index: int = 1) -> None:
+        cells = [
+            nbformat.v4.new_code_cell(source, id=f"cell-{index}") for index, source in enumerate(sources)
+        ]
+        nbformat.write(nbformat.v4.new_notebook(cells=cells), project.notebook_path)
+        for cell in cells[first_index - 1 :]:
+            assert kernel.collect_execution(kernel.send_cell(cell.source, cell.id)).reply["status"] == "ok"
+
+    variables = {"JPY_SESSION_NAME": str(project.notebook_path), "RECELL_NAME": project.name}
+    with start_kernel(project.directory, os.environ | project.environment | variables) as kernel:
+        yield run_cells

@@ -9,6 +9,7 @@ from recell.tracing.files.delegation import MIN_LARGE_FILE_SIZE
 from recell.tracing.files.digests import MIN_SHARED_BYTES, FileDigests
 from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.files.serving import serve_request
+from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
 from recell.tracing.view import capture_view
 
@@ -71,7 +72,7 @@ def test_signature_of_a_file_written_in_this_tick_is_not_trusted(directory, monk
 
 def test_assumed_digest_applies_only_to_an_absent_file(path, directory):
     observation, view = observe_file(path), capture_view(directory)
-    validator = Validator(view, FileDigests(), [observation])
+    validator = Validator(view, FileDigests(), Assumptions([observation]))
     os.truncate(path, 1)
     assert validator.find_changes([observation]) == [observation]
     os.unlink(path)

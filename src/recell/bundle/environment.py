@@ -11,6 +11,7 @@ from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.environment import PYTHON, find_differences
 from recell.formats.trace import ObservationKind, View
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
 
 LOCK_FILE_NAME = "recell-requirements.txt"
@@ -28,7 +29,7 @@ def compare_environment(environment: Mapping[str, str]) -> dict[str, VersionDiff
 def describe_other_differences(details: ImportDetails, view: View) -> list[str]:
     """Return what reruns work here besides the versions of the author's packages. This blocks."""
     run_view = msgspec.structs.replace(view, working_directory=view.directory)
-    validator = Validator(run_view, FileDigests(), details.assumed_inputs)
+    validator = Validator(run_view, FileDigests(), Assumptions(details.assumed_inputs))
     observations = [
         item
         for item in details.site_inputs

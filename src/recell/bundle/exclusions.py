@@ -9,14 +9,31 @@ from recell.bundle.paths import is_confined
 from recell.bundle.records import CheckpointRecords, load_record, load_records
 from recell.cluster.content_client import ContentClient
 from recell.formats.checkpoint import IndexedEntry, encode_checkpoint
-from recell.formats.content import Content
+from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, EntryKind
 from recell.formats.errors import InvalidInputError
 from recell.formats.records import encode_record
-from recell.formats.trace import Effects, FileEffect, encode_effects
-from recell.notebook.records import CellRecord, Dependency, Group, ReadKind, Variable
-from recell.tracing.locations.paths import format_subject, iterate_ancestors
+from recell.formats.trace import (
+    EffectKind,
+    Effects,
+    FileEffect,
+    Observation,
+    ObservationKind,
+    compute_variant,
+    encode_effects,
+)
+from recell.notebook.records import (
+    CellRecord,
+    Dependency,
+    Group,
+    NotebookSource,
+    ReadKind,
+    Variable,
+    split_part_name,
+)
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.paths import format_subject, is_inside_root, iterate_ancestors
 
 EXCLUDED = "it was excluded from the bundle"
 
@@ -25,6 +42,8 @@ class Exclusions:
     """Matches shell patterns. Written files outside every root are always excluded.
 
     `contents` collects the contents that rewriting removed, and `unconfined_paths` those files.
+    `omitted_outputs` has the digests of the latter, and `task_trees` the trees of the cells that assigned an
+    excluded variable.
     """
 
     def __init__(
@@ -33,6 +52,8 @@ class Exclusions:
         self.contents: list[Content] = []
         self.variables: list[tuple[str, Variable]] = []
         self.unconfined_paths: set[str] = set()
+        self.omitted_outputs: set[Observation] = set()
+        self.task_trees: list[Content] = []
         self._client = client
         self._variable_patterns = variable_patterns
         self._file_patterns = [pattern.removeprefix("./").rstrip("/") for pattern in file_patterns]
@@ -58,16 +79,18 @@ class Exclusions:
         checkpoint, source = records.checkpoint, records.source
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
         cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
+        cells = list(map(self._remove_logged_texts, cells))
         results = [
             entry.result if cell == original else (await self._client.put([cell.encode()]))[0]
             for entry, original, cell in zip(checkpoint.cells, records.cells, cells, strict=True)
         ]
         entries = await self.rewrite_effects(
-            [replace(entry, result=result) for entry, result in zip(checkpoint.cells, results, strict=True)]
+            [replace(entry, result=result) for entry, result in zip(checkpoint.cells, results, strict=True)],
+            are_cells=True,
         )
-        modules = {path: data for path, data in source.modules.items() if not self.is_file_excluded(path)}
-        if modules != source.modules:
-            (content,) = await self._client.put([encode_record(replace(source, modules=modules))])
+        entries = list(map(self._remove_tasks, entries, records.cells, records.effects))
+        if (rewritten_source := self._rewrite_source(source, cells)) != source:
+            (content,) = await self._client.put([encode_record(rewritten_source)])
             checkpoint = replace(checkpoint, source=content)
         index_entries = await self._rewrite_index_entries(records, cells, entries)
         if (entries, index_entries) != (checkpoint.cells, checkpoint.index_entries):
@@ -76,17 +99,89 @@ class Exclusions:
             return None
         return (await self._client.put([encode_checkpoint(checkpoint)]))[0]
 
-    async def rewrite_effects(self, entries: list[Entry]) -> list[Entry]:
+    async def rewrite_effects(self, entries: list[Entry], are_cells: bool = False) -> list[Entry]:
+        """Turn each omitted write into an observation, so that a hit cannot leave another version in place.
+
+        A task keeps its variant, by which task trees name it.
+        """
         records = await load_records(self._client, (entry.effects for entry in entries), Effects)
-        payloads = {}
+        payloads, conditions = {}, {}
         for content, effects in records.items():
             files = list(filter(self._keep_file, effects.files))
             if files != effects.files:
                 payloads[content] = encode_effects(replace(effects, files=files))
+                conditions[content] = self._observe_omitted_files(effects.files, set(files))
         rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
+        affected = [item for item in entries if item.effects in rewritten]
+        stored = await load_records(self._client, (item.observations for item in affected), list[Observation])
+        lists = [sorted({*stored.get(item.observations, ()), *conditions[item.effects]}) for item in affected]
+        contents = await self._client.put([encode_record(observations) for observations in lists])
+        replacements = {
+            item: replace(
+                item,
+                variant=compute_variant(observations) if are_cells else item.variant,
+                observations=content,
+                effects=rewritten[item.effects],
+            )
+            for item, observations, content in zip(affected, lists, contents, strict=True)
+        }
+        return [replacements.get(item, item) for item in entries]
+
+    def _observe_omitted_files(self, effects: list[FileEffect], kept: set[FileEffect]) -> list[Observation]:
+        """An excluded file must be absent, because its digest could reveal its content."""
+        observations = []
+        for path, effect in {item.path: item for item in effects if item not in kept}.items():
+            if effect.kind is EffectKind.WRITE and not self.is_file_excluded(path):
+                observations.append(Observation(ObservationKind.FILE, path, get_digest(effect.content)))
+                self.omitted_outputs.add(observations[-1])
+            elif effect.kind is not EffectKind.MAKE_DIRECTORY:
+                observations.append(Observation(ObservationKind.PROBE, path, ABSENT))
+        return observations
+
+    def _remove_tasks(self, entry: Entry, cell: CellRecord, effects: Effects) -> Entry:
+        """The results, output and inline entries of its tasks may hold what a cell wrote."""
+        if self._assigns_excluded_variable(cell):
+            self.task_trees.append(entry.tasks)
+        elif not any(self.is_file_excluded(item.path) for item in effects.files):
+            return entry
+        return replace(entry, tasks=NO_CONTENT)
+
+    def _assigns_excluded_variable(self, cell: CellRecord) -> bool:
+        names = [name for group in cell.groups for name in group.variables]
+        return self._match_patterns(names, self._variable_patterns)
+
+    def _remove_logged_texts(self, cell: CellRecord) -> CellRecord:
+        paths = [path for path in cell.logged_texts if not self.is_file_excluded(path)]
+        self.unconfined_paths.update(path for path in paths if not is_inside_root(path))
+        return replace(
+            cell, logged_texts={path: cell.logged_texts[path] for path in filter(is_inside_root, paths)}
+        )
+
+    def _rewrite_source(self, source: NotebookSource, cells: list[CellRecord]) -> NotebookSource:
+        """A kernel also keeps the source of executions that the notebook does not show."""
+        texts = list(source.cells)
+        if source.cell_positions is not None:
+            for position in set(range(len(texts))).difference(source.cell_positions):
+                if self._assigns_excluded_variable(cells[position]):
+                    texts[position] = ""
+        return replace(
+            source,
+            cells=texts,
+            modules={path: data for path, data in source.modules.items() if not self.is_file_excluded(path)},
+            guarded_files=[
+                replace(item, dependencies=self._remove_previews(item.dependencies))
+                for item in source.guarded_files
+            ],
+        )
+
+    def _remove_previews(self, dependencies: list[Dependency]) -> list[Dependency]:
+        names = {name for name, _ in self.variables}
         return [
-            replace(item, effects=rewritten[item.effects]) if item.effects in rewritten else item
-            for item in entries
+            replace(item, preview="")
+            if not names.isdisjoint([item.read.name, split_part_name(item.read.name)[0]])
+            or (names and item.read.kind is ReadKind.SETTING)
+            else item
+            for item in dependencies
         ]
 
     def _keep_file(self, effect: FileEffect) -> bool:
@@ -103,26 +198,22 @@ class Exclusions:
             return group
         self.contents.append(group.content)
         self.variables += group.variables.items()
-        return Group(
-            {
-                name: replace(item, size=0, preview="", parts={}, error=EXCLUDED)
-                for name, item in group.variables.items()
-            }
-        )
+        return _clear_group(group)
 
     def _remove_copies(self, cell: CellRecord) -> CellRecord:
         """Remove previews of excluded variables, and the process state of a cell that could copy one."""
         names = {name for name, _ in self.variables}
         if not names:
             return cell
-        dependencies = [
-            replace(item, preview="")
-            if item.read.name in names or item.read.kind is ReadKind.SETTING
-            else item
-            for item in cell.dependencies
+        earlier_groups = [
+            (group if names.isdisjoint(group.variables) else _clear_group(group), members)
+            for group, members in cell.earlier_groups
         ]
-        cell = replace(cell, dependencies=dependencies)
-        used_names = [*cell.list_written_names(), *(item.read.name for item in dependencies)]
+        cell = replace(
+            cell, dependencies=self._remove_previews(cell.dependencies), earlier_groups=earlier_groups
+        )
+        used_names = [*cell.list_written_names(), *(item.read.name for item in cell.dependencies)]
+        used_names += [split_part_name(name)[0] for name in cell.list_reads(ReadKind.PART)]
         if names.isdisjoint(used_names) or not cell.settings:
             return cell
         return replace(
@@ -167,6 +258,13 @@ class Exclusions:
         matched = {pattern for pattern in patterns for name in names if fnmatch.fnmatchcase(name, pattern)}
         self._unused_patterns -= matched
         return bool(matched)
+
+
+def _clear_group(group: Group) -> Group:
+    variables = group.variables.items()
+    return Group(
+        {name: replace(item, size=0, preview="", parts={}, error=EXCLUDED) for name, item in variables}
+    )
 
 
 def _identify_reads(code: Digest, dependencies: list[Dependency]) -> tuple[object, ...]:

@@ -30,6 +30,10 @@ from recell.formats.trace import EffectKind, FileEffect, Observation, View
 from recell.tracing.locations.paths import PathMapper
 
 
+class _UnusableInputError(RecellError):
+    """An input to include is unreadable, or is not the version that the checkpoint read."""
+
+
 class ExportReport(msgspec.Struct):
     """`reused_bytes` were written by an earlier attempt."""
 
@@ -76,7 +80,7 @@ async def preview_export(store: StoreClient, run: Run, options: ExportOptions, v
         if os.path.isfile(path := mapper.require_path(item.subject))
     ]
     summary = await summarize_bundle(
-        selection.staging.contents, await _build_manifest(selection, run, inputs), view
+        selection.staging.contents, await _build_manifest(selection, run, inputs, mapper), view
     )
     summary.bytes = sum(selection.blob_sizes.values()) + sum(get_size(item.content) for item in inputs)
     summary.warnings = selection.list_warnings()
@@ -95,8 +99,6 @@ class Exporter:
         self._options = options
         self._mapper = PathMapper(view)
         self._bases = [BundleReader(base_url) for base_url in options.base_urls]
-        if any(base.location.url == self._location.url for base in self._bases):
-            raise InvalidInputError(f"The bundle {url} cannot be its own base")
         parts = (store.config.credential.user, revision, self._location.url)
         self._export_id = hash_parts(*map(os.fsencode, parts)).hex()[:16]
         self._is_first_attempt = False
@@ -131,11 +133,20 @@ class Exporter:
         finally:
             opening.cancel()
         inputs: list[FileEffect] = []
-        await asyncio.to_thread(
-            writer.write_inputs,
-            self._read_inputs(await self._list_new_inputs(selection), inputs, on_progress),
-        )
-        manifest = await _build_manifest(selection, run, inputs)
+        try:
+            await asyncio.to_thread(
+                writer.write_inputs,
+                self._read_inputs(await self._list_new_inputs(selection), inputs, on_progress),
+            )
+        except _UnusableInputError as error:
+            if self._is_first_attempt:
+                await self._catalog.unpin(self._export_id, "failed")
+                raise
+            # The pin of an interrupted attempt may be the last reference to the checkpoint.
+            raise RecellError(
+                f"{error}. To export a later checkpoint, first run `recell export --abort {self._export_id}`"
+            ) from error
+        manifest = await _build_manifest(selection, run, inputs, self._mapper)
         manifest.bases = [base.digest for base in self._bases]
         record_sizes = selection.staging.record_sizes
         data_digests = [digest for digest in selection.blob_sizes if digest not in record_sizes]
@@ -167,7 +178,10 @@ class Exporter:
         """Refuse to overwrite anything but an attempt of this export, or a bundle of one of `checkpoints`."""
         location = self._location
         names = [name for name in location.list_files() if not name.startswith(f"{MARKER_NAME}.")]
-        if not names or location.read_file(MARKER_NAME, MAX_MARKER_SIZE) == self._export_id.encode():
+        if MANIFEST_NAME in names and any(base.digest == read_manifest(location)[1] for base in self._bases):
+            raise InvalidInputError(f"The bundle {location.url} cannot be its own base")
+        marker = location.read_file(MARKER_NAME, MAX_MARKER_SIZE) or b""
+        if not names or marker.startswith(self._export_id.encode()):
             return
         if MANIFEST_NAME not in names or read_manifest(location)[0].checkpoint not in checkpoints:
             raise InvalidInputError(f"{location.url} is not empty; export to a new location")
@@ -194,12 +208,12 @@ class Exporter:
                         finished_size += len(node.body)
                         on_progress(finished_size, total_size)
             except OSError as error:
-                raise RecellError(
+                raise _UnusableInputError(
                     f"Cannot include the input {path}: {error.strerror}; "
                     "check --notebook-directory and RECELL_DATA_ROOTS"
                 ) from error
             if item.state and get_digest(tree.content) != item.state:
-                raise RecellError(
+                raise _UnusableInputError(
                     f"The input {path} changed after the notebook ran, so it cannot be included"
                 )
             files.append(
@@ -209,10 +223,17 @@ class Exporter:
             )
 
 
-async def _build_manifest(selection: Selection, run: Run, inputs: list[FileEffect]) -> Manifest:
+async def _build_manifest(
+    selection: Selection, run: Run, inputs: list[FileEffect], mapper: PathMapper
+) -> Manifest:
     staging, inputs = selection.staging, [*inputs, *selection.earlier_outputs]
+    layout = await asyncio.to_thread(selection.describe_layout, mapper, [item.path for item in inputs])
     (details,) = await staging.contents.put(
-        [encode_record(ImportDetails(selection.list_assumed_inputs(), inputs, selection.list_site_inputs()))]
+        [
+            encode_record(
+                ImportDetails(selection.list_assumed_inputs(), inputs, selection.list_site_inputs(), layout)
+            )
+        ]
     )
     selection.blob_sizes |= (await staging.walk_contents([details]))[0]
     counts = (selection.task_count, selection.omitted_result_count)

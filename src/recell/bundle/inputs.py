@@ -15,15 +15,13 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Run
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.formats.assumptions import find_zarr_directories
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import Content, get_digest
 from recell.formats.digest import Digest
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.tracing.locations.paths import PathMapper, is_covered
-
-# The metadata files of the Zarr formats 2 and 3.
-_ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json"})
 
 
 async def find_earlier_outputs(
@@ -76,9 +74,7 @@ def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> lis
 
 
 def _find_zarr_stores(subjects: Iterable[str]) -> set[str]:
-    roots = {
-        os.path.dirname(subject) for subject in subjects if os.path.basename(subject) in _ZARR_METADATA_NAMES
-    }
+    roots = find_zarr_directories(subjects)
     return {root for root in roots if not is_covered(os.path.dirname(root), roots)}
 
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from recell.bundle.assumptions import AssumptionSelector
 from recell.bundle.exclusions import Exclusions
 from recell.bundle.inputs import find_earlier_outputs, find_summarized_tasks, list_unread_chunks
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
@@ -17,6 +18,7 @@ from recell.cluster.reachability import find_missing_contents, load_task_tables,
 from recell.cluster.store_client import StoreClient
 from recell.cluster.variants import lookup_variants
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
+from recell.formats.assumptions import FileLayout
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
@@ -25,7 +27,6 @@ from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import FileEffect, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
-from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import PathMapper, is_inside_root
 
 ENTRY_BATCH_SIZE = 16384
@@ -58,6 +59,7 @@ class Selection:
 
     checkpoint: Content
     records: CheckpointRecords
+    _assumptions: AssumptionSelector
 
     def __init__(self, store: StoreClient, run: Run, options: ExportOptions) -> None:
         self.staging = StagingStore(store)
@@ -88,10 +90,17 @@ class Selection:
             contents.get([cell.outputs for cell in self.records.cells]),
             contents.get([item.entry.result for item in checkpoint.index_entries]),
         )
-        self._observations = sorted(
-            {replace(item, signature=b"") for items in observation_sets.values() for item in items}
+        cell_observations = [
+            [replace(item, signature=b"") for item in observation_sets.get(entry.observations, ())]
+            for entry in checkpoint.cells
+        ]
+        self._observations = sorted(set(itertools.chain(*cell_observations)))
+        self._assumptions = AssumptionSelector(
+            self.records, cell_observations, self._exclusions.omitted_outputs
         )
-        self._find_visible_names([self.records.source.notebook, *(bytes(frames[0]) for frames in outputs)])
+        source = self.records.source
+        sources = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]
+        self._find_visible_names([*sources, *(bytes(frames[0]) for frames in outputs)])
         self._exclusions.check_patterns(item.subject for item in self._observations)
         files = await find_earlier_outputs(
             self.staging.store, self._run, self._list_unwritten_files(), pinned_checkpoints
@@ -108,7 +117,9 @@ class Selection:
         unlinked = await load_unlinked_contents(contents, checkpoint.cells)
         sizes, missing = await self.staging.walk_contents(unlinked, self.blob_sizes)
         self.blob_sizes |= {digest: sizes[digest] for digest in sorted(sizes.keys() - missing)}
-        excluded, _ = await self.staging.walk_contents(self._exclusions.contents, self.blob_sizes)
+        tables = await load_task_tables(contents, self._exclusions.task_trees)
+        results = [result for table in tables for result in table.results]
+        excluded, _ = await self.staging.walk_contents(self._exclusions.contents + results, self.blob_sizes)
         self._excluded_digests = set(excluded)
         if self._options.first_editable_cell is not None:
             await self._select_editable_inputs(self._options.first_editable_cell)
@@ -140,7 +151,11 @@ class Selection:
         return {PYTHON: PYTHON_VERSION} | {item.subject: item.state.decode() for item in used}
 
     def list_assumed_inputs(self) -> list[Observation]:
-        return [item for item in self._observations if item.kind not in _SITE_KINDS and item.state != ABSENT]
+        return [item for item in self._assumptions.inputs if item.kind not in _SITE_KINDS]
+
+    def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
+        layout = self._assumptions.describe_layout(mapper, included_paths, self._exclusions.is_file_excluded)
+        return replace(layout, omitted_outputs=sorted(self._exclusions.omitted_outputs))
 
     def list_site_inputs(self) -> list[Observation]:
         kinds = _SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}

@@ -25,10 +25,10 @@ _PUBLISH_BATCH_SIZE = 1024
 
 
 class ExportRequest(msgspec.Struct):
-    """`export_id` must be in the location's marker file, which shows that the client may write there."""
+    """`attempt_id` must be in the location's marker file, which shows that the client may write there."""
 
     url: str
-    export_id: str
+    attempt_id: str
     digests: list[Digest]
 
 
@@ -68,8 +68,8 @@ async def export_pack(
 ) -> WrittenPack:
     """`read_local_blobs` is tried first, and has verified the blobs that it returns."""
     location = await run_request(BundleLocation, request.url)
-    if await run_request(location.read_file, MARKER_NAME, MAX_MARKER_SIZE) != request.export_id.encode():
-        raise BundleAccessError(f"{request.url}/{MARKER_NAME} does not belong to export {request.export_id}")
+    if await run_request(location.read_file, MARKER_NAME, MAX_MARKER_SIZE) != request.attempt_id.encode():
+        raise BundleAccessError(f"{request.url}/{MARKER_NAME} does not belong to export {request.attempt_id}")
     local_blobs = await read_local_blobs(request.digests) if read_local_blobs else []
     blobs = {blob.digest: blob for blob in local_blobs if blob}
     if remote_digests := [digest for digest in request.digests if digest not in blobs]:

@@ -2,10 +2,12 @@
 
 import asyncio
 import functools
+import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeAlias
 
 from recell.bundle.distribution import distribute_requests, find_replicas
+from recell.bundle.errors import BundleAccessError
 from recell.bundle.location import BundleLocation, map_requests
 from recell.bundle.manifest import (
     INDEX_DIRECTORY,
@@ -41,16 +43,17 @@ _MIN_LARGE_BLOB_SIZE = CHUNK_SIZE // 4
 
 
 class BundleWriter:
-    """Construction blocks, and marks `location` as belonging to the export `export_id`."""
+    """Construction blocks, and marks `location` as belonging to this attempt of the export `export_id`."""
 
     def __init__(self, location: BundleLocation, export_id: str) -> None:
         self.reused_size = 0
         self._location = location
-        self._export_id = export_id
+        # On a store node's machine, the same path may hold the marker of an earlier attempt.
+        self._attempt_id = export_id + os.urandom(8).hex()
         self._packs: dict[str, tuple[Pack, WrittenPack]] = {}
         self._entries: list[Extent] = []
         location.create_directory("")
-        location.write_file(MARKER_NAME, [export_id.encode()])
+        location.write_file(MARKER_NAME, [self._attempt_id.encode()])
         location.create_directory(PACK_DIRECTORY)
         location.create_directory(INDEX_DIRECTORY)
         files = location.list_files(PACK_DIRECTORY).items()
@@ -128,15 +131,18 @@ class BundleWriter:
         ]
         file_sizes = manifest.get_file_sizes(metadata_packs + other_packs)
         manifest.size = sum(file_sizes.values())
+        present = location.list_files(PACK_DIRECTORY) | location.list_files(INDEX_DIRECTORY)
+        for name, size in file_sizes.items():
+            if present.get(name) != size:
+                raise BundleAccessError(f"{location.url}/{name} is missing or truncated; repeat the export")
         location.remove_file(MANIFEST_NAME)
         # An earlier attempt with other options may have written content that is now excluded.
-        present = location.list_files(PACK_DIRECTORY) | location.list_files(INDEX_DIRECTORY)
         for name in present.keys() - file_sizes.keys():
             location.remove_file(name)
         return write_manifest(location, manifest)
 
     def _create_request(self, digests: list[Digest]) -> ExportRequest:
-        return ExportRequest(self._location.url, self._export_id, digests)
+        return ExportRequest(self._location.url, self._attempt_id, digests)
 
     def _recover_pack(self, digests: list[Digest]) -> WrittenPack | None:
         existing = self._existing.get(get_name_prefix(digests))

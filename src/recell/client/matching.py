@@ -51,6 +51,7 @@ class Candidate(Selection):
     submission_time: float = 0.0
     has_modified_in_place: bool = False
     effects: Effects | None = None
+    absent_input: str = ""  # An assumed input that `match` found absent.
     conflicting_path: str = ""
     has_type_conflict: bool = False
 
@@ -64,6 +65,9 @@ def match_candidates(candidates: list[Candidate], session: "Session") -> None:
         view = group[0].batch.definition.group.view
         _select_entries(group, view, session)
         _install_effects([item for item in group if item.match and item.match.effects], view, session)
+        for item in group if session.assumptions else ():
+            missed_inputs = session.assumptions.find_missed_inputs(item.observations, view)
+            item.absent_input = min(missed_inputs.values(), default="")
 
 
 def find_matches(

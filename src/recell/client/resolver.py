@@ -25,6 +25,7 @@ from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_
 from recell.formats.errors import ContentMissingError
 from recell.tracing.environment.library_inputs import find_required_versions
 from recell.tracing.locations.paths import format_subject
+from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, find_account_mismatch
 from recell.tracing.scope import suspend_thread
 
@@ -251,7 +252,9 @@ class Resolver:
         shared_samples: dict[Batch, list[int]] = {}
         for candidate in candidates:
             batch, index, match = candidate.batch, candidate.index, candidate.match
-            if match and not match.flags & DIGEST_ONLY:
+            if match and candidate.absent_input:
+                batch.set_error([index], AbsentInputError(candidate.absent_input))
+            elif match and not match.flags & DIGEST_ONLY:
                 batch.variants[index] = match.variant
                 batch.executed_count += candidate.is_executed
                 batch.observations.update(candidate.observations)

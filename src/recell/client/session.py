@@ -38,6 +38,7 @@ from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
 from recell.tracing.options.error_modes import capture_error_modes
 from recell.tracing.options.tasks import capture_options
@@ -59,6 +60,7 @@ class Session:
         self.directory = os.path.realpath(directory)
         self.namespace = SHARED_NAMESPACE
         self.assumed_inputs: list[Observation] = []
+        self.assumptions = Assumptions()
         self.site_inputs: list[Observation] = []
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
         # One attribute, because any thread may replace the view and what it was computed from.
@@ -102,7 +104,7 @@ class Session:
         return view
 
     def create_validator(self, view: View | None = None) -> Validator:
-        return Validator(view or self.get_view(), self.files, self.assumed_inputs)
+        return Validator(view or self.get_view(), self.files, self.assumptions)
 
     def install_effects(
         self, effects: Sequence[FileEffect], view: View | None = None, submission_time: float = 0.0
@@ -130,6 +132,7 @@ class Session:
         self.namespace = namespace
         details = self.store.run(load_import_details(self.catalog, self.store.contents, namespace))
         self.assumed_inputs, self.site_inputs = details.assumed_inputs, details.site_inputs
+        self.assumptions = Assumptions(details.assumed_inputs, details.layout)
         from recell.client.recorded_inputs import AssumedInputs
 
         set_process_binding(AssumedInputs(self._cached_view[0], self.assumed_inputs))

@@ -7,6 +7,7 @@ import msgspec
 from recell.cluster.catalog_client import CatalogClient, CatalogTransport
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.formats.assumptions import FileLayout
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.trace import FileEffect, Observation
@@ -35,11 +36,13 @@ class ImportDetails(msgspec.Struct, omit_defaults=True):
     `assumed_inputs` count as unchanged where they are absent. `input_files` are those that the bundle
     includes; the record does not link to their contents, which never enter the store.
     `site_inputs` are the software and environment variables that the work used at the author's site.
+    Bundles of releases before 0.3.0 have no `layout`.
     """
 
     assumed_inputs: list[Observation] = []
     input_files: list[FileEffect] = []
     site_inputs: list[Observation] = []
+    layout: FileLayout | None = None
 
 
 async def load_import_details(

@@ -5,7 +5,7 @@ import functools
 import os
 import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from recell.client.session import Session
 from recell.cluster.catalog_messages import NotebookNotFoundError, Run
@@ -110,6 +110,20 @@ def find_previous_run(session: Session, name: str, namespace: str) -> Run | None
     imports = session.store.run(session.catalog.list_imports()) if namespace and not head else []
     import_name = next((record.name for record in imports if record.namespace == namespace), None)
     return session.store.run(session.catalog.get_head(import_name)) if import_name else head
+
+
+def select_namespace(
+    session: Session, head: Run | None, name: str, namespace: str, on_notice: Callable[[str], None]
+) -> str:
+    """Return the namespace for a notebook that carries `namespace` and runs as `name`, after `head`."""
+    head_namespace = head.namespace if head else ""
+    if not namespace or head_namespace in ("", namespace):
+        return namespace or head_namespace
+    names = {record.namespace: record.name for record in session.store.run(session.catalog.list_imports())}
+    if names.get(head_namespace) == name == names.get(namespace, name):
+        on_notice(f"Using the bundle that was last imported as {name}, not the one that wrote this notebook")
+        return head_namespace
+    return namespace
 
 
 def find_checkpoint(session: Session, revision: str) -> StoredCheckpoint:

@@ -20,7 +20,7 @@ from recell.formats.trace import Observation
 from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run
+from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run, select_namespace
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import CellRecord, Group, GuardedFile, Message
@@ -79,7 +79,7 @@ class Engine:
         self._steps_by_code: dict[bytes, list[Step]] = {}
         head = find_previous_run(session, name, namespace)
         self.previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
-        if namespace := namespace or (head.namespace if head else ""):
+        if namespace := select_namespace(session, head, name, namespace, on_notice):
             session.use_namespace(namespace)
         os.chdir(session.directory)
         os.environ["MPLBACKEND"] = os.environ.get("MPLBACKEND") or INLINE_BACKEND

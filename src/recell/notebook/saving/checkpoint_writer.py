@@ -12,6 +12,7 @@ from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.engine import Step
+from recell.notebook.process.settings import use_search_path
 from recell.notebook.records import ContinuationRecord, NotebookSource, ReadKind
 from recell.tracing.scope import suspend_thread
 
@@ -97,10 +98,13 @@ def _collect_local_modules(cells: Sequence[SavedCell], directory: str) -> dict[s
         if item.read.kind is ReadKind.LOCAL_MODULE and item.state
     }
     sources = {}
-    for name in sorted(names):
+    for read_name in sorted(names):
         from recell.notebook.libraries.local_modules import find_source_path, read_source
 
-        if path := find_source_path(name):
+        name, _, search_path = read_name.partition(" ")
+        with use_search_path(search_path):
+            path = find_source_path(name)
+        if path:
             relative_path = os.path.relpath(path, directory)
             if relative_path.startswith(".."):
                 depth = name.count(".") + 1 + path.endswith("__init__.py")

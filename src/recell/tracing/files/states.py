@@ -112,12 +112,14 @@ def list_directory(path: str) -> dict[str, bool]:
     return {}
 
 
+def select_listed_names(names: Collection[str], pattern: str, excluded_names: Collection[str]) -> set[str]:
+    """Return those of `names` that count in a listing with `pattern` and `excluded_names`."""
+    matches = fnmatch.filter(set(names).difference(_UNLISTED_NAMES, excluded_names), pattern)
+    return {name for name in matches if not name.startswith(TEMPORARY_PREFIX)}
+
+
 def hash_listing(entries: Mapping[str, bool], pattern: str, excluded_names: Collection[str]) -> bytes:
     """Return an order-independent digest of the selected `entries`, or ABSENT if there are none."""
-    names = entries.keys() - _UNLISTED_NAMES - set(excluded_names)
-    lines = sorted(
-        name + "/" * entries[name]
-        for name in fnmatch.filter(names, pattern)
-        if not name.startswith(TEMPORARY_PREFIX)
-    )
+    names = select_listed_names(entries, pattern, excluded_names)
+    lines = sorted(name + "/" * entries[name] for name in names)
     return hash_parts(os.fsencode("\0".join(lines))) if lines else ABSENT

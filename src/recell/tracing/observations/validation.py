@@ -43,6 +43,7 @@ from recell.tracing.files.states import (
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
+from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
 from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
 from recell.tracing.scope import suspend_tracing
@@ -56,11 +57,11 @@ class Validator:
     """Blocking and batched. The states of files are those of `files`, or the present ones for a FileDigests.
 
     An `assumed` observation counts as unchanged where its input is absent; `used_assumptions`
-    collects those that did.
+    collects those that did. A cell's observation that lacked an assumed input counts as changed.
     """
 
     def __init__(
-        self, view: View, files: FileSnapshot | FileDigests, assumed: Iterable[Observation] = ()
+        self, view: View, files: FileSnapshot | FileDigests, assumed: Assumptions | None = None
     ) -> None:
         self.used_assumptions: set[Observation] = set()
         self._view = view
@@ -70,9 +71,7 @@ class Validator:
         self._reader = StatusReader()
         self._mapper = PathMapper(view)
         self._libraries = LibraryInputs(view)
-        self._assumed_states: dict[tuple[ObservationKind, str], list[bytes]] = {}
-        for item in assumed:
-            self._assumed_states.setdefault((item.kind, item.subject), []).append(item.state)
+        self._assumptions = assumed or Assumptions()
 
     def find_changes(self, observations: Iterable[Observation]) -> list[Observation]:
         """Return the distinct `observations` that no longer hold or cannot be checked."""
@@ -82,7 +81,14 @@ class Validator:
         return [item for item, state in states.items() if not self._apply_assumption(item, state)]
 
     def find_record_changes(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
-        """As `find_changes`, for an encoded record. `on_wait` is called while other processes check it."""
+        """As `find_changes`, for a cell's record. `on_wait` is called while other processes check it."""
+        changes = self._check_record(frames, on_wait)
+        if changes or not self._assumptions:
+            return changes
+        observations = decode_record(frames, list[Observation])
+        return list(self._assumptions.find_missed_inputs(observations, self._view))
+
+    def _check_record(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
         if self._count_shared_files(frames):
             with ThreadPoolExecutor(1, "recell-validation") as pool:
                 changes = pool.submit(self.find_changes, decode_record(frames, list[Observation]))
@@ -99,7 +105,7 @@ class Validator:
         states, present = self._find_changed_states(changes), []
         for item in changes:
             state = states.get(item, item.state)
-            assumed = state in (ABSENT, UNAVAILABLE) and self._assumed_states.get((item.kind, item.subject))
+            assumed = self._assumptions.list_states(item, state, self._mapper)
             present.append(Observation(item.kind, item.subject, assumed[0] if assumed else state))
         return present
 
@@ -275,11 +281,10 @@ class Validator:
             return UNAVAILABLE
 
     def _apply_assumption(self, observation: Observation, state: bytes) -> bool:
-        assumed_states = self._assumed_states.get((observation.kind, observation.subject), ())
-        if state in (ABSENT, UNAVAILABLE) and observation.state in assumed_states:
+        if observation.state in self._assumptions.list_states(observation, state, self._mapper):
             self.used_assumptions.add(observation)
             return True
-        return False
+        return self._assumptions.is_absent_output(observation, state)
 
 
 def _get_field(observation: Observation) -> str:

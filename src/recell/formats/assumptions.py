@@ -1,0 +1,39 @@
+"""What a bundle records about its author's files, besides the observations that an import assumes."""
+
+import os
+from collections.abc import Iterable
+
+import msgspec
+
+from recell.formats.trace import Observation
+
+# The metadata files of the Zarr formats 2 and 3.
+_ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json"})
+
+
+class ListingNames(msgspec.Struct, array_like=True):
+    """`observation` is assumed where a directory has all `output_names`, and otherwise only `other_names`."""
+
+    observation: Observation
+    output_names: list[str] = []
+    other_names: list[str] = []
+
+
+class FileLayout(msgspec.Struct, omit_defaults=True):
+    """The paths are subjects.
+
+    `listed_paths` appeared in a listing. `output_paths` are those of the assumed or listed paths that the run
+    also changed. The run found `absent_paths` absent. `omitted_outputs` have the digests of written files
+    that the bundle leaves out.
+    """
+
+    listings: list[ListingNames] = []
+    listed_paths: list[str] = []
+    output_paths: list[str] = []
+    absent_paths: list[str] = []
+    omitted_outputs: list[Observation] = []
+
+
+def find_zarr_directories(paths: Iterable[str]) -> set[str]:
+    """Return the Zarr groups and arrays whose metadata files are among `paths`."""
+    return {os.path.dirname(path) for path in paths if os.path.basename(path) in _ZARR_METADATA_NAMES}

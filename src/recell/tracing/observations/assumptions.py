@@ -1,0 +1,159 @@
+"""The inputs that an import takes as unchanged where this site lacks them.
+
+Saved work that used such an input is reusable. Work that found it absent has another answer than it would
+have at the author's site, so it must fail.
+"""
+
+import functools
+import os
+from collections.abc import Iterable, Sequence
+
+from recell.formats.assumptions import FileLayout, ListingNames, find_zarr_directories
+from recell.formats.errors import RecellError
+from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.files.checks import UNAVAILABLE
+from recell.tracing.files.states import ABSENT, list_directory, select_listed_names
+from recell.tracing.locations.paths import PathMapper, iterate_ancestors, split_listing_subject
+from recell.tracing.scope import suspend_tracing
+
+PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
+
+
+class AbsentInputError(RecellError):
+    """Work under an import looked for an input that this site lacks, whose path is the argument."""
+
+    def __str__(self) -> str:
+        return (
+            f"The result is not valid: it depends on {self.args[0]}, an input of the imported notebook that "
+            "is missing here. Provide that input, or ask the author for `recell export --with-inputs`"
+        )
+
+
+class Assumptions:
+    """`observations` are the assumed ones. Without arguments, nothing is assumed."""
+
+    def __init__(self, observations: Sequence[Observation] = (), layout: FileLayout | None = None) -> None:
+        self._layout = layout = layout or FileLayout()
+        self._states: dict[tuple[ObservationKind, str], list[bytes]] = {}
+        for item in observations:
+            self._states.setdefault((item.kind, item.subject), []).append(item.state)
+        self._listings: dict[str, list[ListingNames]] = {}
+        for listing in layout.listings:
+            self._listings.setdefault(listing.observation.subject, []).append(listing)
+        self._omitted_outputs = {(item.kind, item.subject, item.state) for item in layout.omitted_outputs}
+        self._paths_by_roots: dict[tuple[tuple[str, str], ...], _InputPaths] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._states or self._omitted_outputs)
+
+    def list_states(self, observation: Observation, present_state: bytes, mapper: PathMapper) -> list[bytes]:
+        """Return the states at which the input of `observation` is taken, given its `present_state`."""
+        is_listing = observation.kind is ObservationKind.LISTING
+        is_absent = present_state in (ABSENT, UNAVAILABLE)
+        if not (is_listing and observation.subject in self._listings):
+            return self._states.get((observation.kind, observation.subject), []) if is_absent else []
+        directory, pattern, excluded_names = split_listing_subject(observation.subject)
+        with suspend_tracing():
+            entries = {} if is_absent else list_directory(mapper.require_path(directory))
+        names = select_listed_names(entries, pattern, excluded_names)
+        return [
+            item.observation.state
+            for item in self._listings[observation.subject]
+            if names.difference(item.other_names) == set(item.output_names)
+        ]
+
+    def is_absent_output(self, observation: Observation, present_state: bytes) -> bool:
+        identity = (observation.kind, observation.subject, observation.state)
+        return present_state == ABSENT and identity in self._omitted_outputs
+
+    def find_missed_inputs(self, observations: Iterable[Observation], view: View) -> dict[Observation, str]:
+        """Return those of `observations` that lacked an assumed input which is still absent, with its path.
+
+        The subjects may be absolute paths.
+        """
+        if not self:
+            return {}
+        mapper, missed = PathMapper(view), {}
+        roots = tuple(mapper.root_directories.items())
+        if roots not in self._paths_by_roots:
+            subjects = [subject for kind, subject in self._states if kind in PATH_KINDS]
+            self._paths_by_roots[roots] = _InputPaths(subjects, self._layout, mapper)
+        paths = self._paths_by_roots[roots]
+        with suspend_tracing():
+            for item in observations:
+                path = None
+                if item.kind is ObservationKind.PROBE and item.state == ABSENT:
+                    path = paths.find_probed_input(item.subject)
+                elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
+                    path = paths.find_unlisted_input(item.subject)
+                if path:
+                    missed[item] = path
+        return missed
+
+    def _is_assumed(self, observation: Observation) -> bool:
+        return observation.state in self._states.get((observation.kind, observation.subject), ())
+
+
+class _InputPaths:
+    """The absolute paths, under the roots of `mapper`, that existed at the author's site before the run."""
+
+    def __init__(self, subjects: list[str], layout: FileLayout, mapper: PathMapper) -> None:
+        omitted = [item.subject for item in layout.omitted_outputs]
+        self._subjects = {*subjects, *layout.listed_paths, *omitted}.difference(layout.output_paths)
+        self._absent_paths = set(map(mapper.to_path, layout.absent_paths))
+        self._mapper = mapper
+        self._complete_stores: set[str] = set()
+
+    def find_probed_input(self, subject: str) -> str | None:
+        path = self._mapper.to_path(subject)
+        if path is None or path in self._absent_paths:
+            return None
+        directory, name = os.path.split(path)
+        # Zarr reads an absent chunk as fill values, and the author may not have read this one.
+        is_input = name in self._names.get(directory, ()) or any(
+            map(self._is_incomplete_store, iterate_ancestors(path))
+        )
+        return path if is_input and not os.path.exists(path) else None
+
+    def find_unlisted_input(self, subject: str) -> str | None:
+        directory, pattern, excluded_names = split_listing_subject(subject)
+        directory = self._mapper.to_path(directory) or ""
+        names = select_listed_names(self._names.get(directory, ()), pattern, excluded_names)
+        missing = names and names.difference(list_directory(directory))
+        return os.path.join(directory, min(missing)) if missing else None
+
+    @functools.cached_property
+    def _names(self) -> dict[str, set[str]]:
+        names = group_by_directory(filter(None, map(self._mapper.to_path, self._subjects)))
+        return {directory or "/": items for directory, items in names.items()}
+
+    @functools.cached_property
+    def _stores(self) -> set[str | None]:
+        return set(map(self._mapper.to_path, find_zarr_directories(self._subjects)))
+
+    def _is_incomplete_store(self, directory: str) -> bool:
+        if directory not in self._stores or directory in self._complete_stores:
+            return False
+        if self._is_complete(directory):
+            self._complete_stores.add(directory)
+        return directory not in self._complete_stores
+
+    def _is_complete(self, directory: str) -> bool:
+        names = self._names.get(directory)
+        return not names or (
+            names.issubset(list_directory(directory))
+            and all(self._is_complete(f"{directory}/{name}") for name in names)
+        )
+
+
+def group_by_directory(paths: Iterable[str]) -> dict[str, set[str]]:
+    """Return the names of `paths` and of their ancestors, by parent directory without a final slash."""
+    names: dict[str, set[str]] = {}
+    for path in paths:
+        while "/" in path:
+            path, _, name = path.rpartition("/")
+            is_known = path in names
+            names.setdefault(path, set()).update(filter(None, [name]))
+            if is_known:
+                break
+    return names

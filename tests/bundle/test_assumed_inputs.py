@@ -1,0 +1,144 @@
+"""A partner who lacks inputs gets the author's answer or an error."""
+
+import os
+import shutil
+
+import pytest
+
+from tests.support.bundles import start_saving_kernel
+from tests.support.kernels import start_kernel
+
+ABSENT_INPUT = "an input of the imported notebook"
+
+
+def share_notebook(author, partner, *options):
+    author.run_command("export", author.name, author.root / "bundle", *options)
+    partner.run_command("import", author.root / "bundle", "--name", partner.name, "-o", partner.directory)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "options"), [("*/*.bin", []), ("data/*.bin", ["--with-inputs"])], ids=["root", "included"]
+)
+@pytest.mark.xfail(strict=True, reason="executed cells are not checked")
+def test_partial_listing_is_assumed(author, partner, pattern, options):
+    cells = [
+        f"import glob\npaths = sorted(glob.glob({pattern!r}))[1::2]",
+        "print([len(open(path, 'rb').read()) for path in paths])",
+    ]
+    expected = author.run(cells).texts
+    share_notebook(author, partner, *options)
+    partner.write_file("data/2.bin", (author.directory / "data/2.bin").read_bytes())
+    result = partner.run()
+    assert (result.texts, result.executed) == (expected, [])
+    partner.write_file("data/new.bin", b"new")
+    assert ABSENT_INPUT in partner.run(exit_code=1).process.stderr
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        pytest.param(
+            "len(glob.glob('data/*.bin'))",
+            marks=pytest.mark.xfail(strict=True, reason="executed cells are not checked"),
+        ),
+        pytest.param(
+            "os.path.exists('data/1.bin')",
+            marks=pytest.mark.xfail(strict=True, reason="executed cells are not checked"),
+        ),
+        "recell.task(lambda n: len(glob.glob('data/*.bin'))).submit(offset).result()",
+    ],
+    ids=["listing", "probe", "task"],
+)
+def test_work_that_misses_an_input_fails(author, partner, expression):
+    def build_cells(offset):
+        return ["import glob, os, recell", f"offset = {offset}", f"print(offset + {expression})"]
+
+    author.run(build_cells(1))
+    # Without the import, this is the right answer, and it is saved.
+    assert partner.copy_for_colleague().run(build_cells(2)).texts[-1] == "2\n"
+    share_notebook(author, partner)
+    for offset in (2, 3):
+        assert ABSENT_INPUT in partner.run(build_cells(offset), exit_code=1).process.stderr
+    shutil.copytree(author.directory / "data", partner.directory / "data")
+    partner.check(build_cells(3))
+
+
+@pytest.mark.xfail(strict=True, reason="executed cells are not checked")
+def test_kernel_fails_a_cell_that_misses_an_input(author, partner):
+    author.run(["print(len(open('data/1.bin', 'rb').read()))"])
+    share_notebook(author, partner)
+    with start_kernel(
+        partner.directory, os.environ | partner.environment | {"RECELL_NAME": partner.name}
+    ) as kernel:
+        reply = kernel.collect_execution(
+            kernel.send_cell("import os\nos.path.exists('data/1.bin')", "a")
+        ).reply
+    assert (reply["status"], reply.get("ename")) == ("error", "AbsentInputError")
+
+
+def test_absent_zarr_chunks_are_not_fill_values(author, partner, tmp_path):
+    import zarr
+
+    zarr.open_array(str(tmp_path / "a.zarr"), mode="w", shape=4, chunks=1, dtype="i4")[:] = 7
+    opening = f"import dask.array as da\narray = da.from_zarr('{tmp_path}/a.zarr')"
+    author.run([opening, "print(int(array[0]))"])
+    share_notebook(author, partner)
+    shutil.rmtree(tmp_path / "a.zarr")
+    assert "a.zarr" in partner.run([opening, "print(int(array[3]))"], exit_code=1).process.stderr
+
+
+@pytest.mark.parametrize(
+    ("directory", "counts"),
+    [
+        ("events", (2, 1, 0, 1)),
+        ("../events", (2, 1)),
+        pytest.param(
+            "../events", (0,), marks=pytest.mark.xfail(strict=True, reason="an omitted output stays assumed")
+        ),
+    ],
+)
+def test_outputs_follow_the_partners_edits(author, partner, directory, counts):
+    def build_cells(count):
+        return [
+            f"import glob, os, pathlib, shutil\ndirectory = {directory!r}",
+            f"count = {count}",
+            "shutil.rmtree(directory, ignore_errors=True)\nos.makedirs(directory)\n"
+            "for index in range(count): pathlib.Path(f'{directory}/{index}').write_text(str(count))",
+            "print([open(path).read() for path in glob.glob(directory + '/*')])",
+        ]
+
+    author.run(build_cells(1))
+    share_notebook(author, partner)
+    shutil.rmtree(author.directory / directory)
+    assert partner.run().executed == []
+    for count in counts:
+        assert partner.run(build_cells(count)).texts[-1] == f"{[str(count)] * count}\n"
+
+
+def test_only_the_last_version_of_an_input_is_assumed(author, partner):
+    cells = ["lines = open('station.txt').readlines()\nvalue = lines[0]\ndel lines", "print(value)"]
+    with start_saving_kernel(author) as run_cells:
+        for content in ("999", "35"):
+            author.write_file("station.txt", content)
+            run_cells([*cells, "scratch = [value]"])
+        run_cells(cells, first_index=2)
+    share_notebook(author, partner, "--with-inputs")
+    (partner.directory / "station.txt").unlink()
+    assert partner.run().texts[-1] == "35\n"
+
+
+def test_imported_name_means_its_last_bundle(author, partner, tmp_path):
+    for content, options in [("first", ["-o", partner.directory]), ("second", [])]:
+        author.write_file("station.txt", content)
+        author.run(["print(open('station.txt').read())"])
+        author.run_command("export", author.name, tmp_path / content)
+        partner.run_command("import", tmp_path / content, "--name", partner.name, *options)
+        assert partner.run().texts == [f"{content}\n"]
+
+
+def test_bundle_has_the_modules_of_an_extended_search_path(author, partner):
+    author.write_file("src/indices.py", "THRESHOLD = 30")
+    author.run(["import sys\nsys.path.insert(0, 'src')\nimport indices", "print(indices.THRESHOLD)"])
+    share_notebook(author, partner)
+    result = partner.run()
+    assert (result.texts[-1], result.executed) == ("30\n", [])

@@ -22,6 +22,7 @@ def install() -> None:
     call_after_import("dask_jobqueue", _hook_jobqueue)
     call_after_import("xarray.backends.writers", _guard_zarr_writes)
     call_after_import("xarray.backends.api", _guard_zarr_writes)  # Older releases define `to_zarr` here.
+    call_after_import("xarray.core.datatree_io", _guard_zarr_writes)  # And `_datatree_to_zarr` here.
     call_after_import("xarray", _hook_xarray)
 
 
@@ -106,5 +107,5 @@ def _hook_jobqueue(jobqueue: Any) -> None:
 def _guard_zarr_writes(writers: Any) -> None:
     from recell.client.dask.hooks.zarr_overwrite import guard_to_zarr
 
-    if "to_zarr" in vars(writers):
-        writers.to_zarr = guard_to_zarr(writers.to_zarr)
+    for name in vars(writers).keys() & {"to_zarr", "_datatree_to_zarr"}:
+        setattr(writers, name, guard_to_zarr(getattr(writers, name)))

@@ -26,7 +26,9 @@ from recell.client.dask.graph.nodes import (
     evaluate_node,
     list_read_constants,
 )
+from recell.client.session import get_session
 from recell.tracing.files.states import list_directory
+from recell.tracing.locations.paths import is_covered
 from recell.tracing.scope import ignore_reads, suspend_tracing
 
 _RETURN_OPERAND = Operation(msgspec.msgpack.encode([OPERAND, 0]), (), Profile(Kind.LOCAL), is_data=False)
@@ -60,13 +62,19 @@ def find_independent_writes(graph: Graph) -> list[Write] | None:
 
 def distribute_writes(graph: Graph, writes: list[Write]) -> None:
     """Give each of `writes` that can run in a task a node that does so, for which its LOCAL node waits."""
-    if sys.platform != "linux":
-        return  # A task that writes files would be volatile.
+    if not writes or sys.platform != "linux":  # Elsewhere, a task that writes files would be volatile.
+        return
     constants: dict[int, Constant] = {}
     writers: dict[Node, Node] = {}
     with suspend_tracing():
         list_names = functools.cache(list_directory)
-        writes = [write for write in writes if _creates_whole_chunks(write, list_names)]
+        # A task saves no file of an untracked directory, so reusing it would write nothing.
+        untracked = {"/dev", *map(os.path.realpath, get_session().get_view().ignored_paths)}
+        writes = [
+            write
+            for write in writes
+            if _creates_whole_chunks(write, list_names) and not is_covered(str(write.path), untracked)
+        ]
     for node, target, index, _ in writes:
         values: list[Any] = []
         function, *arguments = [encode_literal(item, values) for item in (write_chunks, target, index)]

@@ -16,6 +16,8 @@ from recell.libraries.patching import Function, patch_function, replace_function
 from recell.tracing.scope import is_recording
 
 _FORWARDING_MODULES = (__name__, patch_function.__module__, "random", "secrets", "uuid")
+# Its calls are those that the user put in a Dask graph.
+_GRAPH_EVALUATOR_MODULE = "recell.client.dask.graph.expressions"
 
 _reads: set[object] = set()
 
@@ -79,7 +81,8 @@ def _find_calling_module() -> object:
     frame: Any = sys._getframe()
     while frame.f_back and dict.get(frame.f_globals, "__name__") in _FORWARDING_MODULES:
         frame = frame.f_back
-    return dict.get(frame.f_globals, "__name__")
+    name = dict.get(frame.f_globals, "__name__")
+    return "__main__" if name == _GRAPH_EVALUATOR_MODULE else name
 
 
 def _locate_caller() -> object:

@@ -37,15 +37,50 @@ def _get_array_path(array: Any) -> str:
 
 
 def is_local_zarr_array(value: Any) -> bool:
-    if (get_defining_package(type(value)), type(value).__name__) != ("zarr", "Array"):
-        return False
-    return bool(get_store_directory(_get_chunk_store(value)))
+    return _is_zarr_array(value) and bool(get_store_directory(_get_chunk_store(value)))
 
 
 def get_store_directory(store: Any) -> str:
     """Return the directory of a local store of Zarr 3 or Zarr 2, or else ""."""
     attribute = {"LocalStore": "root", "DirectoryStore": "path"}.get(type(store).__name__)
     return str(getattr(store, attribute)) if attribute and get_defining_package(type(store)) == "zarr" else ""
+
+
+def locate_store(store: Any) -> Path | None:
+    """Return the physical directory of `store`, which is anything that Zarr opens, if it is local."""
+    from fsspec.core import split_protocol
+    from fsspec.implementations.local import LocalFileSystem
+
+    if isinstance(store, str | os.PathLike):
+        protocol, path = split_protocol(os.fspath(store))
+        return Path(os.path.expanduser(path)).resolve() if protocol in (None, "file", "local") else None
+    if directory := get_store_directory(store):
+        return Path(directory).resolve()
+    file_system = getattr(store, "fs", None)
+    if isinstance(getattr(file_system, "sync_fs", file_system), LocalFileSystem):
+        return locate_store(store.root if hasattr(store, "root") else store.path)
+    wrapped = getattr(store, "_store", None)
+    return None if wrapped is None else locate_store(wrapped)
+
+
+def locate_source(value: Any) -> Path | None:
+    """As `locate_array`, but also for a Zarr array behind fsspec or a wrapper store."""
+    if not _is_zarr_array(array := _unwrap_array(value)):
+        return locate_array(array)
+    directory = locate_store(_get_chunk_store(array))
+    return directory and (directory / array.path).resolve()
+
+
+def is_in_process_zarr_array(value: Any) -> bool:
+    """Return whether `value` wraps a Zarr array whose store has neither a directory nor a file system."""
+    if not _is_zarr_array(array := _unwrap_array(value)):
+        return False
+    store = _get_chunk_store(array)
+    return not (get_store_directory(store) or hasattr(store, "fs"))
+
+
+def _is_zarr_array(value: Any) -> bool:
+    return (get_defining_package(type(value)), type(value).__name__) == ("zarr", "Array")
 
 
 def _get_chunk_store(array: Any) -> Any:

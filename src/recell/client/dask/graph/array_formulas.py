@@ -6,10 +6,12 @@ what the same expression over Dask arrays would.
 
 import dis
 import functools
+import inspect
 import numbers
 import re
 import sys
 import types
+from typing import Any
 
 _PLAIN_OPCODES = re.compile(
     "RESUME|COPY_FREE_VARS|(LOAD|STORE)_FAST.*|LOAD_(CONST|DEREF)|PUSH_NULL|PRECALL|KW_NAMES|CALL(_KW)?|RETURN_VALUE"
@@ -52,4 +54,48 @@ def _analyze_code(code: types.CodeType) -> tuple[list[str], list[str]] | None:
         elif not _PLAIN_OPCODES.fullmatch(name):
             return None
     has_output_argument = any(type(constant) is tuple and "out" in constant for constant in code.co_consts)
-    return None if has_output_argument else (global_names, steps)
+    return None if has_output_argument or _may_pass_output(code) else (global_names, steps)
+
+
+def _may_pass_output(code: types.CodeType) -> bool:
+    """Return whether a call in the branchless `code` may have a positional `out` argument."""
+    # For each value on the stack: "" if it is a global, (name, is_method) for an attribute, or None.
+    stack: list[Any] = []
+    keyword_count, constant = 0, ()
+    for instruction in dis.get_instructions(code):
+        name, count = instruction.opname, instruction.arg or 0
+        if name in ("LOAD_GLOBAL", "LOAD_DEREF"):
+            stack.append("")
+        elif name in ("LOAD_ATTR", "LOAD_METHOD"):
+            stack.append((instruction.argval, stack.pop() != ""))
+        elif name == "KW_NAMES":
+            keyword_count = len(code.co_consts[count])
+        elif name in ("CALL", "CALL_KW"):
+            if name == "CALL_KW":
+                keyword_count = len(constant)
+                stack.pop()
+            callee = stack[-count - 1]
+            if not callee or count - keyword_count > _count_input_parameters(*callee):
+                return True
+            stack[-count - 1 :], keyword_count = [None], 0
+        elif name in ("BINARY_OP", "COMPARE_OP"):
+            stack[-2:] = [None]
+        else:
+            constant = instruction.argval
+            for action in re.findall("LOAD|STORE", name):
+                stack = [*stack, None] if action == "LOAD" else stack[:-1]
+    return False
+
+
+def _count_input_parameters(name: str, is_method: bool) -> int:
+    """Return the number of positional parameters before `out` in numpy's function or method `name`."""
+    function = getattr(sys.modules.get("numpy"), name, None)
+    if not callable(function):
+        return sys.maxsize
+    if hasattr(function, "nin"):
+        return int(function.nin)
+    code = getattr(inspect.unwrap(function), "__code__", None)
+    if code is None:  # Native functions have no signature in older releases.
+        return 2 - is_method if name in ("concatenate", "dot") else sys.maxsize
+    names = code.co_varnames[: code.co_argcount]
+    return int(names.index("out")) - is_method if "out" in names else sys.maxsize

@@ -5,23 +5,21 @@ xarray deletes the store before it computes anything, so every block would be re
 
 import functools
 import inspect
-import os
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from recell.client.dask.graph.array_files import get_store_directory, locate_array
+from recell.client.dask.graph.array_files import locate_source, locate_store
 
 
 def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
-    """Wrap xarray's `to_zarr(dataset, store, mode, group, ...)` function."""
+    """Wrap xarray's `to_zarr(dataset, store, mode, group, ...)` function, or that of a DataTree."""
 
     @functools.wraps(to_zarr)
     def write_dataset(dataset: Any, *arguments: Any, **options: Any) -> Any:
         bound = inspect.signature(to_zarr).bind(dataset, *arguments, **options).arguments
-        store = bound.get("store")
-        root = store if isinstance(store, str | os.PathLike) else get_store_directory(store)
-        if bound.get("mode") == "w" and root:
+        if bound.get("mode") == "w" and "dask" in sys.modules and (root := locate_store(bound.get("store"))):
             _wait_for_dask_tasks()
             for source in _iterate_source_paths(dataset):
                 if source.is_relative_to(Path(root, (bound.get("group") or "").strip("/")).resolve()):
@@ -46,8 +44,9 @@ def _wait_for_dask_tasks() -> None:
 
 def _iterate_source_paths(dataset: Any) -> Iterator[Path]:
     """Yield the path of each local array that the Dask graph of `dataset` reads."""
-    if not any(variable.chunks is not None for variable in dataset.variables.values()):
-        return
-    from recell.client.dask.graph.translation import list_constants
+    is_tree = hasattr(type(dataset), "subtree")
+    for item in [node.to_dataset() for node in dataset.subtree] if is_tree else [dataset]:
+        if any(variable.chunks is not None for variable in item.variables.values()):
+            from recell.client.dask.graph.translation import list_constants
 
-    yield from filter(None, map(locate_array, list_constants(dataset)))
+            yield from filter(None, map(locate_source, list_constants(item)))

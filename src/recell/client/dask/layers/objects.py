@@ -9,7 +9,7 @@ import types
 from typing import Any
 
 from recell.client.dask.futures import Future
-from recell.client.dask.graph.array_files import hash_file_path
+from recell.client.dask.graph.array_files import hash_file_path, is_in_process_zarr_array
 from recell.client.dask.graph.costs import is_library_array, is_opaque_function
 from recell.client.dask.layers.packed_layer import StoredObject
 from recell.client.refs import Ref, RefList
@@ -85,7 +85,9 @@ class ObjectPacker:
         is_dask_function = callable(value) and not is_opaque_function(value)
         has_arrays = any(use.array.ndim and use.array.size for use in findings.arrays)
         mutable = [part for part in findings.objects.values() if not _is_hashed_by_value(part)]
-        if type(value).__name__ == "ImplicitToExplicitIndexingAdapter":
+        if type(value).__name__ == "ImplicitToExplicitIndexingAdapter" and not is_in_process_zarr_array(
+            value
+        ):
             # xarray's wrappers of a variable in a file change only by assignment, or by caching its data.
             mutable = [part for part in mutable if type(part).__name__ in _WRITABLE_WRAPPER_PARTS]
             mutable += [value]

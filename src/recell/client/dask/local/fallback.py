@@ -28,7 +28,8 @@ _LOGGING_REASON = "a function logs records that its saved result lacks, because 
 def describe_shared_process() -> SharedProcess:
     """Return what Dask's threads would now share with this process."""
     return SharedProcess(
-        ProcessPart.SETTINGS.value | ProcessPart.GENERATORS * sample_counts.has_seeded_generator(),
+        (ProcessPart.SETTINGS | ProcessPart.RESOURCES).value
+        | ProcessPart.GENERATORS * sample_counts.has_seeded_generator(),
         get_log_levels(),
     )
 

@@ -16,8 +16,6 @@ from recell.client.task_records import list_records, write_record
 from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.formats.digest import Digest
 
-_BLOCK_TYPES = ("ndarray", "DataFrame", "Series")
-
 MUTATION_REASON = (
     "a function mutates an argument, a variable or the state of the process "
     "(open a Client() if it may mutate a copy)"
@@ -57,7 +55,7 @@ def call_watched(call: Callable[[], Any], watch: Watch, table: list[Any], operan
     """
     captured = [table[index] for index in watch.captured_indices]
     indices = [index for index in watch.operand_indices if type(operands[index]) not in ATOM_ENCODERS]
-    indices += [index for index, operand in enumerate(operands) if type(operand).__name__ in _BLOCK_TYPES]
+    indices += [index for index, operand in enumerate(operands) if _is_array_like(operand)]
     inspect_value = ObjectInspector().inspect_value
 
     def inspect_captured() -> tuple[Digest, dict[int, Any]]:
@@ -79,6 +77,10 @@ def call_watched(call: Callable[[], Any], watch: Watch, table: list[Any], operan
     if report != OperandReport():
         write_record("operands", msgspec.structs.astuple(report))
     return result
+
+
+def _is_array_like(value: object) -> bool:
+    return any(hasattr(type(value), name) for name in ("__array__", "__array_ufunc__", "__array_priority__"))
 
 
 def read_report(stderr: str) -> OperandReport | None:

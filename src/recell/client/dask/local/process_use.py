@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from recell.client.dask.local.mutation import MUTATION_REASON, MutationError
+from recell.client.dask.local.process_resources import observe_resources
 from recell.client.task_records import list_records, write_record
 from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.locations import locate_output
@@ -27,6 +28,7 @@ SEEDED_DRAW_REASON = (
     "a function draws random numbers after the notebook seeded a global generator "
     "(open a Client() if it may ignore the seed)"
 )
+_RESOURCE_REASON = "a function takes a lock or uses memory:// files, which tasks do not share"
 _FILE_UPDATE_REASON = (
     "a function that could mutate an argument or a variable also modifies a file in place, so it cannot be "
     "tried on a copy first (open a Client() if it may mutate a copy)"
@@ -36,6 +38,7 @@ _FILE_UPDATE_REASON = (
 class ProcessPart(enum.IntFlag):
     SETTINGS = 1  # The environment, the working directory and the open figures.
     GENERATORS = 2  # The global generators of `random` and `numpy.random`.
+    RESOURCES = 4  # Locks and `memory://` files.
 
 
 class SharedProcess(NamedTuple):
@@ -47,6 +50,8 @@ class SharedProcess(NamedTuple):
     def explain_conflict(self, changed_parts: int) -> str:
         """Return why a call that changed `changed_parts` must run in the client, or ""."""
         conflicts = changed_parts & self.parts
+        if conflicts & ProcessPart.RESOURCES:
+            return _RESOURCE_REASON
         return (
             MUTATION_REASON if conflicts & ProcessPart.SETTINGS else SEEDED_DRAW_REASON if conflicts else ""
         )
@@ -67,8 +72,17 @@ def observe_process(shared: SharedProcess | None) -> Iterator[None]:
     """Record which parts the body changes. Raise MutationError if one is `shared`, even if it raises."""
     settings, environment, generators = _read_settings(), _read_environment(), _read_generators()
     child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    parts = 0
+
+    def record_resource_use() -> None:
+        nonlocal parts
+        parts |= ProcessPart.RESOURCES.value
+        if shared and (reason := shared.explain_conflict(parts)):
+            raise MutationError(reason)  # Before the body changes what the lock protects.
+
     try:
-        yield
+        with observe_resources(record_resource_use):
+            yield
     finally:
         if child_usage != resource.getrusage(resource.RUSAGE_CHILDREN):
             write_record("subprocess", [])
@@ -77,7 +91,7 @@ def observe_process(shared: SharedProcess | None) -> Iterator[None]:
         variables = {os.fsdecode(name) for name, _ in changes}
         # The client sets the variables that a library sets on import when it imports that library.
         is_changed = settings != _read_settings() or not variables <= state.replaced_variables.keys()
-        parts = ProcessPart.SETTINGS * is_changed
+        parts |= ProcessPart.SETTINGS * is_changed
         parts |= ProcessPart.GENERATORS * _have_generators_changed(generators)
         if shared and (reason := shared.explain_conflict(parts)):
             raise MutationError(reason)

@@ -1,0 +1,17 @@
+# In-place changes of persisted blocks were lost
+
+Found by the independent test of Dask.
+
+**Symptom.** `block += 1` on a persisted masked array or DataArray, and `np.add(block, 1, block)`, left the array
+unchanged.
+
+**Cause.** Operands were watched by three class names, and formulas recognized only `out=`.
+
+**Fix.** Every operand with a numpy array protocol is watched, and a call that may pass `out` by position is no
+formula. That did not fix `xarray.map_blocks`, whose mutation is still lost (`persisted_block_mutation_is_lost.py`
+among the known bugs). The likely cause is that `_find_view_path` stops at the call that builds the Dataset around the
+block.
+
+**Test.** `test_mutation_reaches_a_persisted_masked_block` in `tests/dask_integration/test_process_local_state.py`.
+
+**Cost.** More operands are hashed before and after a call. Not measured.

@@ -1,0 +1,99 @@
+"""Steps that use locks, in-memory stores or untracked files behave as under Dask's threads."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from recell.client.dask.graph.costs import Kind
+from tests.dask_integration.test_array_formulas import classify_body
+
+IMPORTS = "import dask, dask.array as da, fcntl, fsspec, numpy as np, pathlib, xarray as xr, zarr"
+
+
+@pytest.mark.parametrize(
+    ("context", "statement"),
+    [("lock", "pass"), ("open('lock', 'w') as file", "fcntl.flock(file, fcntl.LOCK_EX)")],
+)
+def test_updates_under_a_lock_are_all_kept(project, context, statement):
+    cell = f"""
+lock = dask.utils.SerializableLock()
+def add_entry(index):
+    with {context}:
+        {statement}
+        path = pathlib.Path("entries.txt")
+        path.write_text(path.read_text() + str(index))
+dask.compute(*map(dask.delayed(add_entry), range(8)));
+"""
+    (path := project.directory / "entries.txt").write_text("")
+    project.run([IMPORTS, cell])
+    assert sorted(path.read_text()) == list("01234567")
+
+
+def test_call_writes_to_the_memory_file_system_of_the_kernel(project):
+    cell = "import pandas as pd\ndask.delayed(pd.DataFrame({'a': [1]}).to_csv)('memory://a.csv').compute()"
+    assert project.run([IMPORTS, cell, "print(len(fsspec.open_files('memory://*.csv')))"]).texts[2] == "1\n"
+
+
+def test_mutation_reaches_a_persisted_masked_block(project):
+    cells = [
+        f"{IMPORTS}\ndef increment(block):\n    block += 1\n    return block",
+        "persisted = da.ma.masked_less(da.arange(4.0), 0).persist()",
+        "persisted.map_blocks(increment).compute();",
+        "print(float(persisted.sum().compute()))",
+    ]
+    assert project.run(cells).texts[3] == "10.0\n"
+
+
+@pytest.mark.parametrize("call", ["np.add(u, np.sqrt(v){})", "u.clip(0, -v{})", "np.clip(u, 0, v + 1{})"])
+def test_call_with_a_positional_output_is_not_a_formula(call):
+    assert classify_body("return " + call.format(", u")) is Kind.OPAQUE
+    assert classify_body("return " + call.format("")) is not Kind.OPAQUE
+
+
+def test_lazy_dataset_sees_writes_to_its_memory_store(project):
+    opener = """store = zarr.storage.MemoryStore()
+xr.Dataset({'t': ('x', np.zeros(4))}).to_zarr(store, mode='w')
+dataset = xr.open_zarr(store)"""
+    for value in (5.0, 6.0):
+        writer = f"xr.Dataset({{'t': ('x', np.full(4, {value}))}}).to_zarr(store, mode='r+');"
+        assert (
+            project.run([IMPORTS, opener, writer, "print(float(dataset.t.mean()))"]).texts[3] == f"{value}\n"
+        )
+
+
+def test_chunks_in_an_ignored_directory_are_written_again(project, monkeypatch):
+    (project.directory / "scratch").mkdir()
+    monkeypatch.setenv("RECELL_IGNORE_PATHS", str(project.directory / "scratch"))
+    for threshold in (1, 2):
+        cell = f"""xr.Dataset({{'t': ('x', da.arange(4.0))}}).to_zarr('scratch/a.zarr', mode='w')
+count = int((zarr.open_array('scratch/a.zarr/t')[:] > {threshold}).sum())"""
+        assert project.run([IMPORTS, cell, "print(count)"]).texts[2] == f"{3 - threshold}\n"
+
+
+@pytest.mark.parametrize(
+    ("opener", "target"),
+    [
+        ("xr.open_zarr('~/a.zarr')", "'~/a.zarr'"),
+        ("xr.open_datatree('a.zarr', engine='zarr', chunks={})", "'a.zarr'"),
+        ("xr.open_zarr(fsspec.get_mapper('a.zarr'))", "'a.zarr'"),
+        ("xr.open_zarr('a.zarr')", "fsspec.get_mapper('a.zarr')"),
+        ("xr.open_zarr('a.zarr')", "pathlib.Path('a.zarr').absolute().as_uri()"),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_overwriting_a_store_that_the_graph_reads_is_refused(project, opener, target):
+    xr.Dataset({"t": ("x", np.arange(4.0))}).to_zarr(project.directory / "a.zarr")
+    cell = f"""import os
+os.environ['HOME'] = os.getcwd()
+try:
+    ({opener} + 1).to_zarr({target}, mode='w')
+except ValueError as error:
+    print(error)"""
+    assert "would delete" in project.run([IMPORTS, cell]).texts[1]
+    assert xr.open_zarr(project.directory / "a.zarr", chunks=None).t.values.tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("call", ["delayed(uuid.uuid4)()", "delayed(secrets.token_hex)()"])
+def test_delayed_entropy_function_draws_in_each_graph(project, call):
+    cell = f"print(len({{dask.{call}.compute() for _ in range(3)}}))"
+    assert project.run(["import dask, secrets, uuid", cell]).texts[1] == "3\n"

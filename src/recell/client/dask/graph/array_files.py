@@ -15,8 +15,12 @@ _SLOW_CODECS = re.compile("bz2|bzip2|gzip|lzma|szip|zlib", re.IGNORECASE)
 
 def locate_array(array: Any) -> Path | None:
     """Return the physical path of the local netCDF file or Zarr array that `array` is or wraps, if any."""
+    return _resolve_path(path) if (path := _get_array_path(array)) else None
+
+
+def _resolve_path(path: str | Path) -> Path:
     with suspend_tracing():
-        return Path(path).resolve() if (path := _get_array_path(array)) else None
+        return Path(path).resolve()
 
 
 def hash_file_path(value: Any) -> int:
@@ -53,9 +57,9 @@ def locate_store(store: Any) -> Path | None:
 
     if isinstance(store, str | os.PathLike):
         protocol, path = split_protocol(os.fspath(store))
-        return Path(os.path.expanduser(path)).resolve() if protocol in (None, "file", "local") else None
+        return _resolve_path(os.path.expanduser(path)) if protocol in (None, "file", "local") else None
     if directory := get_store_directory(store):
-        return Path(directory).resolve()
+        return _resolve_path(directory)
     file_system = getattr(store, "fs", None)
     if isinstance(getattr(file_system, "sync_fs", file_system), LocalFileSystem):
         return locate_store(store.root if hasattr(store, "root") else store.path)
@@ -68,7 +72,7 @@ def locate_source(value: Any) -> Path | None:
     if not _is_zarr_array(array := _unwrap_array(value)):
         return locate_array(array)
     directory = locate_store(_get_chunk_store(array))
-    return directory and (directory / array.path).resolve()
+    return directory and _resolve_path(directory / array.path)
 
 
 def is_in_process_zarr_array(value: Any) -> bool:

@@ -21,8 +21,9 @@ def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
         bound = inspect.signature(to_zarr).bind(dataset, *arguments, **options).arguments
         if bound.get("mode") == "w" and "dask" in sys.modules and (root := locate_store(bound.get("store"))):
             _wait_for_dask_tasks()
+            target = locate_store(root / (bound.get("group") or "").strip("/")) or root
             for source in _iterate_source_paths(dataset):
-                if source.is_relative_to(Path(root, (bound.get("group") or "").strip("/")).resolve()):
+                if source.is_relative_to(target):
                     raise ValueError(
                         f"to_zarr(mode='w') would delete {source} before the dataset has read it. "
                         "Write to another store, or call load() first"

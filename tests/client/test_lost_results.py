@@ -50,7 +50,7 @@ def test_lost_result_is_recomputed_and_descendants_are_never_mixed(
     assert result.counts == {"produce": 1, "second": 1} | ({} if is_deterministic else {"first": 1})
 
 
-@pytest.mark.parametrize("edit", ["", pytest.param("\nlabel = 1", marks=pytest.mark.xfail(strict=True))])
+@pytest.mark.parametrize("edit", ["", "\nlabel = 'edited'"])
 def test_run_recomputes_a_lost_result_that_no_cell_reads(create_cluster, tmp_path, edit):
     cluster = create_cluster()
     project = Project(tmp_path)

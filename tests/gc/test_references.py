@@ -84,7 +84,6 @@ def collect_garbage(project):
     project.run_command("fsck")
 
 
-@pytest.mark.xfail(strict=True, reason="Sessions record neither nested tasks nor the import in use")
 def test_every_kind_of_record_survives_gc_export_and_import(project, clusters, tmp_path):
     texts = project.run(build_cells(30)).texts
     values = project.run_python("-c", LOAD_SCRIPT, project.name).stdout
@@ -107,7 +106,6 @@ def test_every_kind_of_record_survives_gc_export_and_import(project, clusters, t
 
 
 @pytest.mark.parametrize("is_forced", [False, True])
-@pytest.mark.xfail(strict=True, reason="Sessions record neither nested tasks nor the import in use")
 def test_invalidation_discards_nested_tasks(project, is_forced):
     cells = [NESTED_TASKS, "threshold = 30", NESTED_CALL]
     counts = project.run(cells).counts
@@ -120,7 +118,6 @@ def test_invalidation_discards_nested_tasks(project, is_forced):
     assert project.run().counts == counts == {"draw": 12, "join": 1, "count": 1}
 
 
-@pytest.mark.xfail(strict=True, reason="Sessions record neither nested tasks nor the import in use")
 def test_task_reruns_after_its_nested_task_is_invalidated(project):
     cells = [NESTED_TASKS, "threshold = 30", "print(draw_sample.submit(0).result()[:8].hex())", NESTED_CALL]
     first_texts = project.run(cells).texts
@@ -130,7 +127,6 @@ def test_task_reruns_after_its_nested_task_is_invalidated(project):
     assert result.counts == {"draw": 1, "join": 1, "count": 1}
 
 
-@pytest.mark.xfail(strict=True, reason="Sessions record neither nested tasks nor the import in use")
 def test_invalidation_discards_a_result_that_replaced_the_checkpoints(project):
     project.run([NESTED_TASKS, "threshold = 30", NESTED_CALL])
     colleague = project.copy_for_colleague()
@@ -142,7 +138,7 @@ def test_invalidation_discards_a_result_that_replaced_the_checkpoints(project):
 
 def test_loaded_checkpoint_outlives_its_notebook(project):
     project.run([NESTED_TASKS, "members = draw_sample.map(range(3))"])
-    project.run_command("gc")
+    collect_garbage(project)
     script = f"""
 import subprocess, sys, recell
 state = recell.load_checkpoint({project.name!r})
@@ -153,7 +149,6 @@ print(sum(map(len, state['members'].result())))
     assert project.run_python("-c", script).stdout == "3000\n"
 
 
-@pytest.mark.xfail(strict=True, reason="Sessions record neither nested tasks nor the import in use")
 def test_run_restores_the_import_that_gc_removed_before_its_commit(project, clusters, tmp_path):
     path = project.write_file("input.txt", "author")
     cells = ["value = open('input.txt').read()", "print(value)"]

@@ -121,15 +121,3 @@ async def was_result_discarded(client: StoreClient, fingerprint: Digest, namespa
     """Return whether the index remembers a discarded entry of the task `fingerprint`."""
     keys = [make_key(EntryKind.TASK, fingerprint, name) for name in {namespace, SHARED_NAMESPACE}]
     return any(await client.lookup(list(map(make_retired_key, keys))))
-
-
-class SupersededResults:
-    def __init__(self, store: BlockingStore) -> None:
-        self._store = store
-
-    async def load_fingerprints(self) -> set[Digest]:
-        """The index keeps no list of discarded tasks; see `was_result_discarded`."""
-        return set()
-
-    async def is_tree_superseded(self, tree: Content, namespace: str) -> bool:
-        return not await confirm_task_tree(self._store, tree, namespace, checks_blobs=True)

@@ -91,8 +91,7 @@ class CheckpointInputs:
     def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
         self._store, self._mapper = session.store, PathMapper(session.get_view())
         self.namespace = run.namespace
-        session.resume()
-        session.store.run(session._registration.confirmer.protect_checkpoint(run.checkpoint, run.namespace))
+        session.protect_checkpoint(run)
         later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
         self._cells, self._cell_count = (
             [*cells, *(cell for cell in later_cells if cell not in cells)],

@@ -106,7 +106,7 @@ class Resolver:
                     entries = imported + entries
                 if not entries:
                     missed_indices.append(index)
-                elif (entry := entries[0]).variant or entry.effects or entry.flags:
+                elif (entry := entries[0]).variant or entry.effects or entry.flags or entry.tasks:
                     self._candidates.append(Candidate(batch, index, entries))
                 else:
                     hit_indices.append(index)
@@ -179,7 +179,7 @@ class Resolver:
         finished_indices, results = [], []
         for saved in outcomes.saved:
             entry = saved.entries[0]
-            if entry.variant or entry.effects or entry.flags:
+            if entry.variant or entry.effects or entry.flags or entry.tasks:
                 own_time = submission_time if saved.executed and not saved.is_merged else 0.0
                 self._candidates.append(
                     Candidate(batch, indices[saved.index], saved.entries, saved.executed, own_time)
@@ -191,6 +191,7 @@ class Resolver:
         for volatile in outcomes.volatile:
             index = indices[volatile.index]
             batch.volatile_reasons[index] = volatile.reasons
+            batch.subtrees.add(volatile.entry.tasks)
             if volatile.entry.effects:
                 entry = msgspec.structs.replace(volatile.entry, flags=0)
                 if batch.definition.group.view.sandbox:  # Its observations are not of the real files.
@@ -256,6 +257,7 @@ class Resolver:
                 batch.set_error([index], AbsentInputError(candidate.absent_input))
             elif match and not match.flags & DIGEST_ONLY:
                 batch.variants[index] = match.variant
+                batch.subtrees.add(match.tasks)
                 batch.executed_count += candidate.is_executed
                 batch.observations.update(candidate.observations)
                 if match.flags & NONDETERMINISTIC:

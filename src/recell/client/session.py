@@ -15,12 +15,13 @@ from recell.client.current_session import current
 from recell.client.current_session import find_session as find_session
 from recell.client.failures import describe_unread_failures
 from recell.client.library_notices import LibraryNotices
-from recell.client.lost_results import SupersededResults
+from recell.client.lost_results import was_result_discarded
 from recell.client.registration import Registration
 from recell.client.task_log import TaskLog
 from recell.client.task_records import replay_stderr
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.catalog_messages import Run
 from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
 from recell.cluster.imports import load_import_details
@@ -30,8 +31,8 @@ from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.input_binding import set_process_binding
 from recell.formats.content import Content
 from recell.formats.digest import Digest
-from recell.formats.entry import SHARED_NAMESPACE
-from recell.formats.errors import InvalidInputError
+from recell.formats.entry import SHARED_NAMESPACE, Entry
+from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.files.digests import FileDigests
@@ -70,7 +71,7 @@ class Session:
         self.digests = FileDigests(self.store, ClusterFileWorkers(self.store))
         self.files = FileSnapshot(self.digests)
         self._registration = Registration(self.store, self.catalog)
-        self._superseded = SupersededResults(self.store)
+        self.confirmer = self._registration.confirmer
         self._log: TaskLog | None = None
         self.definitions: dict[str, CapturedDefinition] = {}
         self.library_notices = LibraryNotices(self.notify)
@@ -92,11 +93,20 @@ class Session:
         """Return the present view. It is the same object for as long as nothing changes."""
         with suspend_tracing():
             options, modes = capture_options(), capture_error_modes()
-            sources = (os.getcwd(), dict(vars(os.environ)["_data"]), get_task_context(), options, modes)
+            sources = (
+                os.getcwd(),
+                dict(vars(os.environ)["_data"]),
+                get_task_context(),
+                self.namespace,
+                options,
+                modes,
+            )
         cached_view, cached_sources = self._cached_view
         if sources == cached_sources:
             return cached_view
-        view = replace(capture_view(self.directory), options=options, error_modes=modes)
+        view = replace(
+            capture_view(self.directory), options=options, error_modes=modes, namespace=self.namespace
+        )
         if context := get_task_context():
             view = replace(context.view, working_directory=view.working_directory, environ=view.environ)
         view = cached_view if view == cached_view else view
@@ -130,6 +140,7 @@ class Session:
     def use_namespace(self, namespace: str) -> None:
         """Consult the entries and assumed inputs of an import before the shared index."""
         self.namespace = namespace
+        self.store.run(self._registration.use_import(namespace))
         details = self.store.run(load_import_details(self.catalog, self.store.contents, namespace))
         self.assumed_inputs, self.site_inputs = details.assumed_inputs, details.site_inputs
         self.assumptions = Assumptions(details.assumed_inputs, details.layout)
@@ -138,15 +149,27 @@ class Session:
         set_process_binding(AssumedInputs(self._cached_view[0], self.assumed_inputs))
         self._install_file_resolver()
 
-    def is_superseded(self, task_tree: Content) -> bool:
-        """Return whether a result in `task_tree` was lost, replaced or invalidated."""
-        return bool(task_tree) and self.store.run(
-            self._superseded.is_tree_superseded(task_tree, self.namespace)
-        )
+    def confirm_cell(self, cell: Entry) -> bool:
+        """Return whether every blob and task result that `cell` references is saved, and protect them."""
+        return self.store.run(self.confirmer.confirm_cell(cell, self.namespace))
+
+    def require_contents(self, cell: Entry) -> None:
+        """Recompute the missing results that the executed `cell` links, or raise ContentMissingError."""
+        if digests := self.store.run(self.confirmer.find_incomplete_blobs([cell])):
+            error = ContentMissingError("The store lacks a result that the cell references", tuple(digests))
+            self.confirm_cell(cell)  # Flags the tasks that produced them.
+            self.store.run(self.evaluator.lineage.recover_results(error, requires_all=False))
+            if self.store.run(self.confirmer.find_incomplete_blobs([cell])):
+                raise error
+
+    def protect_checkpoint(self, run: Run) -> None:
+        """Keep the checkpoint of `run` readable until `release`, even if it is pruned."""
+        self.resume()
+        self.store.run(self.confirmer.protect_checkpoint(run.checkpoint, run.namespace))
 
     def was_result_discarded(self, fingerprint: Digest) -> bool:
-        """Return whether an earlier result of the task `fingerprint` was lost or invalidated."""
-        return fingerprint in self.store.run(self._superseded.load_fingerprints())
+        """Return whether an earlier result of the task `fingerprint` was invalidated."""
+        return self.store.run(was_result_discarded(self.store.client, fingerprint, self.namespace))
 
     async def commit(
         self, name: str, checkpoint: Content, run_id: str, cell_outcomes: tuple[tuple[str, str], ...] = ()
@@ -157,6 +180,10 @@ class Session:
         """Protect what this client writes or looks up from GC, until `release`."""
         if self.catalog.session is None:
             self.store.run(self._registration.register())
+            if context := get_task_context():
+                context.cleanups.append(self.release)
+                if context.view.namespace != self.namespace:
+                    self.use_namespace(context.view.namespace)
 
     def release(self) -> None:
         """Stop holding back GC. The caller has pinned the checkpoint that it will build on."""
@@ -249,6 +276,7 @@ class Session:
             summary = log.summarize()
             context.observations += summary.observations
             context.effects += summary.effects
+            context.task_tree = summary.tree
             context.volatile_reasons += summary.volatile_reasons
             if summary.effects:
                 context.volatile_reasons += self._describe_parent_conflicts(log, context.view)
@@ -276,6 +304,8 @@ _session_lock = threading.RLock()
 def get_session() -> Session:
     """Return this process's session, connecting to the default cluster on first use."""
     with _session_lock:
+        if current.session and get_task_context():  # An earlier task of this process may have released it.
+            current.session.resume()
         return current.session or start_session()
 
 

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, cast
 import msgspec
 
 from recell.client.failures import DeferredFailure, describe_unread_failures
-from recell.client.lost_results import was_result_discarded
 from recell.client.results import Segment, wait_for_segments
 from recell.client.written_files import WrittenFiles
 from recell.formats.content import NO_CONTENT, Content
@@ -124,10 +123,6 @@ class TaskLog:
             [self._summarize_group(name, batches) for name, batches in batches_by_name.items()],
         )
 
-    def _was_discarded(self, fingerprint: Digest) -> bool:
-        store = self._session.store
-        return store.run(was_result_discarded(store.client, fingerprint, self._session.namespace))
-
     def _get_segments(self) -> list[Segment]:
         return [(batch, range(len(batch.results))) for batch in self.batches if batch.pending_count]
 
@@ -152,7 +147,7 @@ class TaskLog:
                 components[f"argument {keyword}"] = hash_parts(msgspec.msgpack.encode(argument))
         changes = next((batch.changed_observations for batch in batches if batch.changed_observations), [])
         missed = next(filter(None, (batch.first_missed_fingerprint for batch in batches)), None)
-        was_discarded = missed is not None and not changes and self._was_discarded(missed)
+        was_discarded = missed is not None and not changes and self._session.was_result_discarded(missed)
         return GroupSummary(
             name, components, self._count_tasks(batches), list(dict.fromkeys(changes)), was_discarded
         )

@@ -206,9 +206,7 @@ class CellIndex:
     def load_cell(self, candidate: Candidate) -> SavedCell:
         """Raises ContentMissingError if the record, a value or a task result of `candidate` is lost."""
         reads, cell = candidate
-        confirmer = self._session._registration.confirmer
-        confirmer.clear_cache()
-        if not self._session.store.run(confirmer.confirm_cell(cell.entry, self._session.namespace)):
+        if not self._session.confirm_cell(cell.entry):
             raise ContentMissingError("A value or a task result of the cell is no longer saved")
         record = load_record(self._session.store, cell.entry.result, CellRecord)
         # The indexed example previews the values of another execution, which a checkpoint must not hold.

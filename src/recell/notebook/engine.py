@@ -171,7 +171,7 @@ class Engine:
 
     def prepare_save(self, cell: SavedCell, lookup: Lookup | None = None) -> CellPublication:
         """Return what saves `cell`, also on another thread and after later cells have run."""
-        return CellPublication(self.session.store, self.index, self.process_settings, cell, lookup)
+        return CellPublication(self.session, self.index, self.process_settings, cell, lookup)
 
     def list_steps(self, source: CellSource) -> list[Step]:
         return self._steps_by_code.get(source.digest, [])
@@ -192,11 +192,12 @@ class Engine:
 
     def discard_lost_steps(self) -> int | None:
         """Discard the entries of the steps whose values are lost. Return the position of the first."""
-        missing = set(self.session.store.find_missing([step.cell.entry.result for step in self.steps]))
+        self.session.confirmer.clear_cache()
+        self.session.store.put_trees([tree for step in self.steps for tree in step.cell.unsaved_trees])
         positions = [
             position
             for position, step in enumerate(self.steps)
-            if step.cell.entry.result in missing or self.session.is_superseded(step.cell.entry.tasks)
+            if not self.session.confirm_cell(step.cell.entry)
         ]
         for position in positions:
             self.index.discard_cell(self.steps[position].cell)

@@ -169,7 +169,9 @@ class TaskRunner:
             if not details.missing_digests:
                 details.failure = describe_failure(error, values, keywords, self._store)
                 denied_path = self._find_denied_path(error)
-        details.log = tracer.log
+        for clean_up in context.cleanups:
+            clean_up()
+        details.log, details.task_tree = tracer.log, context.task_tree
         if not self._has_working_directory and details.log and _has_used_location(details.log):
             denied_path = group.view.working_directory
         if denied_path:

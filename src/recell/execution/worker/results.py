@@ -171,6 +171,7 @@ class ResultWriter:
             _attach_payload(record, encode_effects(effects)) if effects != Effects() else NO_CONTENT,
             record.duration,
             record.flags,
+            details.task_tree,
         )
         if written and not is_foreign(group.view.account) and not group.view.sandbox:
             offers += [

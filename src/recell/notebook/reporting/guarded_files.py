@@ -54,6 +54,12 @@ class GuardedFiles:
         return notices
 
     def _find_kept_files(self, step: Step) -> list[GuardedFile]:
+        try:
+            return self._load_kept_files(step)
+        except ContentMissingError:  # A damaged previous checkpoint must not fail the run that replaces it.
+            return []
+
+    def _load_kept_files(self, step: Step) -> list[GuardedFile]:
         checkpoint, entry, code = self._engine.previous_checkpoint, step.cell.entry, step.cell.record.code
         if checkpoint is None:
             return []

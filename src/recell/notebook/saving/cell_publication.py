@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager
 
 import msgspec
 
-from recell.cluster.blocking_store import BlockingStore
+from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry
@@ -36,13 +36,13 @@ class CellPublication:
 
     def __init__(
         self,
-        store: BlockingStore,
+        session: Session,
         index: CellIndex,
         settings: ProcessSettings,
         cell: SavedCell,
         lookup: Lookup | None,
     ) -> None:
-        self._store, self._index, self._settings = store, index, settings
+        self._session, self._index, self._settings = session, index, settings
         self._record, self._entry = record, entry = cell.record, cell.entry
         self._unsaved_trees = cell.unsaved_trees
         self._lookup = lookup or index.lookups.get(record.code, Lookup(State(), [], set()))
@@ -58,8 +58,9 @@ class CellPublication:
         If `is_background`, this may raise UndecidedRaceError. The main thread then calls it again.
         """
         record, own = self._record, SavedCell(self._record, self._entry)
-        self._store.put_trees(self._unsaved_trees)
+        self._session.store.put_trees(self._unsaved_trees)
         self._unsaved_trees.clear()
+        self._session.require_contents(self._entry)
         winner = own if record.volatile_reasons else self._publish_cell(is_background)
         # Another kernel's widgets and temporary directories are of no use in this one.
         return (

@@ -19,7 +19,6 @@ def share_notebook(author, partner, *options):
 @pytest.mark.parametrize(
     ("pattern", "options"), [("*/*.bin", []), ("data/*.bin", ["--with-inputs"])], ids=["root", "included"]
 )
-@pytest.mark.xfail(strict=True, reason="executed cells are not checked")
 def test_partial_listing_is_assumed(author, partner, pattern, options):
     cells = [
         f"import glob\npaths = sorted(glob.glob({pattern!r}))[1::2]",
@@ -37,14 +36,8 @@ def test_partial_listing_is_assumed(author, partner, pattern, options):
 @pytest.mark.parametrize(
     "expression",
     [
-        pytest.param(
-            "len(glob.glob('data/*.bin'))",
-            marks=pytest.mark.xfail(strict=True, reason="executed cells are not checked"),
-        ),
-        pytest.param(
-            "os.path.exists('data/1.bin')",
-            marks=pytest.mark.xfail(strict=True, reason="executed cells are not checked"),
-        ),
+        "len(glob.glob('data/*.bin'))",
+        "os.path.exists('data/1.bin')",
         "recell.task(lambda n: len(glob.glob('data/*.bin'))).submit(offset).result()",
     ],
     ids=["listing", "probe", "task"],
@@ -63,7 +56,6 @@ def test_work_that_misses_an_input_fails(author, partner, expression):
     partner.check(build_cells(3))
 
 
-@pytest.mark.xfail(strict=True, reason="executed cells are not checked")
 def test_kernel_fails_a_cell_that_misses_an_input(author, partner):
     author.run(["print(len(open('data/1.bin', 'rb').read()))"])
     share_notebook(author, partner)

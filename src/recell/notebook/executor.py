@@ -47,6 +47,7 @@ from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
@@ -142,7 +143,16 @@ class Executor:
         cell.execution.measure_cost(has_pending_tasks=not is_finished)
         self._session.print_task_output()
         self._shell.flush_outputs()
+        self._check_assumed_inputs(cell)
         return is_finished
+
+    def _check_assumed_inputs(self, cell: RunningCell) -> None:
+        """Fail the stopped `cell` if it succeeded without an input that the import in use assumes."""
+        if self._shell.cell_error is not None or self._tracer.log is None:
+            return
+        if missed := self._session.assumptions.find_missed_inputs(self._tracer.log.inputs, cell.view):
+            self._shell.cell_error = error = AbsentInputError(min(missed.values()))
+            self._shell.showtraceback((type(error), error, None), exception_only=True)
 
     @pause_cyclic_gc()
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:

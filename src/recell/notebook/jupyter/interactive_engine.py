@@ -204,6 +204,7 @@ class InteractiveEngine:
 
     def _save_execution(self, request: CellRequest, cell: RunningCell, error: BaseException | None) -> None:
         is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
+        error = error or self._shell.cell_error
         early_reads = request.early_reads or EarlyReads(self.engine.state)
         is_finished = is_finished and early_reads.wait_for_producers(TASK_GRACE_PERIOD)
         with ignore_first_interrupt():

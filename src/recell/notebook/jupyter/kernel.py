@@ -31,6 +31,11 @@ PREPARATION_DELAY = 0.1
 _IDENTIFIER = re.compile(r"(?<![\w.])[^\W\d]\w*")
 
 
+def _build_error_reply(error: BaseException, index: int) -> dict[str, Any]:
+    details = {"ename": type(error).__name__, "evalue": str(error), "traceback": []}
+    return {"status": "error", "execution_count": index, **details}
+
+
 class RecellKernel(IPythonKernel):
     """Starts connecting to the cluster at once. A connection error appears under the first cell."""
 
@@ -94,7 +99,7 @@ class RecellKernel(IPythonKernel):
         index = self.shell.execution_count
         tracking = self.track_cell(source, index, cell_id or "", self.shows_status)
         try:
-            with tracking if is_tracked else contextlib.nullcontext():
+            with tracking if is_tracked else contextlib.nullcontext() as report:
                 reply = await super().do_execute(  # type: ignore[no-untyped-call]
                     source.text, silent, store_history, *arguments, cell_id=cell_id, **options
                 )
@@ -102,8 +107,10 @@ class RecellKernel(IPythonKernel):
                     mark_volatile("sent a request to the front end")
         except (Exception, KeyboardInterrupt) as error:  # ipykernel would send no reply.
             self.shell.showtraceback()
-            details = {"ename": type(error).__name__, "evalue": str(error), "traceback": []}
-            return {"status": "error", "execution_count": index, **details}
+            return _build_error_reply(error, index)
+        # A cell can also fail after its last statement.
+        if report and report.status == "failed" and reply["status"] == "ok" and self.shell.cell_error:
+            return _build_error_reply(self.shell.cell_error, index)
         return reply
 
     def do_complete(self, code: str, cursor_pos: int) -> Any:

@@ -15,3 +15,48 @@ def test_unread_close_does_not_hide_another_writer(tmp_path, is_overwritten):
             path.write_text("other")
     overwritten_paths, _ = watch.close()
     assert overwritten_paths == ({str(path)} if is_overwritten else set())
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_merged_closes_do_not_hide_another_writer(tmp_path, is_new, is_renamed):
+    path, watch = tmp_path / "shared.txt", CloseWatch()
+    if not is_new:
+        path.touch()
+    watch.add_open(str(path))
+    with watch._events, path.open("wb", buffering=0) as own_file:
+        own_file.write(b"first")
+        path.write_text("other")
+    if is_renamed:
+        watch.add_rename(str(path), str(tmp_path / "final.txt"), {"": False})
+        path.rename(tmp_path / "final.txt")
+    assert watch.close()[0] == {str(path)}
+
+
+@pytest.mark.parametrize(
+    "is_new",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a new file has no watch yet"))],
+)
+def test_consecutive_opens_and_closes_do_not_hide_another_writer(tmp_path, is_new):
+    path, watch = tmp_path / "shared.txt", CloseWatch()
+    if not is_new:
+        path.touch()
+    watch.add_open(str(path))
+    with watch._events, path.open("ab", buffering=0), path.open("ab", buffering=0) as other_file:
+        other_file.write(b"other")
+    assert watch.close()[0] == {str(path)}
+
+
+@pytest.mark.parametrize("is_reader_closed", [False, True])
+def test_reader_that_outlasts_the_writer_is_no_conflict(tmp_path, is_reader_closed):
+    path, watch = tmp_path / "log.txt", CloseWatch()
+    watch.add_open(str(path))
+    with path.open("w") as writer:
+        writer.write("line")
+        reader = path.open()
+    with reader:
+        if is_reader_closed:
+            reader.close()
+        overwritten_paths, versions = watch.close()
+    assert not overwritten_paths
+    assert list(versions) == [str(path)]

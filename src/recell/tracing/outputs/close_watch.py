@@ -7,16 +7,19 @@ saved as its own. Detecting that needs the file's version at the moment when the
 then shows as another version.
 
 inotify merges equal consecutive events that are still unread, so another process's `close` could pass for the
-cell's own. Writes are therefore watched too, only so that their events separate the two.
+cell's own. Opens are therefore counted too: if fewer closes are reported, and no process has the file open,
+two were merged. Events of writes, and a second watch on each open file, only separate the counted events.
 
-Without inotify no version is known, and nothing is detected. A process that writes into the same inode while
-the cell still has it open can be missed, and so can one on another machine until the `close` is handled.
+Without inotify no version is known, and nothing is detected. A process can be missed if both its `open` and
+its `close` merge with the cell's, and so can one on another machine until the `close` is handled.
 """
 
 import contextlib
+import fcntl
 import functools
 import os
 import select
+import signal
 import stat
 import struct
 import threading
@@ -38,7 +41,9 @@ SAMPLE_SIZE = 2**20
 _EVENT_HEADER = struct.Struct("iIII")  # watch descriptor, mask, cookie, size of the name
 _IN_ATTRIB, _IN_CLOSE_WRITE, _IN_MOVED_FROM, _IN_MOVED_TO = 0x4, 0x8, 0x40, 0x80
 _IN_MODIFY, _IN_CREATE, _IN_DELETE, _IN_Q_OVERFLOW = 0x2, 0x100, 0x200, 0x4000
-_HANDLED_EVENTS = _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_MOVED_FROM | _IN_MOVED_TO | _IN_CREATE | _IN_DELETE
+_IN_CLOSE_NOWRITE, _IN_OPEN = 0x10, 0x20
+_COUNTED_EVENTS = _IN_OPEN | _IN_CLOSE_WRITE | _IN_CLOSE_NOWRITE
+_HANDLED_EVENTS = _IN_ATTRIB | _COUNTED_EVENTS | _IN_MOVED_FROM | _IN_MOVED_TO | _IN_CREATE | _IN_DELETE
 
 # Inode, size, a digest if times are whole seconds, and modification time. The change time would also differ
 # after the cell's own rename or chmod.
@@ -50,12 +55,14 @@ class _File:
     """`versions` are those that the cell's own operations explain, once its `open_count` is zero.
 
     They include `replaced_versions` until the rename or link that gives the file its name has succeeded.
+    `unclosed_count` counts the opens by any process while the cell had the file open, less the closes.
     """
 
     open_count: int = 0
     inode: int | None = None
     versions: set[_Version] = field(default_factory=set)
     replaced_versions: set[_Version] = field(default_factory=set)
+    unclosed_count: int = 0
 
 
 class CloseWatch:
@@ -67,11 +74,13 @@ class CloseWatch:
         self._links: dict[int | None, set[str]] = {}
         self._watches: dict[str, int] = {}
         self._directories: dict[int, str] = {}
+        self._file_watches: dict[str, int] = {}
         self._events = _start_event_reader(os.getpid())
         self._events.watch = self
 
     def add_open(self, path: str) -> None:
         """Record an open of `path` for writing."""
+        self._check_merged_closes([path])
         with self._events:
             if not self._watch_directory(os.path.dirname(path)):
                 self._files.pop(path, None)
@@ -79,6 +88,8 @@ class CloseWatch:
             version = self._check_file(path)
             file = self._files.setdefault(path, _File())
             file.open_count += 1
+            if version:
+                self._watch_file(path)
             file.inode, file.versions = version and version[0], set()
             for alias in self._links.pop(file.inode, set()) - {path}:
                 self._files.pop(alias, None)
@@ -91,8 +102,10 @@ class CloseWatch:
     def add_removal(self, path: str) -> None:
         """Record that `path` is removed, or changed in a way that cannot be followed."""
         self.add_read(path)
+        self._check_merged_closes([path])
         with self._events:
             self._files.pop(path, None)
+            self._unwatch_file(path)
 
     def add_tree_removal(self, root: str) -> None:
         with self._events:
@@ -123,9 +136,10 @@ class CloseWatch:
 
     def close(self) -> tuple[set[str], dict[str, list[_Version]]]:
         """Return the paths that were overwritten, and the versions that each closed file may have."""
+        self._check_merged_closes(self._files)
         with self._events:
             self._events.watch = None
-            for watch_descriptor in self._directories:
+            for watch_descriptor in (*self._directories, *self._file_watches.values()):
                 libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)
         versions = {path: list(file.versions) for path, file in self._files.items() if file.versions}
         return self._overwritten_paths, versions
@@ -138,6 +152,18 @@ class CloseWatch:
         path = os.path.join(self._directories.get(watch_descriptor, ""), name)
         if (file := self._files.get(path)) is None:
             return
+        if mask & _IN_CREATE and file.open_count:
+            self._watch_file(path)
+        elif mask & _IN_OPEN and (file.open_count or file.unclosed_count):
+            file.unclosed_count += 1
+        elif mask & (_IN_CLOSE_WRITE | _IN_CLOSE_NOWRITE) and file.unclosed_count:
+            file.unclosed_count -= 1
+        if not mask & (_IN_OPEN | _IN_CLOSE_NOWRITE):
+            self._handle_change(path, file, mask)
+        if not file.open_count and not file.unclosed_count:
+            self._unwatch_file(path)
+
+    def _handle_change(self, path: str, file: _File, mask: int) -> None:
         version = read_version(path)
         inode = version and version[0]
         # `version` may already be another process's. The order of events does not depend on that delay.
@@ -160,6 +186,29 @@ class CloseWatch:
         if file and file.versions and version not in file.versions:
             self._overwritten_paths.add(path)
         return version
+
+    def _check_merged_closes(self, paths: Iterable[str]) -> None:
+        """Count a file as overwritten if an open has no close event, although no process has it open."""
+
+        def lacks_close_event(path: str) -> bool:
+            file = self._files.get(path)
+            return bool(file and file.unclosed_count and not file.open_count)
+
+        with self._events:
+            closed_paths = [path for path in paths if lacks_close_event(path) and not _is_file_open(path)]
+        if closed_paths:
+            with self._events:  # Handles the closes that preceded `_is_file_open`.
+                self._overwritten_paths.update(filter(lacks_close_event, closed_paths))
+
+    def _watch_file(self, path: str) -> None:
+        if path not in self._file_watches and len(self._file_watches) < MAX_WATCH_COUNT:
+            result = libc.inotify_add_watch(self._events.descriptor, os.fsencode(path), _COUNTED_EVENTS)
+            if result >= 0:
+                self._file_watches[path] = result
+
+    def _unwatch_file(self, path: str) -> None:
+        if (watch_descriptor := self._file_watches.pop(path, None)) is not None:
+            libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)
 
     def _watch_directory(self, directory: str) -> bool:
         descriptor = self._events.descriptor
@@ -218,6 +267,18 @@ class _EventReader:
 @functools.cache
 def _start_event_reader(process_id: int) -> _EventReader:
     return _EventReader()
+
+
+def _is_file_open(path: str) -> bool:
+    """Return whether Linux refuses a write lease on `path`, as it does while any process has it open."""
+    try:
+        with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as file:
+            # An open during the lease signals its holder. Unlike SIGIO, SIGURG is ignored by default.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def read_version(path: str) -> _Version:

@@ -4,12 +4,13 @@ import asyncio
 
 import pytest
 
+from recell.cluster.gc.client import COLLECTOR_NAME
 from recell.cluster.gc.driver import TraversalDriver
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.messages import StreamKind
 from recell.formats.entry import EntryKind
-from recell.formats.errors import ClusterUnavailableError, StorageFullError
+from recell.formats.errors import ClusterError, ClusterUnavailableError, StorageFullError
 from recell.storage.engine import RESERVED_BYTES
 from tests.gc.test_random_faults import NAMES, Workload
 from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
@@ -180,6 +181,39 @@ async def test_retry_timeout_excludes_the_time_of_running_cycles(monkeypatch):
         with pytest.raises(ClusterUnavailableError, match="unavailable for 20 s"):
             await user.collect_garbage()
         assert not delays
+
+
+@simulated
+async def test_gc_gives_up_while_different_nodes_keep_failing(monkeypatch):
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await create_garbage(user)
+        delay_phases(monkeypatch, 10)
+        collection = asyncio.create_task(user.collect_garbage())
+        for _ in range(12):
+            await asyncio.sleep(21)
+            node = cluster.get_replicas(COLLECTOR_NAME)[0]
+            node.crash()
+            await asyncio.sleep(2)
+            node.start()
+        with pytest.raises(ClusterError, match="traversal had to start again"):
+            await asyncio.wait_for(collection, 1)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@simulated
+async def test_session_that_began_after_a_failover_protects_only_what_it_used(is_restarted):
+    async with create_gc_cluster() as cluster:
+        user, other = await SimulatedUser.connect(cluster), await SimulatedUser.connect(cluster)
+        await create_garbage(user)
+        cluster.nodes["store-1"].crash()
+        if is_restarted:
+            await cluster.recover()
+        await asyncio.sleep(20)
+        await other.catalog.open_session()
+        entry = await other.lookup(EntryKind.TASK, DELETED_CELL[0])
+        assert (await user.collect_garbage()).reclaimed_entries == len(DELETED_CELL)
+        await user.verify_contents(entry.result)
 
 
 @simulated

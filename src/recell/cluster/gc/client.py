@@ -5,21 +5,29 @@ import asyncio
 from recell.cluster.gc.messages import PING
 from recell.cluster.store_client import StoreClient
 from recell.formats.digest import DIGEST_SIZE
+from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.rpc.method import Method, Request, Response
 
 # The primary of this name directs the traversals.
 COLLECTOR_NAME = bytes(DIGEST_SIZE)
 PING_INTERVAL = 5.0
+# One node that restarts twice aborts up to four traversals.
+MAX_ABORT_COUNT = 8
 
 
 async def call_collector(
-    client: StoreClient, method: Method[Request, Response], request: Request
+    client: StoreClient,
+    method: Method[Request, Response],
+    request: Request,
+    max_abort_count: float = MAX_ABORT_COUNT,
 ) -> Response:
     """Wait for `method` without a timeout, and start it again if a failover aborts it.
 
     The cluster is available while a traversal runs, so that time does not count towards the retry timeout.
+    Once `max_abort_count` running traversals were aborted, all time since this call counts.
     """
-    progress_time = 0.0
+    loop = asyncio.get_running_loop()
+    start_time, progress_time, abort_count = loop.time(), 0.0, 0
 
     def take_progress_time() -> float:
         nonlocal progress_time
@@ -27,7 +35,7 @@ async def call_collector(
         return duration
 
     async def send_batch(address: str, requests: list[Request]) -> list[Response]:
-        nonlocal progress_time
+        nonlocal progress_time, abort_count
         connection = await client.connections.get_connection(address)
         call = asyncio.ensure_future(connection.call(method, requests[0], timeout=None))
         try:
@@ -36,6 +44,15 @@ async def call_collector(
                 if await connection.call(PING, None):
                     progress_time += PING_INTERVAL
             return [call.result()]
+        except ClusterUnavailableError as error:
+            abort_count += progress_time > 0
+            duration = loop.time() - start_time
+            if abort_count >= max_abort_count and duration >= client.retry_timeout:
+                raise ClusterError(
+                    f"The cluster was unavailable {abort_count} times in {duration:.0f} s, and each time the "
+                    f"traversal had to start again ({error}); repeat the command once the store nodes stay up"
+                ) from None
+            raise
         finally:
             call.cancel()
             await asyncio.gather(call, return_exceptions=True)

@@ -16,10 +16,15 @@ _SLOT_BYTES = 3
 
 
 class GcState(msgspec.Struct, frozen=True):
-    """`epoch` counts GC cycles. `horizon` is the lowest session epoch when the last cycle began."""
+    """`epoch` counts GC cycles and placements. `horizon` is the last cycle's lowest session epoch.
+
+    `is_placement_epoch` is set if the transaction that began `epoch` also published the placement. A node
+    that knows `epoch` then knows that placement, so the stamps of all former primaries are below `epoch`.
+    """
 
     epoch: int = 1
     horizon: int = 1
+    is_placement_epoch: bool = False
 
 
 def decode_gc_state(value: bytes | None) -> GcState:
@@ -45,8 +50,10 @@ class GcGuard:
 
     def observe(self, state: GcState, *, promoted: bool = False) -> None:
         """Adopt `state` from the coordinator snapshot that also gave this node its placement."""
-        if promoted or not self._floor:
-            self._floor = max(self._floor, state.epoch)
+        if not self._floor:
+            self._floor = state.epoch
+        elif promoted:
+            self._floor = max(self._floor, state.epoch - 1 if state.is_placement_epoch else state.epoch)
         if (state.epoch, state.horizon) > (self.state.epoch, self.state.horizon):
             self.state = state
             self._stamps = {epoch: names for epoch, names in self._stamps.items() if epoch >= state.horizon}

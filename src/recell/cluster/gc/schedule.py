@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.client import COLLECTOR_NAME, call_collector
@@ -54,6 +55,6 @@ class GcSchedule:
             return
         # In a new cluster with enough space, the first interval starts now.
         if last_start is not None or interval < CYCLE_INTERVAL:
-            _logger.info(
-                "Scheduled GC: %s", await call_collector(self._store.client, COLLECT, GcRequest(keep_unused))
-            )
+            request = GcRequest(keep_unused)
+            report = await call_collector(self._store.client, COLLECT, request, max_abort_count=math.inf)
+            _logger.info("Scheduled GC: %s", report)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
-from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, decode_gc_state
+from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, GcState, decode_gc_state
 from recell.cluster.placement import Member, NodeId, Placement
 from recell.cluster.replication.holdings import Holdings
 from recell.cluster.store_messages import NotPrimaryError
@@ -62,7 +62,7 @@ class PlacementTracker:
         self._coordinator = coordinator
         self._engine = engine
         self._holdings = Holdings(engine, node_id, self.placement)
-        self._revision = -1
+        self._revision = self._gc_revision = -1
         self._refresh_lock = asyncio.Lock()
         self._refresh_requested = asyncio.Event()
         self._started_refresh = self._finished_refresh = 0
@@ -114,9 +114,15 @@ class PlacementTracker:
                 raise ClusterUnavailableError(f"The coordinator has no placement version {version}")
 
     async def publish_placement(self, successor: Placement) -> bool:
-        """Replace `placement` in the coordinator and refresh. Return False if `placement` was outdated."""
+        """Replace `placement` in the coordinator and refresh. Return False if the snapshot was outdated.
+
+        This begins a GC epoch, so that the stamps that `successor` loses are older than any later session.
+        """
+        gc_state = GcState(self.guard.state.epoch + 1, self.guard.state.horizon, is_placement_epoch=True)
+        encode = msgspec.msgpack.encode
         snapshot = await self._coordinator.transact(
-            {PLACEMENT_KEY: self._revision}, {PLACEMENT_KEY: msgspec.msgpack.encode(successor)}
+            {PLACEMENT_KEY: self._revision, GC_STATE_KEY: self._gc_revision},
+            {PLACEMENT_KEY: encode(successor), GC_STATE_KEY: encode(gc_state)},
         )
         await self.refresh()
         return snapshot is not None
@@ -167,6 +173,7 @@ class PlacementTracker:
             placement.partitions[index].epoch > previous.version for index in self.primary_indexes
         )
         self.guard.observe(decode_gc_state(snapshot.get_value(GC_STATE_KEY)), promoted=is_promoted)
+        self._gc_revision = snapshot.get_revision(GC_STATE_KEY)
         if placement.version > previous.version:
             self._engine.set_metadata(_METADATA_NAME, encoded)
             self.changed.notify_all()

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import click
 
+from tests.promises.administration import Administrator
 from tests.promises.checker import Checker
 from tests.promises.faults import ACTIONS, RECOVERY_TIMEOUT, TARGETS, FaultInjector
 from tests.promises.history import History, exchange_beacons
@@ -43,7 +44,8 @@ def create_injectors(workload):
 @main.command("start")
 @click.pass_obj
 def start_nodes(workload):
-    """Start this machine's nodes of both clusters."""
+    """Start this machine's nodes of both clusters, and record that its earlier operations are gone."""
+    workload.history.append("boot")
     run_in_threads([injector.start_nodes for injector in create_injectors(workload).values()], 2)
 
 
@@ -64,15 +66,24 @@ def run_beacon(context, receivers, port, interval):
 @click.option("--long-pause", default=90.0, help="Seconds for which one notebook run is paused.")
 @click.option("--maintenance-interval", default=15.0, help="Mean seconds between GC cycles.")
 @click.option("--file-users", default=0, help="How many of NAMES use files, Dask and the Jupyter kernel.")
+@click.option("--nested-user", "nested_users", multiple=True, help="A further user, of nested tasks.")
 @click.option("--seed", default=0)
 @click.pass_obj
 def run_users(
-    workload, names, duration, reclaim_duration, long_pause, maintenance_interval, file_users, seed
+    workload,
+    names,
+    duration,
+    reclaim_duration,
+    long_pause,
+    maintenance_interval,
+    file_users,
+    nested_users,
+    seed,
 ):
     """Run the workload as the users NAMES."""
     workload.reclaim_duration, workload.long_pause, workload.seed = reclaim_duration, long_pause, seed
     threading.Timer(duration, workload.stop_event.set).start()
-    workload.run_users(names[file_users:], maintenance_interval, names[:file_users])
+    workload.run_users(names[file_users:], maintenance_interval, names[:file_users], nested_users)
 
 
 @main.command("long-maps")
@@ -113,6 +124,43 @@ def inject_random_faults(workload, mean_interval, max_duration, duration):
     run_in_threads(functions, len(functions))
 
 
+def create_administrator(workload):
+    cluster = LocalCluster(workload.cluster_directories[MAIN_SITE])
+    return Administrator(cluster, workload.create_user("admin"), create_injectors(workload)[MAIN_SITE])
+
+
+@main.command("add-node")
+@click.argument("role", type=click.Choice(["store", "worker"]))
+@click.pass_obj
+def add_node(workload, role):
+    """Add a node to a main cluster on one machine."""
+    create_administrator(workload).add_node(role)
+
+
+@main.command("drain-node")
+@click.argument("node_id")
+@click.pass_obj
+def drain_node(workload, node_id):
+    """Drain a node of a main cluster on one machine."""
+    create_administrator(workload).drain_node(node_id)
+
+
+@main.command("restore")
+@click.pass_obj
+def restore_coordinator(workload):
+    """Erase and restore the coordinator of a main cluster on one machine, after --reclaim-duration."""
+    create_administrator(workload).restore_coordinator()
+
+
+@main.command("probe-reclamation")
+@click.option("--recovery-timeout", default=RECOVERY_TIMEOUT, help="Seconds that an attempt may wait.")
+@click.pass_obj
+def probe_reclamation(workload, recovery_timeout):
+    """After a store fault, record whether GC reclaims a deleted notebook."""
+    injector = create_injectors(workload)[MAIN_SITE]
+    workload.probe_reclamation(lambda: injector.wait_for_replicas(recovery_timeout))
+
+
 @main.command("verify")
 @click.option("--threads", default=8)
 @click.pass_obj
@@ -127,7 +175,7 @@ def verify_history(workload, threads):
 def check_histories(histories):
     """Check the history files of all machines. Exits with status 1 on a violation."""
     checker = Checker(histories)
-    violations = checker.find_violations()
+    violations = checker.find_violations(requires_probe=True)
     for violation in violations[:MAX_LISTED_VIOLATIONS]:
         click.echo(f"{violation.rule}: {violation.detail}", err=True)
     counts = Counter(violation.rule for violation in violations)

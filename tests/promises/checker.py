@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from tests.promises import file_rules
 from tests.promises.history import Event, happens_before, read_events
-from tests.promises.operations import Operation, find_commits, group_operations
+from tests.promises.operations import Operation, find_commits, group_operations, is_topic_reclaimed
 from tests.promises.workload import MAIN_SITE
 
 UNAVAILABLE = re.compile(r"The cluster (is unreachable|was unavailable)")
@@ -21,6 +21,7 @@ STORE_FULL = re.compile(r"A store node's disk (has \d+ MiB free|is full)")
 # Reads, deletions and GC must continue on a nearly full store.
 WRITING_ACTIONS = ("compute", "run", "kernel", "rewrite")
 MIN_GC_SUCCESS_RATE = 0.9
+STORE_FAULT = re.compile(r"\b(store|controller|power loss|restore)\b")
 
 
 class Violation(NamedTuple):
@@ -29,11 +30,15 @@ class Violation(NamedTuple):
 
 
 class Retention(NamedTuple):
-    """A value is saved from `start` on, and GC must spare it until `end`, or forever if that is None."""
+    """A value is saved from `start` on, and GC must spare it until `end`, or forever if that is None.
+
+    `invalidation` is the start of an `invalidate` that discards the value.
+    """
 
     start: Event
     end: Event | None
     operation: Operation
+    invalidation: Event | None
 
 
 class Checker:
@@ -41,10 +46,16 @@ class Checker:
         self.events = [event for path in paths for event in read_events(path)]
         self.operations = list(group_operations(self.events).values())
         self.commits = find_commits(self.operations)
+        self._invalidations = {
+            value: operation
+            for operation in self.select_operations("invalidate")
+            for value in operation["discarded"].items()
+        }
         self.retentions = self._find_retentions()
         self._reclaim_intervals = self._find_reclaim_intervals()
 
-    def find_violations(self) -> list[Violation]:
+    def find_violations(self, requires_probe: bool = False) -> list[Violation]:
+        """With `requires_probe`, a history with store faults needs a reclamation probe after one of them."""
         rules = {
             "intact-content": self._check_content,
             "one-result": self._check_unique_results,
@@ -58,6 +69,9 @@ class Checker:
             "own-write": lambda: file_rules.check_own_writes(self),
             "fresh-input": lambda: file_rules.check_inputs_are_fresh(self),
             "gc-progress": self._check_gc_progress,
+            "gc-reclamation": lambda: self._check_reclamation(requires_probe),
+            "discarded-result": self._check_invalidations,
+            "finite-operation": self._check_termination,
             "explained-failure": self._check_failures,
             "complete-history": self._check_completeness,
         }
@@ -79,9 +93,7 @@ class Checker:
         return [
             cycle
             for cycle in self.select_operations("gc")
-            if cycle["site"] == MAIN_SITE
-            and cycle.completion
-            and any(cycle.may_overlap(*interval) for interval in intervals)
+            if cycle["site"] == MAIN_SITE and any(cycle.may_overlap(*interval) for interval in intervals)
         ]
 
     def is_saved_throughout(self, retention: Retention, start: Event, end: Event) -> bool:
@@ -97,7 +109,9 @@ class Checker:
                 end = releases.get(operation, operation.disconnection or operation.completion)
                 for read in operation.reads:
                     for key, nonce in read["values"].items():
-                        retentions[key][nonce].append(Retention(read, end, operation))
+                        invalidation = self._invalidations.get((key, nonce))
+                        retention = Retention(read, end, operation, invalidation and invalidation.invocation)
+                        retentions[key][nonce].append(retention)
         return dict(retentions)
 
     def _find_reclaim_intervals(self) -> list[tuple[Event, Event | None]]:
@@ -115,7 +129,9 @@ class Checker:
         ]
 
     def _may_be_reclaimed(self, retention: Retention, event: Event) -> bool:
-        """Return whether GC may have run between the end of `retention` and `event`."""
+        """Return whether `invalidate`, or GC after the end of `retention`, may have run before `event`."""
+        if not happens_before(event, retention.invalidation):
+            return True
         return not happens_before(event, retention.end) and any(
             not happens_before(end, retention.end) and not happens_before(event, start)
             for start, end in self._reclaim_intervals
@@ -141,6 +157,34 @@ class Checker:
             cycles
         ):
             yield f"{success_count} of {len(cycles)} gc commands finished while a store node flapped"
+
+    def _check_reclamation(self, requires_probe: bool) -> Iterator[str]:
+        probes = self.select_events("reclamation-probe")
+        for probe in probes:
+            if not any(is_topic_reclaimed(self.operations, topic) for topic in probe["topics"]):
+                yield f"gc reclaimed none of the deleted topics {probe['topics']}"
+        topics = {topic for probe in probes for topic in probe["topics"]}
+        runs = [run for run in self.select_operations("run") if run.invocation.fields.get("topic") in topics]
+        faults = [event for event in self.select_events("fault") if STORE_FAULT.search(event["fault"])]
+        has_probe = any(happens_before(fault, run.invocation) for fault in faults for run in runs)
+        if requires_probe and faults and not has_probe:
+            yield f"no reclamation probe began after any of the {len(faults)} store faults"
+
+    def _check_invalidations(self) -> Iterator[str]:
+        for (key, nonce), invalidation in self._invalidations.items():
+            for reader in {item.operation for item in self.retentions.get(key, {}).get(nonce, ())}:
+                if happens_before(invalidation.success, reader.invocation):
+                    yield f"{reader} read {key}={nonce}, which {invalidation} had discarded"
+
+    def _check_termination(self) -> Iterator[str]:
+        """Only a reboot of the user's machine excuses an operation that has no outcome."""
+        last_boots = {event.host: event.offset for event in self.select_events("boot")}
+        for operation in self.operations:
+            start = operation.invocation
+            if operation.failure and operation.failure["status"] is None:
+                yield f"{operation} gave {operation.failure['output']}"
+            elif not operation.completion and start.offset > last_boots.get(start.host, 0):
+                yield f"{operation} never ended"
 
     def _check_inputs(self) -> Iterator[str]:
         for operation in self.operations:

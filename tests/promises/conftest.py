@@ -4,6 +4,7 @@ import dataclasses
 import os
 import subprocess
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
@@ -37,7 +38,11 @@ class LocalRun:
 @pytest.fixture
 def start_run(create_cluster, tmp_path, monkeypatch):
     def start_local_run(
-        defect: str | None = None, workers: int = 1, uses_proxies: bool = False, counts_paths: bool = False
+        defect: str | None = None,
+        workers: int = 1,
+        uses_proxies: bool = False,
+        counts_paths: bool = False,
+        cluster_options: Sequence[str] = (),
     ) -> LocalRun:
         patch_directory, history = tmp_path / "patches", History(tmp_path / "history" / "events.jsonl")
         history.path.parent.mkdir()
@@ -52,7 +57,7 @@ def start_run(create_cluster, tmp_path, monkeypatch):
         monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
         # Python only prints an error of sitecustomize, such as the absence of a patch's target.
         assert subprocess.run([sys.executable, "-c", ""], capture_output=True, text=True).stderr == ""
-        cluster = create_cluster(workers=workers)
+        cluster = create_cluster(*cluster_options, workers=workers)
         workload = Workload({MAIN_SITE: cluster.path}, tmp_path / "work", history)
         return LocalRun(cluster, workload, FaultInjector(cluster, "127.0.0.1", history, seed=0))
 

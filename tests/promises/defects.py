@@ -211,3 +211,31 @@ def ignore_sessions() -> None:
     from recell.cluster.gc.roots import Roots
 
     Roots.compute_horizon = lambda self, epoch: epoch
+
+
+def keep_epoch_after_failovers() -> None:
+    """After a placement, everything counts as used by the sessions that begin before the next GC cycle."""
+    from msgspec.structs import replace
+
+    from recell.cluster.gc.guard import GcGuard
+
+    observe = GcGuard.observe
+    GcGuard.observe = lambda self, state, promoted: observe(
+        self, replace(state, is_placement_epoch=False), promoted=promoted or state.is_placement_epoch
+    )
+
+
+def block_gc_forever() -> None:
+    """A GC cycle never ends."""
+    import asyncio
+
+    from recell.cluster.gc.sweep import Sweeper
+
+    Sweeper.compact_storage = lambda self, traversal: asyncio.Event().wait()
+
+
+def ignore_task_trees() -> None:
+    """GC does not mark the tasks that a cell or a parent task used."""
+    from recell.cluster.gc import traversal
+
+    traversal._expand_task_tree = lambda *arguments: iter(())

@@ -9,18 +9,19 @@ import threading
 import time
 from collections.abc import Iterator
 
-from recell.cluster.config import NodeConfig
+from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.formats.errors import ClusterError
 from recell.server.administration import wait_for_recovery
 from recell.server.cluster_status import get_cluster_status
-from recell.server.etcd_member import call_gateway
+from recell.server.etcd_member import call_gateway, is_member_healthy
 from tests.promises import disks
 from tests.promises.defects import WORKER_TMPDIR
 from tests.promises.history import History
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, wait_until
 
 TARGETS = ("store", "worker", "etcd", "controller", "etcd-leader")
 ACTIONS = ("kill", "pause", "replace-disk", "corrupt-disk", "corrupt-index", "fill-disk", "flap")
+ACTIONS += ("copy-disk", "revert-disk")
 FLAPPING_DOWNTIME, FLAPPING_UPTIME = 2, 5
 RECOVERY_TIMEOUT = 12
 
@@ -30,10 +31,17 @@ class FaultInjector:
 
     def __init__(self, cluster: LocalCluster, host: str, history: History, seed: int | None = None) -> None:
         self._cluster = cluster
-        self._config = cluster.config
-        self._nodes = [node for node in self._config.nodes if node.host == host]
+        self._host = host
         self._history = history
         self._random = random.Random(seed)
+
+    @property
+    def _config(self) -> ClusterConfig:
+        return self._cluster.config
+
+    @property
+    def _nodes(self) -> list[NodeConfig]:
+        return [node for node in self._config.nodes if node.host == self._host]
 
     def start_nodes(self) -> None:
         self._cluster.start_nodes(*(node.id for node in self._nodes))
@@ -43,12 +51,13 @@ class FaultInjector:
     ) -> None:
         """Apply `action` for `duration` seconds to one local node that matches `target`, if there is one.
 
-        A store node's disk is replaced only if every partition has all replicas within `recovery_timeout`.
+        A store node's disk is replaced or reverted only if every partition has all replicas within
+        `recovery_timeout`. `revert-disk` needs an earlier `copy-disk` of the same node.
         """
         if not (nodes := [node for node in self._nodes if self._is_target(node, target)]):
             return
         if (
-            action == "replace-disk"
+            action in ("replace-disk", "revert-disk")
             and "store" in nodes[0].roles
             and not self.wait_for_replicas(recovery_timeout)
         ):
@@ -88,14 +97,37 @@ class FaultInjector:
             corrupt = disks.corrupt_cache_files if is_worker else disks.corrupt_packs
             count = corrupt(scratch_directory if is_worker else data_directory, self._random)
             self._history.append("damage", node=node_id, count=count)
+        elif action == "revert-disk":
+            self._revert_disk(self._config.get_node(node_id), duration)
         else:
             cluster.kill_nodes(node_id)
             if action == "replace-disk":
                 shutil.rmtree(data_directory)
+            elif action == "copy-disk":
+                shutil.rmtree(f"{data_directory}.old", ignore_errors=True)
+                shutil.copytree(data_directory, f"{data_directory}.old")
             elif action == "corrupt-index":
                 disks.flip_bits(data_directory / "index" / "data.mdb", self._random)
             time.sleep(duration)
             self._start_node(node_id, may_exit=action == "corrupt-index")
+
+    def _revert_disk(self, node: NodeConfig, duration: float) -> None:
+        """etcd exits if its leader knows of a longer log. After `duration`, such a member starts empty."""
+        self._cluster.kill_nodes(node.id)
+        shutil.rmtree(node.data_dir)
+        os.rename(f"{node.data_dir}.old", node.data_dir)
+        if "etcd" in node.roles:
+            with contextlib.suppress(ClusterError):
+                self._cluster.start_nodes(node.id)
+            time.sleep(duration)
+            if not is_member_healthy(self._config, node):
+                self._apply_fault("replace-disk", node.id, 0)
+        else:
+            self._cluster.start_nodes(node.id)
+
+    def wait_for_etcd_members(self) -> None:
+        members = [node for node in self._config.nodes if "etcd" in node.roles]
+        wait_until(lambda: all(is_member_healthy(self._config, node) for node in members), timeout=120)
 
     def _start_node(self, node_id: str, may_exit: bool) -> None:
         """A node that finds its index corrupt exits, and rebuilds it at the next start."""

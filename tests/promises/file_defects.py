@@ -79,3 +79,16 @@ def trust_cache_files() -> None:
     from recell.execution.worker.disk_cache import CacheFile
 
     CacheFile.is_verified = lambda self: self.signature is not None
+
+
+def invalidate_only_cells() -> None:
+    """`invalidate` keeps the results of the cell's tasks."""
+    from recell.libraries.import_hooks import call_after_import
+
+    async def find_no_tasks(*arguments):
+        return {}
+
+    call_after_import(
+        "recell.notebook.saving.invalidation",
+        lambda module: vars(module).update(load_task_results=find_no_tasks),
+    )

@@ -80,3 +80,14 @@ def find_commits(operations: Iterable[Operation]) -> dict[tuple[str, str], list[
             for commit in commits if operation["action"] == "delete" else commits[:-1]:
                 commit.removal = commit.removal or operation
     return commits_by_name
+
+
+def is_topic_reclaimed(operations: Iterable[Operation], topic: int) -> bool:
+    """Return whether the first two operations on `topic` succeeded, and read no value in common."""
+    readers = [item for item in operations if item.invocation.fields.get("topic") == topic][:2]
+    values = [
+        {item for read in reader.reads for item in read["values"].items()}
+        for reader in readers
+        if reader.success
+    ]
+    return len(values) == 2 and values[0].isdisjoint(values[1])

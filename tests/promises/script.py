@@ -1,7 +1,8 @@
-"""A user's script, copied beside `tasks.py`: `compute TOPIC VARIANT...`, `load REVISION` or `rewrite`."""
+"""A user's script, beside `tasks.py`: `compute TOPIC VARIANT...`, `load REVISION`, `connect` or `rewrite`."""
 
 import contextlib
 import json
+import os
 import sys
 
 import file_tasks
@@ -49,6 +50,10 @@ if __name__ == "__main__":
     try:
         if sys.argv[1] == "load":
             load_revision(sys.argv[2])
+        elif sys.argv[1] == "connect":
+            recell.connect(os.environ["RECELL_CLUSTER"])
+            print(flush=True)
+            sys.stdin.read()
         elif sys.argv[1] == "rewrite":
             file_tasks.rewrite_inputs.submit(sys.argv[2], json.loads(sys.argv[3])).result()
         else:

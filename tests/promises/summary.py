@@ -47,8 +47,11 @@ def summarize_history(checker: Checker) -> dict[str, Any]:
             if item.success and "shared_path" in item.invocation.fields
         ),
         "gc_under_flapping": Counter(
-            cycle.completion["kind"] for cycle in checker.select_cycles_under_flapping()
+            cycle.completion["kind"] if cycle.completion else "interrupted"
+            for cycle in checker.select_cycles_under_flapping()
         ),
+        "nested_runs": sum("is_nested" in item.invocation.fields for item in checker.operations),
+        "probe_attempts": [len(probe["topics"]) for probe in checker.select_events("reclamation-probe")],
         "reclaimed_entries": sum(cycle["reclaimed_entries"] for cycle in cycles),
         "reclaimed_bytes": sum(cycle["reclaimed_bytes"] for cycle in cycles),
     }

@@ -106,6 +106,26 @@ def combine_values(values, topic, variant):
     return create_value(f"combine/{topic}/{variant}", values)
 
 
+@recell.task
+def submit_samples(topic):
+    """Return the Refs of nested tasks, which other users call directly."""
+    return draw_sample.map(range(choose_sample_count(topic)), topic=topic)
+
+
+@recell.task
+def submit_transforms(topic, variant):
+    indexes = range(choose_sample_count(topic))
+    samples = submit_samples.submit(topic).result()
+    return transform_sample.map(indexes, samples, topic=topic, variant=variant)
+
+
+@recell.task
+def combine_topic(topic, variant):
+    """Return the value of a nested task. Its samples are three levels down."""
+    transformed = submit_transforms.submit(topic, variant).result()
+    return combine_values.submit(transformed, topic, variant).result()
+
+
 def describe_contents(values):
     return {
         "values": {value["key"]: value["nonce"] for value in values},

@@ -1,9 +1,12 @@
 """The checker's rules, on small written histories."""
 
+import sys
+
 import pytest
 
 from tests.promises.checker import Checker
 from tests.promises.history import History
+from tests.promises.user import User
 
 KEY = "sample/0/0"
 
@@ -29,8 +32,8 @@ class HistoryBuilder:
     def receive_beacon(self, sender):
         self.history.append("beacon", host=self.host, sizes={sender.host: sender.history.path.stat().st_size})
 
-    def find_violated_rules(self):
-        violations = Checker(self.history.path.parent.iterdir()).find_violations()
+    def find_violated_rules(self, **options):
+        violations = Checker(self.history.path.parent.iterdir()).find_violations(**options)
         return {violation.rule for violation in violations} - {"complete-history"}
 
 
@@ -88,3 +91,55 @@ def test_unavailability_is_allowed_only_before_the_verification(builder):
     builder.history.append("verification")
     builder.add_operation("compute", error="The cluster is unreachable")
     assert builder.find_violated_rules() == {"explained-failure"}
+
+
+@pytest.mark.parametrize(
+    ("discarded_nonce", "nonce", "expected"),
+    [("a", "b", set()), ("a", "a", {"discarded-result"}), ("z", "b", {"one-result", "no-rerun"})],
+)
+def test_invalidation_permits_and_requires_a_second_value(builder, discarded_nonce, nonce, expected):
+    builder.add_run()
+    builder.add_operation("invalidate", name="n", discarded={KEY: discarded_nonce})
+    builder.add_operation("compute", nonce, executes=nonce != "a")
+    assert builder.find_violated_rules() == expected
+
+
+def test_invalidation_excuses_no_earlier_second_value(builder):
+    builder.add_run()
+    builder.add_operation("compute", "b", executes=True)
+    builder.add_operation("invalidate", name="n", discarded={KEY: "a"})
+    assert builder.find_violated_rules() == {"one-result", "no-rerun"}
+
+
+def test_reboot_excuses_a_waiting_gc_but_does_not_count_as_progress(builder):
+    builder.history.append("boot")
+    builder.history.append("fault", fault="flap store", fault_id="f")
+    builder.history.append("invocation", id="g", action="gc", user="ada", site="main", keep_unused="0s")
+    assert builder.find_violated_rules() == {"finite-operation", "gc-progress"}
+    builder.history.append("boot")
+    assert builder.find_violated_rules() == {"gc-progress"}
+
+
+def test_timeout_ends_an_operation_whose_output_is_awaited(builder, tmp_path_factory, monkeypatch):
+    monkeypatch.setattr("tests.promises.user.OPERATION_TIMEOUT", 0.5)
+    directory = tmp_path_factory.mktemp("user")
+    user = User("ada", "main", directory / "cluster.toml", directory, directory, builder.history)
+    user.run_process("kernel", [sys.executable, "-c", "input()"], lambda process: process.stdout.readline())
+    assert builder.find_violated_rules() == {"finite-operation", "explained-failure"}
+
+
+@pytest.mark.parametrize(
+    ("steps", "nonce", "is_allowed"),
+    [("fault probe", "b", True), ("fault probe", "a", False), ("probe fault", "b", False)],
+)
+def test_store_faults_need_a_later_probe_that_reclaimed(builder, steps, nonce, is_allowed):
+    for step in steps.split():
+        if step == "fault":
+            builder.history.append("fault", fault="kill store", fault_id="f")
+            continue
+        builder.add_operation("run", "a", executes=True, result={"checkpoint": "c"}, name="n", topic=0)
+        builder.add_operation("delete", name="n")
+        builder.add_operation("gc", keep_unused="0s")
+        builder.add_operation("compute", nonce, executes=nonce != "a", topic=0)
+        builder.history.append("reclamation-probe", topics=[0])
+    assert builder.find_violated_rules(requires_probe=True) == (set() if is_allowed else {"gc-reclamation"})

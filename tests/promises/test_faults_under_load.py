@@ -89,6 +89,7 @@ def test_promises_hold_under_faults(start_run, create_cluster, uses_proxies):
                 wait_for_successes(workload, users, 3)
                 run.injector.inject_fault(*fault)
             wait_until(lambda: is_workload_covered(list_successes(workload, users)), timeout=300)
+            workload.probe_reclamation(lambda: run.injector.wait_for_replicas(120))
             workload.reclaim_duration = 0
             wait_for_successes(workload, users, 6)
             run.cut_power()

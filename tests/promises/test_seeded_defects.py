@@ -6,6 +6,7 @@ import time
 import pytest
 
 from recell.cluster.deployment.processes import stop_nodes
+from tests.promises.checker import Checker
 from tests.promises.defects import CLOCK_STEP_MARKER, ISOLATION_MARKER
 from tests.promises.scenarios import (
     block_first_attempt,
@@ -110,3 +111,41 @@ def test_collection_during_a_script(start_run, defect, steps_clock):
 
     user.compute_topic(0, [1], collect_and_compute)
     check_rules(run, defect, {"one-result", "no-rerun"})
+
+
+@pytest.mark.parametrize("defect", [None, "ignore_task_trees"])
+def test_collection_after_nested_tasks(start_run, defect):
+    run = start_run(defect)
+    user = run.workload.create_user("admin")
+    assert user.run_nested_notebook("admin/analysis", 0, 0)
+    assert user.collect_garbage("0s")
+    check_rules(run, defect, {"one-result", "no-rerun"})
+
+
+@pytest.mark.parametrize("defect", [None, "invalidate_only_cells"])
+def test_invalidation_of_nested_tasks(start_run, defect):
+    run = start_run(defect)
+    user, name = run.workload.create_user("admin"), "admin/analysis"
+    assert user.invalidate_samples(name, user.run_nested_notebook(name, 0, 0)) is not None
+    assert user.run_nested_notebook(name, 0, 0)
+    check_rules(run, defect, {"discarded-result"})
+
+
+@pytest.mark.parametrize("defect", [None, "keep_epoch_after_failovers"])
+def test_reclamation_after_a_restart(start_run, defect):
+    run = start_run(defect)
+
+    def restart_store():
+        run.injector.inject_fault("kill", "store-1", 0)
+        assert run.injector.wait_for_replicas(120)
+
+    run.workload.probe_reclamation(restart_store, attempt_count=3, retry_delay=0)
+    check_rules(run, defect, {"gc-reclamation"})
+
+
+def test_collection_that_never_ends(start_run, monkeypatch):
+    run = start_run("block_gc_forever")
+    monkeypatch.setattr("tests.promises.user.OPERATION_TIMEOUT", 5)
+    run.workload.create_user("admin").collect_garbage("0s")
+    violations = Checker([run.workload.history.path]).find_violations()
+    assert "finite-operation" in {violation.rule for violation in violations}

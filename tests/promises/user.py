@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,15 @@ CELLS = (
     "summary = tasks.create_value('summary/%d/%d' % (topic, variant), [state, combined.result()])",
     "print(json.dumps(tasks.describe_values(\n"
     "    samples.result(), transformed.result(), combined.result(), state, summary)))",
+)
+SAMPLE_CELL_NUMBER = 3
+NESTED_CELLS = (
+    *CELLS[:2],
+    "samples = tasks.submit_samples.submit(topic).result()",
+    *CELLS[3:5],
+    "transformed = tasks.submit_transforms.submit(topic, variant).result()\n"
+    "combined = tasks.combine_topic.submit(topic, variant)",
+    *CELLS[6:],
 )
 
 Result = dict[str, Any]
@@ -62,6 +72,26 @@ class User:
         self, name: str, topic: int, variant: int, interfere: Interference | None = None
     ) -> Result | None:
         return self.run_cells(name, format_cells(topic, variant), interfere, topic=topic, variants=[variant])
+
+    def run_nested_notebook(
+        self, name: str, topic: int, variant: int, interfere: Interference | None = None
+    ) -> Result | None:
+        cells = format_cells(topic, variant, NESTED_CELLS)
+        return self.run_cells(name, cells, interfere, topic=topic, variants=[variant], is_nested=True)
+
+    def invalidate_samples(self, name: str, run: Result) -> Result | None:
+        """Discard the samples of `run`, which is the last run of `name`."""
+        samples = {key: nonce for key, nonce in run["values"].items() if key.startswith("sample/")}
+        command = [*RECELL_COMMAND, "invalidate", name, "--cell", SAMPLE_CELL_NUMBER]
+        return self.run_process("invalidate", command, name=name, discarded=samples)
+
+    def hold_session(self, action: Callable[[], object]) -> Result | None:
+        """Call `action` while a script has a session open, in which it uses nothing."""
+        command = [sys.executable, "script.py", "connect"]
+        return self.run_process("connect", command, lambda process: process.stdout.readline() and action())
+
+    def run_cluster_command(self, name: str, *arguments: object) -> Result | None:
+        return self.run_process(f"cluster {name}", [*RECELL_COMMAND, "cluster", name, *arguments])
 
     def run_cells(
         self, name: str, cells: Sequence[str], interfere: Interference | None = None, **arguments: object
@@ -170,15 +200,22 @@ class User:
             stderr=subprocess.PIPE,
             text=True,
         ) as process:
+            # `interfere` may block on the process too.
+            timed_out = threading.Event()
+            watchdog = threading.Timer(OPERATION_TIMEOUT, lambda: (timed_out.set(), process.kill()))
+            watchdog.start()
             try:
                 if interfere:
                     interfere(process)
                 stdout, stderr = process.communicate(timeout=OPERATION_TIMEOUT)
                 status = process.returncode
             except subprocess.TimeoutExpired:
-                status, stdout, stderr = None, "", f"no response within {OPERATION_TIMEOUT} s"
+                timed_out.set()
             finally:
+                watchdog.cancel()
                 process.kill()
+        if timed_out.is_set():
+            status, stdout, stderr = None, "", f"no response within {OPERATION_TIMEOUT} s"
         if status != 0:
             output = stdout + stderr if action == "fsck" else (stdout + stderr)[-3000:]
             self.history.append("failure", id=operation_id, status=status, output=output)
@@ -188,8 +225,8 @@ class User:
         return result
 
 
-def format_cells(topic: int, variant: int) -> list[str]:
-    return [source.format(topic=topic, variant=variant) for source in CELLS]
+def format_cells(topic: int, variant: int, cells: Sequence[str] = CELLS) -> list[str]:
+    return [source.format(topic=topic, variant=variant) for source in cells]
 
 
 def write_notebook(path: Path, sources: Sequence[str]) -> None:

@@ -22,12 +22,14 @@ from pathlib import Path
 from tests.promises.file_user import EDIT_MODES, INPUT_MODES, SHARING_MODES, FileUser
 from tests.promises.history import History, read_events
 from tests.promises.inspection import inspect_directory
-from tests.promises.operations import find_commits, group_operations
+from tests.promises.operations import find_commits, group_operations, is_topic_reclaimed
 from tests.promises.tasks import FIRST_LONG_TOPIC, VARIANTS
-from tests.promises.user import Result, User, format_cells, is_running_after
+from tests.promises.user import OPERATION_TIMEOUT, Result, User, format_cells, is_running_after
 
 MAIN_SITE, PARTNER_SITE = "main", "partner"
 EXPORT_ATTEMPTS = 3
+# Enough attempts to outlast the session of a killed client, which holds back GC for about 65 s.
+PROBE_ATTEMPTS, PROBE_RETRY_DELAY = 10, 10
 
 
 @dataclasses.dataclass
@@ -75,11 +77,16 @@ class Workload:
         return FileUser(user, shared_directory, random.Random(f"{self.seed}/{name}/files"))
 
     def run_users(
-        self, names: Sequence[str], maintenance_interval: float, file_user_names: Sequence[str] = ()
+        self,
+        names: Sequence[str],
+        maintenance_interval: float,
+        file_user_names: Sequence[str] = (),
+        nested_user_names: Sequence[str] = (),
     ) -> None:
         """Run until `stop_event` is set. Each site gets a GC or fsck about every `maintenance_interval`."""
         functions = [RandomUser(self, name).run_operations for name in names]
         functions += [RandomFileUser(self, name).run_operations for name in file_user_names]
+        functions += [RandomNestedUser(self, name).run_operations for name in nested_user_names]
         functions += [
             functools.partial(self._run_maintenance, site, maintenance_interval)
             for site in self.cluster_directories
@@ -121,6 +128,45 @@ class Workload:
         }:
             inspect_directory(self.history, Path(directory))
         self.history.append("verified")
+
+    def wait_for_running_operations(self) -> None:
+        """Return once the operations that are running on this machine have ended or timed out."""
+
+        def list_running_ids() -> set[str]:
+            events = list(read_events(self.history.path))
+            start = max((index for index, event in enumerate(events) if event["kind"] == "boot"), default=0)
+            return {name for name, item in group_operations(events[start:]).items() if not item.completion}
+
+        running_ids, deadline = list_running_ids(), time.monotonic() + OPERATION_TIMEOUT
+        while running_ids and time.monotonic() < deadline:
+            time.sleep(0.5)
+            running_ids &= list_running_ids()
+
+    def probe_reclamation(
+        self,
+        before_deletion: Callable[[], object],
+        attempt_count: int = PROBE_ATTEMPTS,
+        retry_delay: float = PROBE_RETRY_DELAY,
+    ) -> None:
+        """Save a private topic, delete it, collect beside a newer session, and compute the topic again.
+
+        `before_deletion` returns when the store nodes have recovered. An attempt that reads a deleted value
+        is repeated, because another fault or an older session may have protected it.
+        """
+        admin, topics = self.create_user("admin"), []
+        for attempt in range(attempt_count):
+            time.sleep(retry_delay if attempt else 0)
+            topics.append(topic := create_private_topic())
+            run = admin.run_nested_notebook(name := f"admin/probe{topic}", topic, 0)
+            admin.collect_garbage("14d")  # Later sessions have a higher epoch than the run.
+            before_deletion()
+            self.wait_for_running_operations()
+            admin.delete_notebook(name)
+            admin.hold_session(lambda: admin.collect_garbage("0s"))
+            admin.compute_topic(topic, [0])
+            if run and is_topic_reclaimed(group_operations(read_events(self.history.path)).values(), topic):
+                break
+        self.history.append("reclamation-probe", topics=topics)
 
     def collect_unless_busy(self, user: User) -> Result | None:
         """GC waits for every recovery, so only one user at a time calls it and the rest keep working."""
@@ -308,6 +354,37 @@ class RandomFileUser(RandomUser):
 
     def _change_kernel_inputs(self, mode: str) -> None:
         self._files.read_inputs_in_kernel(self._create_temporary_name(), mode, rewrite_count=2)
+
+
+class RandomNestedUser(RandomUser):
+    """Reaches the tasks of the shared topics through nested tasks, and invalidates private topics."""
+
+    def list_steps(self) -> list[Callable[[], None]]:
+        return [self._compute_topic, self._read_checkpoint, *[self._run_nested, self._invalidate_samples] * 2]
+
+    def _run_nested(self) -> None:
+        name, topic, variant = self._create_name(), self._choose_topic(), self._random.choice(VARIANTS)
+        if run := self._user.run_nested_notebook(name, topic, variant, self._disturb_run):
+            self._workload.revisions.append((name, run["checkpoint"]))
+        if topic % 2:
+            self._temporary_names.append(name)
+
+    def _invalidate_samples(self) -> None:
+        user, name, topic = self._user, self._create_name(), create_private_topic()
+        run_notebook = self._random.choice([user.run_notebook, user.run_nested_notebook])
+        if not (run := run_notebook(name, topic, 0)):
+            return
+        # A failed `invalidate` may have discarded only some of the tasks.
+        if user.invalidate_samples(name, run) is not None:
+            readers = [lambda: run_notebook(name, topic, 0), lambda: user.compute_topic(topic, [0])]
+            run_in_threads(self._random.sample(readers, 2), 1)
+        self._workload.collect_unless_busy(user)
+        user.load_checkpoint(name, run["checkpoint"])
+
+
+def create_private_topic() -> int:
+    """Return a topic that no other user computes. Shared topics are not negative."""
+    return -1 - int.from_bytes(os.urandom(6))
 
 
 def pause_exporter(process: subprocess.Popen, bundle: Path) -> None:

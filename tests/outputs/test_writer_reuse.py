@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.notebooks import Project
 
-SETUP = """import os, shutil, tempfile, time, matplotlib.figure, recell, xarray as xr
+SETUP = """import os, pathlib, shutil, tempfile, time, matplotlib.figure, recell, xarray as xr
 dataset = xr.Dataset({"t": ("x", [1.0, 2.0])})"""
 WRITERS = {
     "to_netcdf": "dataset.to_netcdf('out.nc')",
@@ -15,6 +15,8 @@ WRITERS = {
     "rmtree and to_zarr": "shutil.rmtree('out.zarr', ignore_errors=True)\ndataset.to_zarr('out.zarr')",
     "savefig": "matplotlib.figure.Figure().savefig('out.png')",
     "makedirs": "os.makedirs('out/tables', exist_ok=True)\ndataset.to_pandas().to_csv('out/tables/t.csv')",
+    "resolved directory": "pathlib.Path('out/tables').resolve().mkdir(parents=True, exist_ok=True)",
+    "resolved file": "dataset.to_netcdf(os.path.realpath('out.nc'))",
     "rename": "dataset.to_netcdf('out.partial')\nos.replace('out.partial', 'out.nc')",
     "mkstemp": "descriptor, path = tempfile.mkstemp(dir='.')\nos.close(descriptor)\nos.rename(path, 'out')",
 }

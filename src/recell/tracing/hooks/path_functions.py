@@ -8,13 +8,22 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
-from recell.tracing.files.states import TEMPORARY_PREFIX
+from recell.tracing.files.states import TEMPORARY_PREFIX, read_link
 from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.locations.path_origins import DIRECTORY_ONLY, LITERAL, find_origin
 from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT, is_notebook_relative, iterate_ancestors
 from recell.tracing.recording.access_log import NoteKind
-from recell.tracing.scope import add_note, add_path_note, is_recording, make_absolute, state, suspend_tracing
+from recell.tracing.scope import (
+    Mode,
+    ThreadMode,
+    add_note,
+    add_path_note,
+    is_recording,
+    make_absolute,
+    state,
+    suspend_tracing,
+)
 
 _PATHLIB_MODULES = frozenset({"pathlib", "pathlib._local", "pathlib._abc"})
 _PATH_MODULES = _PATHLIB_MODULES | {"posixpath"}
@@ -27,6 +36,7 @@ def install_path_hooks() -> None:
     wrap_function("os", "getcwd", _get_working_directory)
     wrap_function("posixpath", "abspath", _join_working_directory)
     wrap_function("posixpath", "realpath", _resolve_links)
+    wrap_function("pathlib", "Path.resolve", _resolve_path)
     wrap_function("posixpath", "relpath", call_untraced)
     wrap_function("pathlib", "Path.absolute", _join_working_directory)
     wrap_function("posixpath", "expanduser", _expand_home)
@@ -112,13 +122,35 @@ def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
 
 
 def _resolve_links(original: Function, filename: Any, **kwargs: Any) -> Any:
-    """The result that user code gets depends on which components of `filename` are links."""
-    if is_recording() and is_user_call(_PATH_MODULES):
-        components = os.fsdecode(filename).split("/")
-        for index, name in enumerate(components):
-            if name not in ("", ".", ".."):
-                add_path_note(NoteKind.LINK, "/".join(components[: index + 1]))
-    return _make_path_absolute(original, filename, **kwargs)
+    """User code depends on which components of `filename` are links, and if `strict`, on their existence."""
+    is_observed = is_recording() and is_user_call(_PATH_MODULES)
+    if is_observed:
+        _record_links(os.fsdecode(filename), set())
+    with ThreadMode(Mode.IGNORE_PROBES if is_observed and not kwargs.get("strict") else Mode.RECORD):
+        return _make_path_absolute(original, filename, **kwargs)
+
+
+def _resolve_path(original: Function, path: Any, strict: bool = False) -> Any:
+    """Before Python 3.13, this also probes its result, only to detect a loop of links."""
+    ignores_probes = not strict and is_recording() and is_user_call(_PATH_MODULES)
+    with ThreadMode(Mode.IGNORE_PROBES if ignores_probes else Mode.RECORD):
+        return original(path, strict)
+
+
+def _record_links(path: str, visited_links: set[str]) -> None:
+    """Record whether each component of `path` is a link, and likewise for the target of each link."""
+    components = path.split("/")
+    for index, name in enumerate(components):
+        if name in ("", ".", ".."):
+            continue
+        prefix = "/".join(components[: index + 1])
+        add_path_note(NoteKind.LINK, prefix)
+        with suspend_tracing():
+            target = os.fsdecode(read_link(prefix))
+            link = target and os.path.join(os.path.realpath(os.path.dirname(prefix)), name)
+        if link and link not in visited_links:
+            visited_links.add(link)
+            _record_links(os.path.join(os.path.dirname(prefix), target), visited_links)
 
 
 def _join_working_directory(original: Function, path: Any) -> Any:

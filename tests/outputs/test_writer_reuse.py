@@ -35,3 +35,11 @@ def test_writer_is_reused_after_a_threshold_edit(cluster, tmp_path, writer, is_t
     assert [result.executed for result in results[1:]] == [[len(cells) + 1]] * 2
     assert len({int(result.texts[-1]) for result in results}) == 1
     assert list(project.directory.glob("out*"))
+
+
+@pytest.mark.xfail(strict=True, reason="h5netcdf tests for a file that it overwrites")
+def test_h5netcdf_writer_is_reused_after_a_threshold_edit(cluster, tmp_path):
+    pytest.importorskip("h5netcdf")
+    project, cells = Project(tmp_path), [SETUP, "dataset.to_netcdf('out.nc', engine='h5netcdf')"]
+    project.run([*cells, "threshold = 30"])
+    assert project.run([*cells, "threshold = 32"]).executed == [3]

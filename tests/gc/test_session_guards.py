@@ -134,3 +134,10 @@ def test_session_is_renewed_while_a_native_call_holds_the_gil(private_cluster):
     ) as process:
         key, revisions = SESSIONS.make_key(process.stdout.readline().strip()), set()
         wait_until(lambda: revisions.add(asyncio.run(read_revision())) or len(revisions) > 3)
+
+
+def test_session_leaves_no_child_process_to_wait_for(private_cluster):
+    script = "import os, recell\nrecell.put(1)\nos.waitpid(-1, os.WNOHANG)"
+    environment = os.environ | {"RECELL_CLUSTER": str(private_cluster.cluster_file)}
+    process = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True)
+    assert "ChildProcessError" in process.stderr

@@ -1,6 +1,6 @@
-"""A child process that renews a client's GC session while a native call holds the client's GIL.
+"""A detached process that renews a client's GC session while a native call holds the client's GIL.
 
-The client sends its session token through a pipe at every renewal interval. The child acts only when those
+The client sends its session token through a pipe at every renewal interval. The process acts only when those
 messages stop and the client is neither dead nor suspended. It runs this file as a script, and imports
 nothing of recell until then.
 """
@@ -21,8 +21,11 @@ class SessionWatchdog:
 
         # The read end stays open here too, so that a write never raises SIGPIPE.
         self._reader, self._writer = os.pipe()
-        self._process = subprocess.Popen(
-            [sys.executable, "-P", __file__, str(os.getpid()), str(timeout), str(len(config))],
+        command = [sys.executable, "-P", __file__, str(os.getpid()), str(timeout), str(len(config))]
+        # The shell exits at once. A child of the client would block user code that waits for all children.
+        subprocess.run(
+            ["/bin/sh", "-c", 'exec 3<&0; "$@" <&3 3<&- &', "sh", *command],
+            check=True,
             stdin=self._reader,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
@@ -39,8 +42,7 @@ class SessionWatchdog:
             os.write(self._writer, token + b"\n")
 
     def close(self) -> None:
-        self._process.kill()
-        self._process.wait()
+        self.send_token(b"")  # A fork of the client may keep the pipe open.
         os.close(self._reader)
         os.close(self._writer)
 
@@ -50,7 +52,7 @@ def _watch_client(client_pid: int, timeout: float, config_size: int) -> None:
     while len(config) < config_size and (data := os.read(0, config_size - len(config))):
         config += data
     # A fork of the client may keep the pipe open after the client has exited.
-    while os.getppid() == client_pid:
+    while os.path.exists(f"/proc/{client_pid}"):
         if select.select([0], [], [], timeout)[0]:
             if not (data := os.read(0, _READ_SIZE)):
                 return

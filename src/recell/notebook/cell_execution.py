@@ -185,6 +185,11 @@ class CellExecution:
         record.volatile_reasons += [
             f"set the secret {name}" for name, value in settings.items() if is_secret(name, value)
         ]
+        record.volatile_reasons += [
+            f"used module {name}, whose import gave other data in this process"
+            for name in runtime.modules.list_changed_modules(libraries.local_modules, self._state.settings)
+            if name not in runtime.modules.reloaded_names
+        ]
         record.volatile_reasons += libraries.unsaved_changes + sorted(reasons)
         return CellCapture(record, variables, trace, messages, self._state)
 

@@ -35,8 +35,8 @@ from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_
 from recell.notebook.process.library_options import add_task_options
 from recell.notebook.records import RAISED_EXCEPTION, compute_cell_fingerprint
 from recell.notebook.replay.decision import is_reproduction
-from recell.notebook.replay.errors import ReplayError
-from recell.notebook.replay.files import isolate_files
+from recell.notebook.replay.errors import RepeatedImportError, ReplayError
+from recell.notebook.replay.files import isolate_files, isolate_imports
 from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
@@ -53,7 +53,7 @@ from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
-from recell.tracing.tracer import start_tracer
+from recell.tracing.tracer import install_hooks, start_tracer
 from recell.tracing.unfiltered_thread import start_unfiltered_thread
 from recell.tracing.view import capture_view
 
@@ -86,8 +86,14 @@ class Executor:
         self._running_tasks: list[TaskLog] = []
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
+        install_hooks()  # The runtime's source loader must be outermost: a staging tracer skips inner ones.
         self.runtime = Runtime(
-            shell, session.store, session.directory, engine.process_settings, self._isolate_files
+            shell,
+            session.store,
+            session.directory,
+            engine.process_settings,
+            self._isolate_files,
+            self._isolate_imports,
         )
         start_unfiltered_thread()
         self._tracer = start_tracer(supervisor)
@@ -298,6 +304,11 @@ class Executor:
         failure, self.runtime.replayer.failure = self.runtime.replayer.failure, None
         if failure is not None:
             self._engine.require_execution(failure)
+        if isinstance(failure, RepeatedImportError):
+            # The new execution must not lose a race to the saved one, whose modules cannot be rebuilt.
+            for step in self._engine.steps:
+                if step.origin in failure.origins and not step.is_unchecked:
+                    self._engine.index.discard_cell(step.cell)
         return failure
 
     def rebase_cell(self, index: int, source: CellSource, miss: Miss) -> Step | Miss:
@@ -337,6 +348,9 @@ class Executor:
                 self.runtime.variables.indexes.add_variable(binding, name, changes.indexes[name])
         self.runtime.variables.discard_values(changes.mutated_bindings)
         self.runtime.adopt_values(step.origin, step.state, values)
+
+    def _isolate_imports(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
+        return isolate_imports(self._engine, self._tracer, self.runtime.background_work, origin)
 
     def _isolate_files(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
         has_tasks = any(tasks.batches for tasks in self._running_tasks)

@@ -23,7 +23,7 @@ from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.accessors import find_accessor_modules, find_pending_accessor_modules
 from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.libraries.frozen_libraries import LibraryFreezer
-from recell.notebook.libraries.imports import repeat_imports
+from recell.notebook.libraries.imports import has_pending_local_imports, list_repeated_imports, repeat_import
 from recell.notebook.libraries.internal_writes import FUNCTION_EVENTS, FUNCTION_FIELDS
 from recell.notebook.libraries.local_modules import can_look_up_modules
 from recell.notebook.libraries.module_state import ModuleState
@@ -35,9 +35,10 @@ from recell.notebook.process.plot_backend import PlotBackend
 from recell.notebook.process.random_state import create_random_states
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.process.warning_filters import WarningFilters
+from recell.notebook.records import CONTINUED_CHECKPOINT
 from recell.notebook.replay.errors import ReplayError, record_engine_errors
 from recell.notebook.replay.interrupted_cell import InterruptedCell
-from recell.notebook.replay.isolation import execute_in_isolation
+from recell.notebook.replay.isolation import convert_failure, execute_in_isolation
 from recell.notebook.replay.lineage import get_use_setting
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.replay.stopwatch import preparation_time
@@ -85,8 +86,8 @@ class AccumulatedState(Protocol):
 class Runtime:
     """There is one per process, created when the first cell has to execute.
 
-    A cell is replayed inside the context `isolate_files(origin)`. `accumulated_states` are the settings that
-    calls build up.
+    A cell is replayed inside the context `isolate_files(origin)`, and its local modules are imported inside
+    `isolate_imports(origin)`. `accumulated_states` are the settings that calls build up.
     `assigned_environment` has the environment variables that a cell set, and whether its own code did.
     `on_assignment` is called before it sets one that libraries may depend on.
     """
@@ -98,6 +99,7 @@ class Runtime:
         directory: str,
         process_settings: ProcessSettings,
         isolate_files: Callable[[Origin], contextlib.AbstractContextManager[None]],
+        isolate_imports: Callable[[Origin], contextlib.AbstractContextManager[None]],
     ) -> None:
         self.shell = shell
         self.process_settings = process_settings
@@ -109,8 +111,9 @@ class Runtime:
         self.freezer = LibraryFreezer(self.variables.collect_namespace_values)
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
+        self._isolate_imports, self._random_states = isolate_imports, create_random_states()
         self.accumulated_states: list[AccumulatedState] = [
-            *create_random_states(),
+            *self._random_states,
             WarningFilters(shell.namespace.globals),
         ]
         self.assigned_environment: dict[str, bool] = {}
@@ -206,8 +209,36 @@ class Runtime:
         with self.shell.mute_outputs(), self.libraries.use_listener(listener):
             for origin in origins:
                 self.replayer.replay_setup(origin)
-                repeat_imports(origin, self.imports, self.process_settings)
+                if has_pending_local_imports(origin):
+                    self._repeat_local_imports(origin)
+                else:
+                    for item in list_repeated_imports(origin):
+                        repeat_import(origin, item, self.imports, self.process_settings)
                 self._prepared_origins.add(origin)
+
+    def _repeat_local_imports(self, origin: Origin) -> None:
+        """A module's body is part of the cell `origin`, so it is isolated and verified as a replay is."""
+        modules, settings = self.modules, origin.state.settings | origin.record.settings
+        earlier_count = len(modules.loaded_names)
+        self.replayer.imported_origins.add(origin)
+        try:
+            with contextlib.ExitStack() as stack:
+                for random_state in self._random_states:
+                    stack.enter_context(random_state.use_settings(origin.state.settings))
+                with self._isolate_imports(origin), convert_failure(origin):
+                    for item in list_repeated_imports(origin):
+                        repeat_import(origin, item, self.imports, self.process_settings)
+                        with suspend_tracing():
+                            modules.record_initial_data()
+            names = modules.list_changed_modules(modules.loaded_names[earlier_count:], settings)
+            # The saved digest dates from the end of a statement, which may have imported further modules.
+            modules.record_data_again(names)
+            names = modules.list_changed_modules(names, settings)
+            if names and CONTINUED_CHECKPOINT not in settings:
+                raise ReplayError(f"importing {names[0]} again gives other data", [origin])
+        except ReplayError as error:
+            self._prepared_origins.add(origin)
+            self.replayer.reject_imports(origin, error.reason, modules.loaded_names[earlier_count:])
 
     def _handle_magic(self, module_name: str) -> None:
         if type(tracker := self.shell.namespace.listener) is AccessTracker:

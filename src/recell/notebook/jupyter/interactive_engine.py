@@ -26,8 +26,10 @@ from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
+from recell.notebook.libraries.imports import has_pending_local_imports
 from recell.notebook.outputs import has_timings
 from recell.notebook.records import Group, Message, ReadKind
+from recell.notebook.replay.errors import RepeatedImportError
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.variables.live_classes import release_class_keys
@@ -99,6 +101,8 @@ class InteractiveEngine:
             step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss):
             step = self.executor.rebase_cell(report.index, request.source, step)
+        if not isinstance(step, Miss):
+            step = self._verify_local_imports(step)
         if not isinstance(step, Miss):
             request.step = step
             self._shell.replay_messages(step.messages, report.index)
@@ -172,6 +176,22 @@ class InteractiveEngine:
         self._commit_saved_steps()
         if self._idle_execution is None:
             self._idle_execution = self.executor.begin_idle_period()
+
+    def _verify_local_imports(self, step: Step) -> Step | Miss:
+        """Remove the restored `step`, so that its cell executes, if its imports cannot be repeated."""
+        runtime = self.executor.runtime
+        try:
+            if has_pending_local_imports(step.origin):
+                runtime.synchronize_process(step.state)
+        except RepeatedImportError as error:
+            if error.origins == [step.origin]:
+                self.executor.take_replay_failure()
+                self.engine.truncate_steps(step.origin.position)
+                runtime.modules.unload_modules(error.module_names)
+                return Miss(reason=error.reason)
+        except ContentMissingError:  # The first cell that executes handles it.
+            pass
+        return step
 
     def _list_running_cells(self) -> list[tuple[str, float, TaskLog]]:
         request = self._request

@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Iterable
 
+from recell.fingerprint.modules import is_local_module
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.notebook.libraries.accessors import import_on_access
@@ -56,18 +57,34 @@ class CellImports:
         return bool(changed_libraries and changed_libraries & self._libraries.find_libraries([module_name]))
 
 
-def repeat_imports(origin: Origin, imports: DeferredImports, process_settings: ProcessSettings) -> None:
-    """Perform or defer the imports of the restored cell `origin`."""
+def list_repeated_imports(origin: Origin) -> list[Import]:
+    """Return the imports of the restored cell `origin` that no replay performs."""
     replayed_names = {
         item.module for item in (*origin.state.imports, *origin.record.imports) if item.is_replayed
     }
-    for item in origin.record.imports:
-        if item.accessors:
-            import_on_access(item.module, item.accessors)
-        elif item.module and item.module not in replayed_names:
-            # A library may keep what it reads at import, so the import needs the variables of its own time.
-            settings = origin.state.settings | dict(item.environment)
-            with process_settings.use_variables(settings) as is_different:
-                imports.add_import(item.module)
-                if is_different:
-                    imports.complete_imports([item.module])
+    return [
+        item
+        for item in origin.record.imports
+        if item.accessors or (item.module and item.module not in replayed_names)
+    ]
+
+
+def has_pending_local_imports(origin: Origin) -> bool:
+    return any(
+        item.module not in sys.modules and is_local_module(item.module)
+        for item in list_repeated_imports(origin)
+    )
+
+
+def repeat_import(
+    origin: Origin, item: Import, imports: DeferredImports, process_settings: ProcessSettings
+) -> None:
+    """Perform or defer the import `item` of the restored cell `origin`."""
+    if item.accessors:
+        import_on_access(item.module, item.accessors)
+        return
+    # A library may keep what it reads at import, so the import needs the variables of its own time.
+    with process_settings.use_variables(origin.state.settings | dict(item.environment)) as is_different:
+        imports.add_import(item.module)
+        if is_different:
+            imports.complete_imports([item.module])

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import pickletools
 import sys
 from collections.abc import Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
@@ -64,18 +65,44 @@ class ModuleState:
     def record_initial_data(self) -> None:
         """Hash the data of the modules that were imported since the last call."""
         while self._unrecorded_names:
-            module_name = self._unrecorded_names.pop()
-            self._watch.add_packages([get_package(module_name)])
-            self._definitions[module_name] = _list_definitions(module_name)
-            portable_digests = []
-            for name, value in collect_external_values([module_name]).items():
-                description = describe_value(value, self._namespace)
-                self.initial_digests[name] = description.variable.digest
-                if not description.variable.error:
-                    self._initial_data[name] = pack_values({name: value}, self._namespace)
-                if not description.variable.error and self._directory not in bytes(description.pickle):
-                    portable_digests.append(description.variable.digest)
-            self.import_digests[module_name] = hash_parts(*portable_digests)
+            self._record_module(self._unrecorded_names.pop())
+
+    def list_changed_modules(self, module_names: Iterable[str], settings: dict[str, bytes]) -> list[str]:
+        """Return those of `module_names` whose import gave other data here than `settings` identify."""
+        return [
+            name
+            for name in sorted(self.import_digests.keys() & set(module_names))
+            if settings.get(get_import_setting(name)) not in (None, self.import_digests[name])
+        ]
+
+    def record_data_again(self, module_names: Iterable[str]) -> None:
+        self._unrecorded_names += module_names
+        self.record_initial_data()
+
+    def unload_modules(self, module_names: Iterable[str]) -> None:
+        """Let the next import execute `module_names` again. No variable may reference them."""
+        for name in module_names:
+            module = sys.modules.pop(name, None)
+            parent_name, _, attribute = name.rpartition(".")
+            attributes = getattr(sys.modules.get(parent_name), "__dict__", {})
+            if module is not None and attributes.get(attribute) is module:
+                del attributes[attribute]
+            self.import_digests.pop(name, None)
+            self._definitions.pop(name, None)
+
+    def _record_module(self, module_name: str) -> None:
+        self._watch.add_packages([get_package(module_name)])
+        self._definitions[module_name] = _list_definitions(module_name)
+        portable_digests = []
+        for name, value in collect_external_values([module_name]).items():
+            description = describe_value(value, self._namespace)
+            self.initial_digests[name] = digest = description.variable.digest
+            if not description.variable.error:
+                self._initial_data[name] = pack_values({name: value}, self._namespace)
+                if self._directory in (pickle := bytes(description.pickle)):
+                    digest = _hash_relocated_pickle(pickle, self._directory)
+                portable_digests.append(digest)
+        self.import_digests[module_name] = hash_parts(*portable_digests)
 
     @contextlib.contextmanager
     def use_initial_data(self, module_names: Iterable[str]) -> Iterator[None]:
@@ -151,6 +178,18 @@ class ModuleState:
             tracing_state.has_module_location = True
         self._unrecorded_names.append(name)
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
+
+
+def _hash_relocated_pickle(pickle: bytes, directory: bytes) -> bytes:
+    """Return a digest of `pickle` that is the same in a copy of the notebook's `directory`."""
+    escaped_directory = ascii(os.fsdecode(directory))[1:-1]
+    # The lengths of frames, and the opcodes of strings, depend on the length of `directory`.
+    operations = [
+        argument if isinstance(argument, str | bytes) else (opcode.name, argument)
+        for opcode, argument, _ in pickletools.genops(pickle)
+        if opcode.name != "FRAME"
+    ]
+    return hash_parts(ascii(operations).replace(escaped_directory, "\0").encode())
 
 
 def _list_definitions(module_name: str) -> dict[str, object]:

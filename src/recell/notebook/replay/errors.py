@@ -28,6 +28,14 @@ class UnavailableInputError(ReplayError):
     """This site lacks an input of the cell, so executing it would not help either."""
 
 
+class RepeatedImportError(ReplayError):
+    """The local modules of `origin` are not as it left them. `module_names` are those that were imported."""
+
+    def __init__(self, reason: str, origin: Origin, module_names: list[str]) -> None:
+        super().__init__(reason, [origin])
+        self.module_names = module_names
+
+
 @contextlib.contextmanager
 def record_engine_errors() -> Iterator[None]:
     """Record an error of restoration as a fault, because the cell whose read caused it may catch it."""

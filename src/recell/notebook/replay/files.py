@@ -1,4 +1,4 @@
-"""Keeping a replay away from the real files.
+"""Keeping a replay, or the repeated import of a local module, away from the real files.
 
 The files that a restored cell wrote are already in place, and later cells may have replaced them. A replay
 therefore writes to the tracer's staging area, which is then discarded. Nothing can show it an earlier version
@@ -10,19 +10,19 @@ the whole process, so it is refused while a thread or program is busy whose writ
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from recell.formats.records import load_record
-from recell.formats.trace import Effects, Observation, ObservationKind
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.state import Origin
-from recell.tracing.locations.paths import format_subject, is_covered
+from recell.tracing.locations.paths import PathMapper, format_subject, is_covered
 from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
-from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.recording.access_log import AccessLog, NoteKind, PausedWork
 from recell.tracing.scope import add_note, resume_tracing, suspend_tracing
 from recell.tracing.tracer import Tracer
 from recell.tracing.view import capture_view
@@ -47,59 +47,117 @@ def isolate_files(
         if change.kind in _FILE_KINDS and not is_own_output:
             error_type = UnavailableInputError if step.is_unchecked else ReplayError
             raise error_type(f"{format_subject(change.subject)} has changed since it ran", [origin])
-    observations = step.cell.entry.observations if written_paths or engine.index.used_assumptions else b""
+    observations = step.cell.entry.observations if engine.index.used_assumptions else b""
     for item in load_record(engine.session.store, observations, list[Observation]):
         if item in engine.index.used_assumptions:
             raise UnavailableInputError(f"{format_subject(item.subject)} is absent", [origin])
-        if item.kind is ObservationKind.FILE and item.subject in written_paths:  # Updates are not staged.
-            raise ReplayError(f"it may update {format_subject(item.subject)} in place", [origin])
+    _reject_updates(engine, step)
     # A reused task installs its saved files outside the staging area.
     has_task_outputs = bool(written_paths and origin.record.task_count)
     may_be_replaced = bool(written_paths) and _may_have_written(engine, later_steps, written_paths)
     if has_task_outputs and may_be_replaced:
         raise ReplayError("a later cell may have changed the files that its tasks wrote", [origin])
-    can_stage = tracer.transport is not None
-    needs_staging = written_paths or origin.record.temporary_directories
-    if needs_staging and not can_stage:
-        raise ReplayError("the files that it writes cannot be kept private", [origin])
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(mute_log_files())
-        stack.enter_context(suspend_tracing())
-        if can_stage and (needs_staging or origin.record.volatile_reasons):
-            tracer, work = stack.enter_context(tracer.pause_observation())
-            writers = [job.description for job in background_work.list_jobs() if job.is_busy()]
-            if writers := writers + [f"the program {name}" for name in work.running_programs]:
-                raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
-            may_be_replaced |= bool(written_paths) and (work.has_changed_files or has_submitted_tasks)
-            if has_task_outputs and may_be_replaced:
-                raise ReplayError(
-                    "the running cell may have changed the files that its tasks wrote", [origin]
-                )
-            stack.enter_context(_stage_writes(engine, tracer, origin))
-            if may_be_replaced:  # Otherwise a call that ends staging only writes the same files again.
-                add_note(NoteKind.KEEP_STAGED)
-        with engine.session.record_tasks() as tasks:
-            yield
-        tasks.wait()
-        engine.session.print_task_output()
+    with _discard_writes(engine, tracer, background_work, origin) as work:
+        if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
+            raise ReplayError("the running cell may have changed the files that its tasks wrote", [origin])
+        yield
     if has_task_outputs:
         engine.install_effects([step.cell])
 
 
 @contextlib.contextmanager
-def _stage_writes(engine: Engine, tracer: Tracer, origin: Origin) -> Iterator[None]:
+def isolate_imports(
+    engine: Engine, tracer: Tracer, background_work: BackgroundWork, origin: Origin
+) -> Iterator[None]:
+    """As `isolate_files`, for the imports of `origin`. Only the files that they read must be unchanged."""
+    step, inputs = engine.steps[origin.position], list[Observation]()
+    if engine.completed_work.has_updated_files(origin.index):
+        raise ReplayError("it updates a file in place", [origin])
+    _reject_updates(engine, step)
+    with _discard_writes(engine, tracer, background_work, origin, inputs.extend):
+        yield
+    mapper = PathMapper(capture_view(engine.session.directory))
+    subjects = {mapper.to_subject(item.subject) for item in inputs if item.kind is ObservationKind.FILE}
+    for change in () if step.is_unchecked else engine.index.find_changed_inputs(step.cell.entry):
+        if change.kind is ObservationKind.FILE and change.subject in subjects:
+            raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
+
+
+def _reject_updates(engine: Engine, step: Step) -> None:
+    """Updates in place are not staged."""
+    if written_paths := _list_written_paths(engine, step):
+        for item in engine.index.load_observations(step.cell.entry):
+            if item.kind is ObservationKind.FILE and item.subject in written_paths:
+                raise ReplayError(f"it may update {format_subject(item.subject)} in place", [step.origin])
+
+
+@contextlib.contextmanager
+def _discard_writes(
+    engine: Engine,
+    tracer: Tracer,
+    background_work: BackgroundWork,
+    origin: Origin,
+    on_inputs: Callable[[list[Observation]], None] = lambda inputs: None,
+) -> Iterator[PausedWork]:
+    record, work = origin.record, PausedWork()
+    has_written = _list_written_paths(engine, engine.steps[origin.position]) or record.temporary_directories
+    if has_written and tracer.transport is None:
+        raise ReplayError("the files that it writes cannot be kept private", [origin])
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mute_log_files())
+        stack.enter_context(suspend_tracing())
+        if tracer.transport is not None:
+            pause = stack.enter_context(contextlib.ExitStack())
+            tracer, work = pause.enter_context(tracer.pause_observation())
+            writers = [job.description for job in background_work.list_jobs() if job.is_busy()]
+            writers += [f"the program {name}" for name in work.running_programs]
+            if not writers:
+                stack.enter_context(_stage_writes(engine, tracer, origin, on_inputs))
+            elif has_written or record.volatile_reasons:
+                raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
+            else:
+                pause.close()
+        with engine.session.record_tasks() as tasks:
+            yield work
+        tasks.wait()
+        engine.session.print_task_output()
+
+
+@contextlib.contextmanager
+def _stage_writes(
+    engine: Engine, tracer: Tracer, origin: Origin, on_inputs: Callable[[list[Observation]], None]
+) -> Iterator[None]:
+    open_path = None
     try:
         with tracer.observe(capture_view(engine.session.directory), stage_writes=True), resume_tracing():
+            add_note(NoteKind.KEEP_STAGED)
             yield
+        open_path = tracer.log and _find_open_output(tracer.log)
     finally:
         discard_staged(tracer.log)
     if tracer.log and tracer.log.has_denied_effect:
         raise ReplayError("the files that it writes cannot be kept private", [origin])
+    if open_path:
+        raise ReplayError(f"it keeps {open_path} open, which it wrote", [origin])
+    on_inputs(tracer.log.inputs if tracer.log else [])
     # The saved execution found its own temporary directories empty.
     directories = set(origin.record.temporary_directories)
     for item in tracer.log.inputs if tracer.log and directories else ():
         if is_covered(item.subject, directories) and _has_found_entry(item, directories):
             raise ReplayError(f"a later cell has written to {item.subject}", [origin])
+
+
+def _find_open_output(log: AccessLog) -> str | None:
+    """Return the path of a file whose staged copy this process has open or mapped."""
+    paths = {os.path.realpath(item.source): item.path for item in log.writes if item.kind is EffectKind.WRITE}
+    if not paths:
+        return None
+    with open("/proc/self/maps", errors="surrogateescape") as file:
+        locations = {line.rstrip("\n").split(maxsplit=5)[-1] for line in file}
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            locations.add(os.readlink(f"/proc/self/fd/{name}"))
+    return min((paths[location] for location in paths.keys() & locations), default=None)
 
 
 def _has_found_entry(item: Observation, directories: set[str]) -> bool:
@@ -111,7 +169,11 @@ def _has_found_entry(item: Observation, directories: set[str]) -> bool:
 def _may_have_written(engine: Engine, steps: list[Step], paths: set[str]) -> bool:
     written_paths = {path for step in steps for path in _list_written_paths(engine, step)}
     is_volatile = any(step.cell.record.volatile_reasons for step in steps)
-    return is_volatile or any(is_covered(path, written_paths) for path in paths)
+    return (
+        is_volatile
+        or any(is_covered(path, written_paths) for path in paths)
+        or any(is_covered(path, paths) for path in written_paths)
+    )
 
 
 def _list_written_paths(engine: Engine, step: Step) -> set[str]:

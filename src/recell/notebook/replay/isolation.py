@@ -104,13 +104,14 @@ def _execute_cell(
             with (
                 shell.mute_outputs() as recorder,
                 shell.use_listener(AccessTracker(variables)),
-                repeat_drawn_names(record),
-                _convert_failure(origin),
+                repeat_drawn_names(record) as temporary_names,
+                convert_failure(origin),
             ):
                 outcome.result = shell.evaluate_source(origin.source)
                 if describes_values:
                     shell.imitate_display(outcome.result if record.has_result else None)
             shell.namespace.remove_traps()
+        outcome.has_new_temporary_names = temporary_names.has_new_names
         outcome.library_changes = {
             get_state_setting(key): item
             for key, item in changes.hash_changes(process.modules.take_patches(owner_modules)).items()
@@ -182,7 +183,7 @@ def _use_empty_namespace(process: Process) -> Iterator[LiveVariables]:
 
 
 @contextlib.contextmanager
-def _convert_failure(origin: Origin) -> Iterator[None]:
+def convert_failure(origin: Origin) -> Iterator[None]:
     earlier_fault_count = len(fault_reasons)
     try:
         yield

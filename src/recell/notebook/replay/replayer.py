@@ -10,7 +10,7 @@ import contextlib
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, NoReturn, Protocol
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.module_names import get_package
@@ -29,7 +29,7 @@ from recell.notebook.replay.decision import (
     list_versions,
     plan_replay,
 )
-from recell.notebook.replay.errors import ReplayError, UnavailableInputError
+from recell.notebook.replay.errors import RepeatedImportError, ReplayError, UnavailableInputError
 from recell.notebook.replay.lineage import (
     UNHASHED_CHANGE,
     get_setting_library,
@@ -54,6 +54,7 @@ class ReplayOutcome:
     renamed_names: set[str] = field(default_factory=set)
     library_changes: dict[str, bytes] = field(default_factory=dict)
     text_digest: bytes = b""
+    has_new_temporary_names: bool = False
     result: Any = None
 
 
@@ -84,6 +85,8 @@ class Replayer:
     def __init__(self, variables: LiveVariables, execute_cell: IsolatedExecution) -> None:
         self.failure: ReplayError | None = None
         self.is_interactive = False
+        # The restored cells whose local modules this process has imported, with their writes discarded.
+        self.imported_origins: set[Origin] = set()
         self.on_replay: Callable[[Replay], None] = lambda replay: None
         self.on_notice: Callable[[str], None] = lambda text: None
         self._variables, self._execute_cell = variables, execute_cell
@@ -119,13 +122,16 @@ class Replayer:
 
     def replay_setup(self, origin: Origin) -> None:
         """Replay what has to precede the repeated imports of `origin`, and `origin` if it `needs_setup`."""
-        patched_settings = filter(
-            is_state_setting, origin.record.settings.keys() - origin.record.library_changes.keys()
-        )
-        if libraries := set(map(get_setting_library, patched_settings)):
+        if libraries := set(map(get_setting_library, _list_patched_settings(origin.record))):
             self.replay_cells(origin.state, settings=map(get_use_setting, libraries))
         if self.needs_setup(origin):
             self.replay_cells(origin.state, origins=[origin])
+
+    def reject_imports(self, origin: Origin, reason: str, module_names: list[str]) -> NoReturn:
+        """Fail because the repeated import of the local `module_names` is not that of the saved `origin`."""
+        self._add_foreign_changes(_list_patched_settings(origin.record))
+        self.failure = RepeatedImportError(reason, origin, module_names)
+        raise self.failure
 
     def needs_setup(self, origin: Origin) -> bool:
         """Return whether any code may see the library changes of `origin`, and this process lacks them."""
@@ -146,8 +152,9 @@ class Replayer:
         )
 
     def has_foreign_changes(self, state: State) -> bool:
-        """Return whether a cell outside `state` may have changed a library of this process."""
-        return bool(find_foreign_libraries(state, self._get_progress()))
+        """Return whether a cell outside `state` may have changed a library or a module of this process."""
+        discarded_origins = self.imported_origins.difference(state.library_origins)
+        return bool(discarded_origins or find_foreign_libraries(state, self._get_progress()))
 
     def retain_inputs(self, state: State) -> None:
         """Before the switch to `state`, keep the live objects from which its pending replays continue."""
@@ -281,6 +288,7 @@ class Replayer:
             raise ReplayError("it changes a library differently each time", [origin])
         if (
             is_compared
+            and not outcome.has_new_temporary_names
             and _reproduces_values(outcome, record)
             and record.text_digest in (b"", outcome.text_digest)
             and not record.has_unverifiable_values()
@@ -325,6 +333,11 @@ class Replayer:
             self._abandoned_origins.update(replayed_origins)
             self.failure = ReplayError(error.reason, list(dict.fromkeys(error.origins + remaining_origins)))
             raise self.failure from error.__cause__
+
+
+def _list_patched_settings(record: CellRecord) -> list[str]:
+    """Return the settings of the libraries that the imports of `record` changed."""
+    return list(filter(is_state_setting, record.settings.keys() - record.library_changes.keys()))
 
 
 def _reproduces_values(outcome: ReplayOutcome, record: CellRecord) -> bool:

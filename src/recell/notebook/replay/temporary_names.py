@@ -7,9 +7,11 @@ the replay draws the same ones. `tempfile` creates its files exclusively, and dr
 
 import contextlib
 import os
+import re
 import sys
 import tempfile
 from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any
 
 from recell.formats.module_names import get_package
@@ -20,12 +22,23 @@ from recell.tracing.scope import is_recording
 
 MAX_NAME_COUNT = 1024
 
-_FORWARDING_MODULES = ("tempfile", __name__, wrap_permanently.__module__)
+_FORWARDING_MODULE = re.compile(rf"tempfile|{__name__}|recell\.tracing\.hooks\..+")
 
 # Names are kept by the module that asked for them, because a library may ask only on its first use.
 _drawn_names: dict[str, list[str]] = {}
-# The unused names and the `temporary_directories` of each replay in progress, the innermost last.
-_replays: list[tuple[dict[str, list[str]], list[str]]] = []
+
+
+@dataclass
+class RepeatedNames:
+    """The names of one replay. It `has_new_names` if a saved one was taken, so that `tempfile` drew again."""
+
+    record: CellRecord
+    unused_names: dict[str, list[str]]
+    has_new_names: bool = False
+
+
+# The replays in progress, the innermost last.
+_replays: list[RepeatedNames] = []
 
 
 def install_name_hooks() -> None:
@@ -40,11 +53,11 @@ def take_drawn_names() -> dict[str, list[str]]:
 
 
 @contextlib.contextmanager
-def repeat_drawn_names(record: CellRecord) -> Iterator[None]:
+def repeat_drawn_names(record: CellRecord) -> Iterator[RepeatedNames]:
     names = {module_name: list(items) for module_name, items in record.temporary_names.items()}
-    _replays.append((names, record.temporary_directories))
+    _replays.append(RepeatedNames(record, names))
     try:
-        yield
+        yield _replays[-1]
     finally:
         _replays.pop()
 
@@ -53,7 +66,10 @@ def _draw_name(original: Function, sequence: object) -> str:
     if names := _get_unused_names():
         return names.pop(0)
     name: str = original(sequence)
-    if not _replays and is_recording() and (module_name := _find_calling_module()):
+    if _replays:
+        saved_names = _replays[-1].record.temporary_names.get(_find_calling_module(), ())
+        _replays[-1].has_new_names |= 0 < len(saved_names) < MAX_NAME_COUNT
+    elif is_recording() and (module_name := _find_calling_module()):
         names = _drawn_names.setdefault(module_name, [])
         if len(names) < MAX_NAME_COUNT:
             names.append(name)
@@ -63,7 +79,7 @@ def _draw_name(original: Function, sequence: object) -> str:
 def _create_directory(original: Function, /, *arguments: Any, **keywords: Any) -> Any:
     """Restoring the cell has already created the directories that it kept. See temporary_directories.py."""
     if names := _get_unused_names():
-        for path in _replays[-1][1]:
+        for path in _replays[-1].record.temporary_directories:
             if names[0] in os.path.basename(path) and os.path.isdir(path):
                 del names[0]
                 return path
@@ -74,18 +90,20 @@ def _initialize_directory(
     original: Function, directory: tempfile.TemporaryDirectory[str], /, *arguments: Any, **keywords: Any
 ) -> None:
     original(directory, *arguments, **keywords)
-    if _replays and directory.name in _replays[-1][1]:  # Dropping the replay's objects must not remove it.
+    if (
+        _replays and directory.name in _replays[-1].record.temporary_directories
+    ):  # Dropping the replay's objects must not remove it.
         vars(directory)["_finalizer"].detach()
 
 
 def _get_unused_names() -> list[str]:
-    return _replays[-1][0].get(_find_calling_module(), []) if _replays else []
+    return _replays[-1].unused_names.get(_find_calling_module(), []) if _replays else []
 
 
 def _find_calling_module() -> str:
     """Return the module that called `tempfile`, or "" if it belongs to recell or to the shell."""
     frame: Any = sys._getframe()
-    while frame.f_back and dict.get(frame.f_globals, "__name__") in _FORWARDING_MODULES:
+    while frame.f_back and _FORWARDING_MODULE.fullmatch(str(dict.get(frame.f_globals, "__name__"))):
         frame = frame.f_back
     name = str(dict.get(frame.f_globals, "__name__"))
     return name if name == "__main__" or get_package(name) not in ENGINE_PACKAGES else ""

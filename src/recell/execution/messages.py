@@ -19,7 +19,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `retries` counts the attempts after a failed one, and `timeout` limits each attempt, in seconds.
     If `cache` is false, every call executes and its outcome is Volatile.
     `call_keywords` are the names under which the last arguments of each call are passed.
-    `worker_owner` is that of EncodedGroup. If `is_unstaged`, the tasks change only real files.
+    `worker_owner` is that of EncodedGroup.
     """
 
     name: str
@@ -33,7 +33,6 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     cache: bool = True
     call_keywords: list[str] = []
     worker_owner: str = ""
-    is_unstaged: bool = False
 
 
 class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -81,9 +80,8 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     `exception` is the serialized exception. It is empty if the task raised none (a crash, no matching
     worker) or if it cannot be serialized. `message` is always set, and names the task in the first case.
     `may_have_external_effect` says that the task opened a connection or was volatile.
-    The last three fields ask the client to submit the call again: to a worker under the user's own account
-    if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, and without staging
-    if it `needs_real_files`.
+    The last two fields ask the client to submit the call again: to a worker under the user's own account
+    if it `needs_own_account`, and with `View.staging_directory` set to `staging_directory`.
     """
 
     message: str
@@ -96,7 +94,6 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     may_have_external_effect: bool = False
     needs_own_account: bool = False
     staging_directory: str = ""
-    needs_real_files: bool = False
 
 
 class Failed(msgspec.Struct, array_like=True):

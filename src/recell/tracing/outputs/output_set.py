@@ -131,14 +131,6 @@ class OutputSet:
         paths = {path for path, is_new in self._outputs.values() if is_new}
         return [path for path in paths if os.path.dirname(path) not in paths]
 
-    def find_retargeted_path(self) -> str | None:
-        """Return a path that the work changed through a link which it then removed or replaced, if any."""
-        if not any(stat.S_IFLNK in types for types in self._replaced_types.values()):
-            return None
-        self._physical_directories.clear()
-        outputs = self._outputs.items()
-        return next((item.path for key, item in outputs if self.resolve_parents(item.path) != key), None)
-
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""
         return self._names.get(self.resolve_directory(directory), set()) if self._outputs else set()

@@ -11,6 +11,7 @@ from recell.tracing.files.states import TEMPORARY_PREFIX, get_signature, get_sta
 from recell.tracing.locations.paths import iterate_ancestors
 from recell.tracing.outputs.accounts import has_permission, is_foreign
 from recell.tracing.outputs.handoff import remove_entries
+from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 from recell.tracing.outputs.permissions import EXACT_MODE, apply_permissions, create_file, read_permissions
 from recell.tracing.outputs.staging_area import StagingArea
 
@@ -270,12 +271,6 @@ class Overlay:
 
     def _add_creation_mode(self, status: os.stat_result, mode: int) -> None:
         self._creation_modes[status.st_ino] = mode or 0o666, status.st_mode
-
-
-def remove_hidden_entries(directory: str) -> None:
-    """Delete what listings hide in `directory`, which the work takes for empty and is about to remove."""
-    names = [name for name in list_directory(directory) if name.startswith(TEMPORARY_PREFIX)]
-    remove_entries(f"{directory}/{name}" for name in names)
 
 
 def _get_directory_signature(directory: str) -> bytes:

@@ -18,7 +18,7 @@ from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
 from recell.tracing.files.threads import MAX_IO_THREADS, map_file_operation
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.errors import OutputConflictError
-from recell.tracing.outputs.overlay import remove_hidden_entries
+from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 
 T = TypeVar("T")
 R = TypeVar("R")

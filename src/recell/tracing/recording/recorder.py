@@ -21,8 +21,9 @@ from recell.tracing.locations.paths import is_covered, is_utf8
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
+from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 from recell.tracing.outputs.output_set import OutputSet
-from recell.tracing.outputs.overlay import Overlay, remove_hidden_entries
+from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update

@@ -32,7 +32,7 @@ def list_open_bugs():
             yield pytest.param(command, marks=mark, id=f"{path.stem}:{command}")
 
 
-@pytest.mark.parametrize("command", list(list_open_bugs()))
+@pytest.mark.parametrize("command", [*list_open_bugs(), *(DIRECTORY / "fixed.txt").read_text().splitlines()])
 def test_known_bug(command, tmp_path):
     script, *arguments = command.split()
     environment = {

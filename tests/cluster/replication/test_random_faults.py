@@ -25,6 +25,8 @@ DEFECTS = {
     "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
     "stale records merged": (Holdings, "_erase_record_pages", lambda *arguments: iter(())),
 }
+# Few seeds detect these defects, so the search starts with one that does.
+FIRST_SEEDS = {"no fence": 56}
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -41,7 +43,7 @@ def test_seed_determines_the_history():
 def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
     monkeypatch.setattr(*DEFECTS[defect])
     violations = []
-    for seed in range(60):
+    for seed in sorted(range(60), key=lambda seed: seed != FIRST_SEEDS.get(defect)):
         try:
             run_simulation(simulate_faults(seed))
         except* AssertionError as group:

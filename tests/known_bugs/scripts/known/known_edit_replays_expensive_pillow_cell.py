@@ -1,4 +1,4 @@
-"""K40 for a core library, which EXC-57 does not cover: reading a TIFF file with Pillow makes an expensive cell replay.
+"""Reading a TIFF file with Pillow makes an expensive cell replay.
 
 Trigger: cell 2 takes 5 s, only reads a TIFF file and leaves a float. The threshold in cell 3, which reads the file
 too, is edited.

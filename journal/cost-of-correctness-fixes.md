@@ -1,0 +1,13 @@
+# What the correctness fixes cost the main job
+
+`python examples/heatwaves/demo.py --files 4000` on an idle 32-core AMD EPYC machine, with a new embedded cluster for each run.
+The two commits alternated, without a warm-up.
+
+| Step | 8bcbccd (0.2.0) | d0dde47 |
+| --- | --- | --- |
+| First run, 8,400 tasks | 8.9, 7.3, 7.3 s | 7.8, 7.3, 7.7 s |
+| Edit of cell 9, 100 tasks | 1.9, 1.7, 1.8 s | 1.8, 1.9, 2.1 s |
+
+Every edit restored cells 1 to 8. Both medians rose by about 5%, which is inside the range of the release's runs.
+Confirming references costs a lookup for each task, so the difference should grow with the task count. Neither 40,000 files nor
+a replicated cluster was timed, and the fixes in [bugs/](bugs) were not timed separately.

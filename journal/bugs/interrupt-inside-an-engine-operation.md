@@ -1,6 +1,6 @@
 # One interrupt deleted a variable, broke an import or undid a finished cell
 
-**Found by** the independent test of Jupyter. The case of `%recell restore` was a lead of that test.
+**Found by** the independent test of Jupyter. The case of `%recell restore` was a lead of that test, and is **not fixed**.
 
 **Symptom.** An interrupt while a restored variable loaded deleted it, also from the checkpoint. One during a deferred import left numpy or pandas
 unusable until a restart. One during the upload of a cell with unfinished tasks undid the cell. One during `%recell restore` left the kernel with
@@ -11,10 +11,13 @@ names, so the next capture recorded a deletion. Only the capture of a cell was p
 
 **Fix.** The first interrupt is deferred during imports, unpickling, binding and the capture of changes between cells, and ignored until a finished
 cell is appended. Fetching a value stays interruptible. After a second interrupt or an error, a partly bound group is unloaded, an unfinished import
-stays pending, a cell that could not be uploaded keeps its values in the kernel, and `%recell restore` returns to the earlier steps.
+stays pending, and a cell that could not be uploaded keeps its values in the kernel.
 
-**Test.** `test_interrupted_load_keeps_the_variable`, `test_interrupt_waits_for_a_deferred_import`,
-`test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_tasks` and `test_interrupted_restore_keeps_the_kernels_variables` in
+**Still open.** `%recell restore` clears the kernel's state before it has restored the checkpoint, so an interrupt loses the variables. That was
+reproduced. A change that returns to the earlier steps was drafted but never run, and the suite has no test of this case.
+
+**Test.** `test_interrupted_load_keeps_the_variable`, `test_interrupt_waits_for_a_deferred_import` and
+`test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_tasks` in
 `tests/notebook/test_hidden_faults.py`.
 
 **Cost.** An interrupt waits for the import or the unpickling in progress, and stopping a slow save takes two. Not measured. A second interrupt can

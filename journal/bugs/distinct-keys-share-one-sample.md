@@ -1,0 +1,13 @@
+# Random calls that `submit` or `map` distinguish by `key` all get one sample
+
+**Found by** an independent test of Dask and pandas values. **Open.**
+
+**Trigger.** `client.submit(simulate, key=f"member-{index}")` for four ensemble members. Dask executes four tasks. recell executes one, so the
+ensemble has no spread. It prints a notice about identical calls. The control passes the index as an argument.
+
+**Cause.** `_create_task` in client/dask/attached_client.py drops `key` as a scheduling hint, although in Dask it is the task's identity. The sample
+counts of graphs do not apply to `submit` and `map`.
+
+**Fix.** Not attempted.
+
+**Test.** `tests/known_bugs/scripts/dask/distinct_keys_share_one_sample.py`, an expected failure.

@@ -1,0 +1,15 @@
+# The documented renewal cannot recover a cluster whose node certificates have expired
+
+**Found by** an independent test of the operator's tools and accounts. **Open.**
+
+**Trigger.** The store nodes' certificates expire while they run. The operator runs `credential renew`, which says to run `cluster restart`. The
+script shortens the certificates' lifetime with the test cluster's own CA.
+
+**Effect.** `restart` restarts nothing, and fails with "an administrator must run `recell credential renew`". Each command names the other, and the
+cluster stays unusable.
+
+**Cause.** server/launcher.py, `restart_cluster`, first waits for a TLS call to every old store process.
+
+**Fix.** Not attempted.
+
+**Test.** `tests/known_bugs/scripts/operator/restart_cannot_apply_renewal_after_expiry.py`, an expected failure.

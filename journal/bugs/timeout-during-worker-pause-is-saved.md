@@ -1,0 +1,13 @@
+# A cell that catches the timeout of its own task is saved, so a paused worker changes the answer for good
+
+**Found by** an independent test of Jupyter under faults. **Open.**
+
+**Trigger.** A cell collects `ref.result(timeout=5)` and skips the tasks that time out. The worker is paused meanwhile. The tasks finish once it
+resumes, and the cell is saved with an empty list. Every later run restores that list. The control does not pause the worker.
+
+**Cause.** client/results.py counts an expired wait in `poll_count`, but only notebook/jupyter/early_reads.py reads that count, and only for the Refs
+of earlier cells. `refs._require_done` does not mark the cell as volatile.
+
+**Fix.** Not attempted.
+
+**Test.** `tests/known_bugs/scripts/jupyter/timeout_during_worker_pause_is_saved.py`, an expected failure.

@@ -1,0 +1,16 @@
+# With Zarr 2, a reused write of fill values leaves another run's chunks in the store
+
+**Found by** an independent test with the oldest supported libraries. **Open.**
+
+Needs Zarr 2.
+
+**Trigger.** `to_zarr(region=..., write_empty_chunks=False)` writes a masked field to an existing store. The threshold is lowered, and then set back.
+The third run is restored, but the chunks that the first threshold masks entirely keep the second run's values. The control uses
+`write_empty_chunks=True`.
+
+**Cause.** Zarr 2's `DirectoryStore.__delitem__` tests for the chunk, and deletes nothing if it is absent. `write_chunks` in client/dask/writes.py
+hides that test with `ignore_reads`, so the task has neither an input nor a deletion.
+
+**Fix.** Not attempted.
+
+**Test.** `tests/known_bugs/scripts/dask/zarr_2_empty_chunk_keeps_old_data.py`, an expected failure.

@@ -109,7 +109,10 @@ def test_files_equal_those_of_plain_python(cluster, tmp_path, scenario, is_task)
         definition = f"{IMPORTS}def run_step():\n" + textwrap.indent(
             body.replace("PARAMETER", str(step)), "    "
         )
-        subprocess.run([sys.executable, "-c", f"{definition}\nrun_step()"], check=True, cwd=plain_directory)
+        # The threads of pyarrow can abort the interpreter's shutdown.
+        subprocess.run(
+            [sys.executable, "-c", f"{definition}\nrun_step()\nos._exit(0)"], check=True, cwd=plain_directory
+        )
         project.run(
             [
                 definition,

@@ -143,13 +143,14 @@ def test_loaded_checkpoint_outlives_its_notebook(project):
 import subprocess, sys, recell
 state = recell.load_checkpoint({project.name!r})
 for arguments in (['delete', {project.name!r}], ['gc', '--keep-unused', '0s']):
-    subprocess.run([sys.executable, '-P', '-m', 'recell', *arguments], check=True, capture_output=True)
+    subprocess.run([sys.executable, '-m', 'recell', *arguments], check=True, capture_output=True)
 print(sum(map(len, state['members'].result())))
 """
     assert project.run_python("-c", script).stdout == "3000\n"
 
 
 def test_run_restores_the_import_that_gc_removed_before_its_commit(project, clusters, tmp_path):
+    project.environment["PYTHONSAFEPATH"] = "1"  # Otherwise a module search lists the absent input.
     path = project.write_file("input.txt", "author")
     cells = ["value = open('input.txt').read()", "print(value)"]
     project.run(cells)

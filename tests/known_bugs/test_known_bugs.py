@@ -32,7 +32,13 @@ def list_open_bugs():
             yield pytest.param(command, marks=mark, id=f"{path.stem}:{command}")
 
 
-@pytest.mark.parametrize("command", [*list_open_bugs(), *(DIRECTORY / "fixed.txt").read_text().splitlines()])
+def list_fixed_bugs():
+    for path in sorted(DIRECTORY.glob("fixed*.txt")):
+        for command in path.read_text().splitlines():
+            yield pytest.param(command, id=f"{path.stem.upper()}:{command}")
+
+
+@pytest.mark.parametrize("command", [*list_open_bugs(), *list_fixed_bugs()])
 def test_known_bug(command, tmp_path):
     script, *arguments = command.split()
     environment = {

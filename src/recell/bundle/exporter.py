@@ -151,7 +151,7 @@ class Exporter:
         record_sizes = selection.staging.record_sizes
         data_digests = [digest for digest in selection.blob_sizes if digest not in record_sizes]
         for base in self._bases:
-            data_digests = await base.confirm_blobs(data_digests)
+            data_digests = await base.select_unstored_blobs(data_digests)
         await writer.write_metadata(
             selection.staging,
             {item: record_sizes[item] for item in selection.blob_sizes if item in record_sizes},

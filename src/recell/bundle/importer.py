@@ -17,7 +17,7 @@ from recell.bundle.manifest import Pack, PackKind
 from recell.bundle.reader import BundleReader
 from recell.bundle.records import CheckpointRecords
 from recell.bundle.transfer import CHECK_ACCESS, publish_entries
-from recell.bundle.verification import load_checked_records
+from recell.bundle.verification import load_checked_records, verify_packs
 from recell.bundle.writer import ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord
@@ -144,6 +144,7 @@ class Importer:
             await ingestion
             if not is_attached:
                 await reader.verify_table()
+                await verify_packs(reader, await reader.list_input_packs())
                 await confirm_contents(self._store, reader)
             if is_indexed:
                 await ingest_entries(self._store, reader)

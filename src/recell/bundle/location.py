@@ -95,15 +95,26 @@ class BundleLocation:
                 os.makedirs(self._get_path(name), exist_ok=True)
                 sync_directory(os.path.dirname(self._root))
 
-    def write_file(self, name: str, parts: Sequence[Buffer]) -> None:
-        """Write `name` durably. A reader finds the whole file or none."""
+    def write_file(
+        self, name: str, parts: Sequence[Buffer], check_access: Callable[[], None] = lambda: None
+    ) -> None:
+        """Write `name` durably. A reader finds the whole file or none.
+
+        In a directory, `check_access` is called once the temporary file exists. Whoever revokes the access
+        and then deletes the temporary files therefore stops every writer, however long it was paused.
+        """
+
+        def iterate_parts() -> Iterator[Buffer]:
+            check_access()
+            yield from parts
+
         path = self._get_path(name)
         with self._translate_errors(name, is_write=True):
             if not self._is_local:
-                self._file_system.pipe_file(path, b"".join(parts))
+                self._file_system.pipe_file(path, b"".join(iterate_parts()))
                 return
             # A store node's umask must not hide the file from the directory's owner.
-            write_file_durably(path, parts, os.stat(os.path.dirname(path)).st_mode & 0o666)
+            write_file_durably(path, iterate_parts(), os.stat(os.path.dirname(path)).st_mode & 0o666)
 
     def remove_file(self, name: str) -> None:
         with self._translate_errors(name), contextlib.suppress(FileNotFoundError):

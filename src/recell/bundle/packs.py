@@ -1,7 +1,7 @@
 """A bundle's pack: the records of formats/pack.py, then a footer with the digest and size of each."""
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from recell.bundle.errors import InvalidBundleError
@@ -51,23 +51,36 @@ def get_pack_name(pack_id: bytes) -> str:
     return f"{PACK_DIRECTORY}/{pack_id.hex('-', _ID_PART_SIZE)}.pack"
 
 
-def write_pack(location: BundleLocation, blobs: Sequence[Blob]) -> WrittenPack:
+def write_pack(
+    location: BundleLocation, blobs: Sequence[Blob], check_access: Callable[[], None] = lambda: None
+) -> WrittenPack:
     parts: list[Buffer] = [PACK_HEADER]
     for blob in blobs:
         parts += (encode_record_header(blob), blob.data)
     footer_data = b"".join(_FOOTER_ROW.pack(blob.digest, get_record_size(blob)) for blob in blobs)
     pack = _describe_pack(footer_data)
-    location.write_file(pack.footer.name, [*parts, footer_data])
+    location.write_file(pack.footer.name, [*parts, footer_data], check_access)
     return pack
 
 
 def recover_pack(location: BundleLocation, name: str, size: int, blob_count: int) -> WrittenPack | None:
-    """Return the pack that an interrupted export left as `name`, or None if its footer is damaged."""
+    """Return the pack that an interrupted export left as `name`, or None if it is damaged."""
     footer_size = blob_count * _FOOTER_ROW.size
     if size < footer_size:
         return None
     pack = _describe_pack(location.read_range(name, size - footer_size, footer_size))
-    return pack if (pack.footer.name, pack.footer.end) == (name, size) else None
+    if (pack.footer.name, pack.footer.end) != (name, size):
+        return None
+    try:
+        verify_pack(location, pack.footer)
+    except (InvalidBundleError, CorruptDataError):
+        return None
+    return pack
+
+
+def verify_pack(location: BundleLocation, footer: Extent) -> None:
+    """Read the whole pack, and raise InvalidBundleError or CorruptDataError if it is damaged."""
+    verify_blobs(read_records(location, footer.name, list_records(location, footer)))
 
 
 def parse_footer(footer_data: bytes) -> Iterator[Record]:

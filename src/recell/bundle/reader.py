@@ -8,7 +8,7 @@ from typing import NoReturn
 
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.location import BundleLocation, map_requests, run_request
-from recell.bundle.manifest import PACK_DIRECTORY, Pack, read_extent, read_index_file, read_manifest
+from recell.bundle.manifest import PACK_DIRECTORY, Pack, PackKind, read_extent, read_index_file, read_manifest
 from recell.bundle.packs import Record, read_records
 from recell.bundle.table_of_contents import get_shard_index, search_shard
 from recell.cluster.content_client import ContentClient
@@ -38,6 +38,17 @@ class BundleReader:
             lambda extent: read_index_file(self.location, extent, list[Pack]), self.manifest.pack_lists
         )
         return [pack for packs in (self.manifest.packs, *lists) for pack in packs]
+
+    async def list_input_packs(self) -> list[Pack]:
+        """Return the packs of included inputs, whose blobs an import does not store."""
+        return [pack for pack in await self.list_packs() if pack.kind is PackKind.INPUT]
+
+    async def select_unstored_blobs(self, digests: list[Digest]) -> list[Digest]:
+        """Return the `digests` that an import of this bundle may not store."""
+        packs = await self.list_packs()
+        stored_names = {pack.footer.name for pack in packs if pack.kind is not PackKind.INPUT}
+        rows = zip(digests, await self.locate_blobs(digests), strict=True)
+        return [digest for digest, row in rows if row is None or row[0] not in stored_names]
 
     async def check_files(self, is_sample: bool = False) -> None:
         """Raise InvalidBundleError unless every file exists with its recorded size.

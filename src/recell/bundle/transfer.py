@@ -11,6 +11,7 @@ from recell.bundle.packs import WrittenPack, list_records, read_records, verify_
 from recell.bundle.reader import BundleReader
 from recell.bundle.verification import check_entries
 from recell.cluster.content_client import BlobSource, BlobStore
+from recell.cluster.replication.entry_lists import make_retired_key
 from recell.cluster.store_client import StoreClient
 from recell.formats.batches import split_by_length
 from recell.formats.checkpoint import IndexedEntry
@@ -68,8 +69,14 @@ async def export_pack(
 ) -> WrittenPack:
     """`read_local_blobs` is tried first, and has verified the blobs that it returns."""
     location = await run_request(BundleLocation, request.url)
-    if await run_request(location.read_file, MARKER_NAME, MAX_MARKER_SIZE) != request.attempt_id.encode():
-        raise BundleAccessError(f"{request.url}/{MARKER_NAME} does not belong to export {request.attempt_id}")
+
+    def check_marker() -> None:
+        if location.read_file(MARKER_NAME, MAX_MARKER_SIZE) != request.attempt_id.encode():
+            raise BundleAccessError(
+                f"{request.url}/{MARKER_NAME} does not belong to export {request.attempt_id}"
+            )
+
+    await run_request(check_marker)
     local_blobs = await read_local_blobs(request.digests) if read_local_blobs else []
     blobs = {blob.digest: blob for blob in local_blobs if blob}
     if remote_digests := [digest for digest in request.digests if digest not in blobs]:
@@ -78,7 +85,9 @@ async def export_pack(
             raise ContentMissingError(f"The store lost {lost_count} blob(s); export again")
         await asyncio.to_thread(verify_blobs, fetched)
         blobs |= {blob.digest: blob for blob in fetched}
-    return await run_request(write_pack, location, [blobs[digest] for digest in request.digests])
+    return await run_request(
+        write_pack, location, [blobs[digest] for digest in request.digests], check_marker
+    )
 
 
 async def ingest_pack(store: BlobStore, request: IngestRequest) -> int:
@@ -107,4 +116,8 @@ async def ingest_entry_file(store: StoreClient, reader: BundleReader, request: E
 
 
 async def publish_entries(store: StoreClient, namespace: str, entries: list[IndexedEntry]) -> None:
-    await store.publish([(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries])
+    """Publish `entries`, except those that were invalidated since an earlier import of the same bundle."""
+    items = [(make_key(item.kind, item.fingerprint, namespace), item.entry) for item in entries]
+    retired_lists = await store.lookup([make_retired_key(key) for key, _ in items], is_provisional=True)
+    pairs = zip(items, retired_lists, strict=True)
+    await store.publish([item for item, retired in pairs if item[1] not in retired])

@@ -5,7 +5,7 @@ import asyncio
 from recell.bundle.errors import InvalidBundleError
 from recell.bundle.location import run_request
 from recell.bundle.manifest import Pack
-from recell.bundle.packs import list_records, read_records, verify_blobs
+from recell.bundle.packs import verify_pack
 from recell.bundle.paths import check_effects, check_source
 from recell.bundle.reader import BundleReader
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_record, load_records
@@ -47,14 +47,15 @@ async def check_entries(contents: ContentClient, entries: list[IndexedEntry]) ->
 
 async def verify_bundle(reader: BundleReader) -> None:
     """Read every byte of the bundle and verify it against the manifest."""
-
-    def verify_pack(pack: Pack) -> None:
-        location = reader.location
-        verify_blobs(read_records(location, pack.footer.name, list_records(location, pack.footer)))
-
     await load_checked_records(reader)
     await reader.verify_table()
     async for entries in reader.iterate_entries():
         await check_entries(reader.contents, entries)
-    async for _ in map_concurrently(lambda pack: run_request(verify_pack, pack), await reader.list_packs()):
+    await verify_packs(reader, await reader.list_packs())
+
+
+async def verify_packs(reader: BundleReader, packs: list[Pack]) -> None:
+    async for _ in map_concurrently(
+        lambda pack: run_request(verify_pack, reader.location, pack.footer), packs
+    ):
         pass

@@ -57,6 +57,10 @@ class BundleWriter:
         location.create_directory(PACK_DIRECTORY)
         location.create_directory(INDEX_DIRECTORY)
         files = location.list_files(PACK_DIRECTORY).items()
+        # A store node may still be writing for an earlier attempt, which had other exclusions.
+        for name, _ in files:
+            if not name.endswith(".pack"):
+                location.remove_file(name)
         self._existing = {
             name.partition("-")[0]: (name, size) for name, size in files if name.endswith(".pack")
         }

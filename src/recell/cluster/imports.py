@@ -10,6 +10,7 @@ from recell.cluster.store_client import StoreClient
 from recell.formats.assumptions import FileLayout
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest, hash_parts
+from recell.formats.errors import InvalidInputError
 from recell.formats.trace import FileEffect, Observation
 from recell.rpc.method import Method, Response
 
@@ -48,12 +49,19 @@ class ImportDetails(msgspec.Struct, omit_defaults=True):
 async def load_import_details(
     catalog: CatalogClient, contents: ContentClient, namespace: str
 ) -> ImportDetails:
-    if namespace:
-        catalog.transport.uses_import = True
+    """Raises InvalidInputError if the import is absent: its absent inputs would read as missing files."""
+    if not namespace:
+        return ImportDetails()
+    catalog.transport.uses_import = True
     for record in await catalog.list_imports():
-        if record.namespace == namespace and record.details:
+        if record.namespace == namespace:
+            if not record.details:
+                return ImportDetails()
             return (await contents.load_records([record.details], ImportDetails))[0]
-    return ImportDetails()
+    raise InvalidInputError(
+        f"This notebook continues the bundle {namespace}, which this cluster has not imported or no longer "
+        'has. Import it, or delete the key "recell" from the notebook\'s metadata to use only the files here'
+    )
 
 
 def get_driver_name(namespace: str) -> Digest:

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Awaitable
 from typing import cast
 
+from recell.cluster.replication.entry_lists import make_retired_key
 from recell.cluster.replication.messages import PEER_ROLES
 from recell.execution import protocol
 from recell.execution.attachments import AttachmentCache
@@ -170,8 +171,18 @@ class QueueService:
         # The cost sizes the leases that are granted during the commit.
         task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
         self._queue.dispatcher.costs.record_cost(completion.group_id, completion.task_cost, task_count)
+        await self._drop_invalidated_results(completion, peer)
         saved_count = len(await self._commit_completion(completion, peer))
         self._queue.counters["saved_tasks_total"] += saved_count
+
+    async def _drop_invalidated_results(self, completion: protocol.Completion, peer: Connection) -> None:
+        """An attempt whose call no longer waits may have begun before its task was invalidated."""
+        task_ids = {result.task_id for result in completion.results}
+        if late_ids := list(task_ids.difference(self._queue.select_awaited(peer, task_ids))):
+            keys = [make_retired_key(protocol.get_task_key(task_id)) for task_id in late_ids]
+            dropped_ids = set(itertools.compress(late_ids, await self._index.client.lookup(keys)))
+            completion.results = [item for item in completion.results if item.task_id not in dropped_ids]
+            self._edit_queue().release_claims(peer, dropped_ids)
 
     async def _commit_completion(
         self, completion: protocol.Completion, peer: Connection

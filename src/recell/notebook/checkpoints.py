@@ -1,6 +1,7 @@
 """Finding and reading committed checkpoints. Nothing here loads a value."""
 
 import collections
+import contextlib
 import functools
 import os
 import re
@@ -12,7 +13,7 @@ from recell.cluster.catalog_messages import NotebookNotFoundError, Run
 from recell.formats.checkpoint import Checkpoint, IndexedEntry
 from recell.formats.content import ContentStore, get_digest
 from recell.formats.entry import EntryKind
-from recell.formats.errors import InvalidInputError
+from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.records import load_record, load_records
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.records import CellRecord, NotebookSource
@@ -117,13 +118,24 @@ def select_namespace(
 ) -> str:
     """Return the namespace for a notebook that carries `namespace` and runs as `name`, after `head`."""
     head_namespace = head.namespace if head else ""
-    if not namespace or head_namespace in ("", namespace):
-        return namespace or head_namespace
+    if head and head_namespace and not namespace:
+        return _find_own_namespace(session, head)
+    if head_namespace in ("", namespace):
+        return namespace
     names = {record.namespace: record.name for record in session.store.run(session.catalog.list_imports())}
     if names.get(head_namespace) == name == names.get(namespace, name):
         on_notice(f"Using the bundle that was last imported as {name}, not the one that wrote this notebook")
         return head_namespace
     return namespace
+
+
+def _find_own_namespace(session: Session, head: Run) -> str:
+    """Return the namespace of the last import or plain run. A continuation has that of its checkpoint."""
+    with contextlib.suppress(ContentMissingError):
+        for run in session.store.run(session.catalog.get_log(head.name)):
+            if run.run_id == run.namespace or not StoredCheckpoint(session.store, run).notebook.continuation:
+                return run.namespace
+    return head.namespace
 
 
 def find_checkpoint(session: Session, revision: str) -> StoredCheckpoint:

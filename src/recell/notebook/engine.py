@@ -205,8 +205,10 @@ class Engine:
 
     def list_previous_cells(self) -> list[SavedCell]:
         """Return the cells of the notebook's last checkpoint before this kernel started."""
+        checkpoint = self.previous_checkpoint
         try:
-            return self.previous_checkpoint.cells if self.previous_checkpoint else []
+            # Callers read the sources next, so a checkpoint that has lost them counts as absent.
+            return [cell for _, cell in checkpoint.list_cells()] if checkpoint else []
         except ContentMissingError:
             return []
 

@@ -7,7 +7,7 @@ from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json, print_table
 from recell.client.session import get_session
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.records import load_records
+from recell.formats.records import load_available_records
 from recell.notebook.checkpoints import find_checkpoint
 
 
@@ -23,12 +23,12 @@ def command(name: str, as_json: bool) -> None:
     session = get_session()
     name = find_checkpoint(session, name).run.name
     runs = session.store.run(session.catalog.get_log(name))
-    manifests = load_records(session.store, [run.checkpoint for run in runs], Checkpoint)
+    manifests = load_available_records(session.store, [run.checkpoint for run in runs], Checkpoint)
     items = [
         {
             **fields,
             "revision": f"{name}~{age}" if age else name,
-            "cell_count": len(manifests[age].cells),
+            "cell_count": len(manifest.cells) if (manifest := manifests.get(runs[age].checkpoint)) else None,
         }
         for age, fields in enumerate(describe_runs(session, runs))
     ]
@@ -39,7 +39,7 @@ def command(name: str, as_json: bool) -> None:
             (
                 item["revision"],
                 format_checkpoint(item),
-                item["cell_count"],
+                "lost" if item["cell_count"] is None else item["cell_count"],
                 item["user"],
                 item["committed_at"],
             )

@@ -9,6 +9,7 @@ import msgspec
 
 from recell.cluster.catalog_messages import AuditEvent, Run
 from recell.cluster.catalog_tables import make_audit_write
+from recell.cluster.content_client import ContentClient
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc import marks, messages
 from recell.cluster.gc.driver import TraversalDriver
@@ -18,18 +19,24 @@ from recell.cluster.gc.messages import (
     GcReport,
     GcRequest,
     Phase,
-    Problem,
     TraversalPlan,
     Usage,
     UsageReport,
 )
 from recell.cluster.gc.request_queue import RequestQueue
 from recell.cluster.gc.roots import Roots, begin_cycle, read_roots, remove_expired_records
-from recell.cluster.gc.traversal import UNREADABLE_CHECKPOINT
+from recell.cluster.gc.traversal import MISSING_RECORDS
 from recell.cluster.placement import Placement
+from recell.cluster.reachability import load_task_tables
+from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
-from recell.formats.content import get_digest
-from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.errors import (
+    ClusterError,
+    ClusterUnavailableError,
+    ContentMissingError,
+    InvalidInputError,
+)
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Request, Response
@@ -87,7 +94,9 @@ class Collector:
             horizon = roots.state.horizon
         async with self._create_driver(placement, roots, request=request, horizon=horizon) as driver:
             await driver.trace_marks(roots.list_marks())
-            _require_readable_checkpoints(roots, driver.problems)
+            if driver.counts[MISSING_RECORDS]:
+                damaged_names = await _find_damaged_notebooks(self._store.client, roots)
+                _require_readable_checkpoints(damaged_names)
             for phase in SWEEP_PHASES:
                 await driver.run_phase(phase)
                 await driver.trace_marks()
@@ -162,9 +171,22 @@ class Collector:
             await self._coordinator.transact({}, make_audit_write(event))
 
 
-def _require_readable_checkpoints(roots: Roots, problems: list[Problem]) -> None:
-    digests = {problem.name for problem in problems if problem.kind == UNREADABLE_CHECKPOINT}
-    if names := sorted({run.name for run in roots.runs if get_digest(run.checkpoint).hex() in digests}):
+async def _find_damaged_notebooks(client: StoreClient, roots: Roots) -> list[str]:
+    """Return the notebooks with a checkpoint whose manifest or task tree is lost, hiding intact results."""
+    contents = ContentClient(client)
+    names = set()
+    for run in roots.runs:
+        if run.name not in names and roots.attached_namespaces.isdisjoint(roots.find_required_imports(run)):
+            try:
+                (checkpoint,) = await contents.load_records([run.checkpoint], Checkpoint)
+                await load_task_tables(contents, [cell.tasks for cell in checkpoint.cells])
+            except ContentMissingError:
+                names.add(run.name)
+    return sorted(names)
+
+
+def _require_readable_checkpoints(names: list[str]) -> None:
+    if names:
         raise ClusterError(
             f"Nothing was collected, because a checkpoint of {', '.join(names)} is unreadable; "
             "see `recell fsck`, then import it again or drop it with `recell prune` or `recell delete`"

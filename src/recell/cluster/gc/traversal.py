@@ -22,6 +22,7 @@ from recell.cluster.gc.marks import Mark, MarkSet, make_blob_marks, make_referen
 from recell.cluster.gc.messages import PhaseResult, Problem, TraversalPlan
 from recell.cluster.pipeline import map_concurrently
 from recell.cluster.placement import Placement
+from recell.cluster.replication.entry_lists import make_retired_key
 from recell.cluster.replication.records import decode_records
 from recell.cluster.store_client import PIPELINE_DEPTH, StoreClient
 from recell.cluster.store_service import StoreService
@@ -42,6 +43,8 @@ MARKS_PER_STEP = 4 * BATCH_SIZE
 FETCHED_BLOB_COUNT = 64
 MAX_LISTED_PROBLEMS = 100
 UNREADABLE_CHECKPOINT = "unreadable checkpoint"
+# Counts the checkpoints, task trees and cell records whose references could not be followed.
+MISSING_RECORDS = "missing_records"
 
 
 async def send_marks(
@@ -143,8 +146,13 @@ class Traversal:
         for entry in entries:
             self.marks.add([marks.UNSENT + mark for mark in make_reference_marks(entry, marks.OPTIONAL_BLOB)])
 
+    def _mark_retired_entries(self, keys: Iterable[Key]) -> None:
+        """Remember an invalidation while a record names the absent entry, so that nothing republishes it."""
+        self.marks.add([marks.ENTRY + make_retired_key(key) for key in keys])
+
     async def _trace_entries(self, keys: list[Key]) -> None:
         entry_lists = decode_records(self.store.storage.engine.get_records(keys))
+        self._mark_retired_entries(key for key, entries in zip(keys, entry_lists, strict=True) if not entries)
         await self.send_marks(itertools.chain.from_iterable(map(self._expand_entries, keys, entry_lists)))
 
     async def _trace_variants(self, variant_marks: list[Mark]) -> None:
@@ -155,6 +163,8 @@ class Traversal:
             if has_selectors(entries):
                 whole_keys.append(make_variant_key(key, variant))
             used = [entry for entry in entries if entry.variant == variant or entry.flags & SELECTOR]
+            if not any(entry.variant == variant for entry in used):
+                self._mark_retired_entries([key])
             if len(used) == len(entries):
                 whole_keys.append(key)
             else:
@@ -192,8 +202,8 @@ class Traversal:
                 [marks.parse_content_mark(mark)[0] for mark in record_marks]
             )
         except ContentMissingError as error:
+            self.counts[MISSING_RECORDS] += len(error.digests)
             for mark in record_marks:
-                # A missing task tree is reported through its own blob mark.
                 if mark[:1] == marks.CHECKPOINT and mark.endswith(tuple(error.digests)):
                     self.report_problem(UNREADABLE_CHECKPOINT, mark[-DIGEST_SIZE:])
             await self._trace_records(
@@ -206,8 +216,12 @@ class Traversal:
 
     async def _trace_large_task_tree(self, mark: Mark) -> None:
         content, namespace = marks.parse_content_mark(mark)
-        with contextlib.suppress(ContentMissingError), tempfile.NamedTemporaryFile() as file:
-            await self._contents.get_file(content, file.name)
+        with tempfile.NamedTemporaryFile() as file:
+            try:
+                await self._contents.get_file(content, file.name)
+            except ContentMissingError:
+                self.counts[MISSING_RECORDS] += 1
+                return
             with open(file.name, "rb") as second_stream:
                 await self.send_marks(_expand_task_tree(file.file, second_stream, namespace))
 

@@ -39,6 +39,7 @@ def check_imports(root, is_control):
     second_output = import_and_run("second") if is_control else None
     partner.require_command("invalidate", "first", "--cell", 2)
     require_condition(run_notebook("first") == "corrected", "invalidate had no effect")
+    partner.collect_garbage()  # The record of the invalidation must outlive the retention.
     second_output = second_output or import_and_run("second")
     if "--second-name" in sys.argv:
         return second_output == "author", "author", second_output

@@ -1,0 +1,14 @@
+# A run failed because its previous checkpoint had lost its sources
+
+**Found by** the independent check of request histories.
+
+**Trigger.** Two of eight store nodes were lost for good, and an edited notebook ran again.
+
+**Effect.** The run ended with "The store lacks content", every time. The script's original effect, two values of one task in a run,
+had been closed by confirming the tasks of each restored cell.
+
+**Cause.** The reason for a rerun read the previous checkpoint's sources after checking only that its cell records were readable.
+
+**Fix.** A previous checkpoint counts as absent unless both load. `recell log` lists a checkpoint without a manifest as lost.
+
+**Test.** `tests/known_bugs/scripts/history/lost_entries_mix_two_values_in_one_run.py`.

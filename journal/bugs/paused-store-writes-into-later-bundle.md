@@ -1,0 +1,17 @@
+# A paused store node wrote an excluded value into a later bundle
+
+**Found by** the independent check of request histories.
+
+**Trigger.** A node paused during an export. The author exported to the same path with `--exclude-variable`, and the node resumed.
+
+**Effect.** The directory held a pack with the excluded value.
+
+**Cause.** The marker was checked only before the blobs were fetched.
+
+**Fix.** A writer creates its temporary file, checks the marker again, writes and renames. Each attempt replaces the marker and then
+deletes the temporary files, so a stale writer fails either the check or the rename.
+
+**Still open.** An object store has no such rename. There a node that pauses between its last check and the end of its upload still
+writes the pack.
+
+**Test.** `tests/known_bugs/scripts/history/paused_store_writes_excluded_value_to_bundle.py`.

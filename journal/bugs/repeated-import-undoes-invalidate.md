@@ -1,0 +1,19 @@
+# A repeated import undid `invalidate`
+
+**Found by** the independent check of request histories.
+
+**Trigger.** A user invalidated a cell of an import. A colleague imported the same bundle under another name.
+
+**Effect.** The next edit used the invalidated task results beside the recomputed ones.
+
+**Cause.** Both imports share the namespace, and the second published the discarded entries again.
+
+**Fix.** An import skips each entry that is listed under its key's RETIRED key. `gc` keeps that list for as long as a live record names
+the absent entry.
+
+**Rejected.** Publishing nothing in a second import, which is also the repair for lost entries. A namespace for each name, because the
+namespace also identifies the attached bundle.
+
+**Cost.** One more index lookup for each imported entry.
+
+**Test.** `tests/known_bugs/scripts/history/repeated_import_restores_invalidated_results.py`.

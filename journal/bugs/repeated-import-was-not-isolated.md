@@ -16,6 +16,3 @@ installed before it.
 **Test.** `test_repeated_import_keeps_later_outputs` and the tests that follow it in `tests/notebook/test_replay_isolation.py`.
 
 **Cost.** The users of a nondeterministic module execute after every edit. Not measured.
-
-**Open regression.** In a copy, a module that holds its own `Path` fails the comparison, so its importing cell executes again. The
-likely cause is that a `Path` is pickled in parts. `test_local_module_with_its_own_path_works_for_a_colleague` is expected to fail.

@@ -8,7 +8,7 @@
 only.
 
 **Fix.** No call ends the staging of a replay, and containment is tested in both directions. The files of a replay's tasks are still installed again
-if no later cell changed them, and `os.utime` and `os.chmod` on a file that the replay did not write are not staged.
+if no later cell changed them.
 
 **Test.** `test_replay_that_clears_a_directory_keeps_later_outputs` in `tests/notebook/test_replay_isolation.py`.
 

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 
 import pytest
 
@@ -134,3 +135,31 @@ def test_bundle_has_the_modules_of_an_extended_search_path(author, partner):
     share_notebook(author, partner)
     result = partner.run()
     assert (result.texts[-1], result.executed) == ("30\n", [])
+
+
+@pytest.mark.parametrize("arguments", ["-m tools.square", "square.py", "-c 'import tools.square'"])
+@pytest.mark.parametrize("is_task", [False, True], ids=["cell", "task"])
+def test_module_search_of_a_subprocess_misses_no_input(author, partner, arguments, is_task):
+    def build_cells(offset):
+        command = f"{sys.executable} {arguments} {offset}"
+        function = f"lambda: subprocess.check_output({command!r}, shell=True, text=True)"
+        call = f"recell.task({function}).submit().result()" if is_task else f"({function})()"
+        return ["import recell, subprocess\nsize = len(open('data/1.bin', 'rb').read())", f"print({call})"]
+
+    source = "import json, sys\nprint(int(sys.argv[1]) ** 2, end='')"
+    for project in (author, partner):
+        for path, text in {"square.py": source, "tools/square.py": source, "tools/__init__.py": ""}.items():
+            project.write_file(path, text)
+    author.run(build_cells(2))
+    share_notebook(author, partner)
+    result = partner.run(build_cells(3))
+    assert (result.texts[-1], result.executed) == ("9\n", [2])
+
+
+def test_listing_by_a_python_subprocess_misses_an_input(author, partner):
+    cells = ["import subprocess, sys\nsize = len(open('data/1.bin', 'rb').read())"]
+    author.run(cells)
+    share_notebook(author, partner)
+    source = "import json, os; print(len(os.listdir(os.getcwd())))"
+    cells.append(f"subprocess.run([sys.executable, '-c', {source!r}]);")
+    assert ABSENT_INPUT in partner.run(cells, exit_code=1).process.stderr

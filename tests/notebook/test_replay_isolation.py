@@ -1,5 +1,7 @@
 """Replays and the repeated imports of local modules change no real file, and mix no two executions."""
 
+import os
+
 import pytest
 
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
@@ -103,3 +105,24 @@ def test_deterministic_modules_stay_restored_in_a_colleagues_copy(project):
     project.run(cells)
     project.check(edit_last_cell(cells), executed=[3])
     project.copy_for_colleague().check([*cells[:2], "print(config.NAMES)"], executed=[3])
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.utime('marker', (1, 1))",
+        "Path('marker').touch()",
+        "os.utime(descriptor := os.open('marker', os.O_RDONLY))\nos.close(descriptor)\ndel descriptor",
+        "os.chmod('marker', 0o755)",
+    ],
+)
+def test_replay_keeps_the_times_and_mode_of_a_real_entry(project, statement):
+    (path := project.directory / "marker").mkdir()
+    path.chmod(0o755)
+    cells = [IMPORTS, f"{GENERATOR}\n{statement}", "print(list(items))"]
+    project.run(cells)
+    path.chmod(0o700)
+    os.utime(path, (1000, 1000))
+    result = project.run(edit_last_cell(cells))
+    assert result.replayed == [2], result.get_reason(2)
+    assert (path.stat().st_mtime, path.stat().st_mode & 0o777) == (1000, 0o700)

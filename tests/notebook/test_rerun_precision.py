@@ -114,20 +114,17 @@ def test_cached_function_passes_its_inputs_to_later_cells(project):
     project.check(executed=[2, 3])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match=r"executed \[1, 2\], not \[2\]"),
-    reason="a copy executes the importing cell again",
-)
-def test_local_module_with_its_own_path_works_for_a_colleague(project):
+@pytest.mark.parametrize("directory_name", ["colleague", "home/colleague/project"])
+def test_local_module_with_its_own_path_works_for_a_colleague(project, directory_name):
     module = (
         "import pathlib\nHERE = pathlib.Path(__file__).parent\n"
+        "PATHS = {name: HERE / name for name in ('a', 'b')}\n"
         "def load(): return (HERE / 'base.txt').read_text()"
     )
     project.write_file("loader.py", module)
     project.write_file("base.txt", "1")
     project.check(["import loader", "print(loader.load())"])
-    colleague = project.copy_for_colleague()
+    colleague = project.copy_for_colleague(directory_name)
     colleague.check(executed=[])
     colleague.write_file("base.txt", "2")
     colleague.check(executed=[2])

@@ -16,6 +16,7 @@ from recell.tracing.files.states import (
     select_listed_names,
 )
 from recell.tracing.locations.paths import (
+    MODULE_SEARCH_PATTERN,
     NOTEBOOK_ROOT,
     PathMapper,
     is_covered,
@@ -76,7 +77,8 @@ class AssumptionSelector:
                 later_names = changed_names.get(directory, set()).difference(output_names)
                 names = _recover_names(item, later_names, mapper)
                 names = {name for name in names if not is_excluded(f"{directory}/{name}")}
-                listed_paths.update(f"{directory}/{name}" for name in names)
+                if split_listing_subject(subject)[1] != MODULE_SEARCH_PATTERN:
+                    listed_paths.update(f"{directory}/{name}" for name in names)
                 names |= _select_names(known_names, subject)
                 listings.append(
                     ListingNames(item, list(output_names), sorted(names.difference(output_names)))

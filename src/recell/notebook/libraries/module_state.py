@@ -1,7 +1,7 @@
 """What a cell depends on through imported modules: their source, their data and their caches."""
 
 import contextlib
-import os
+import pathlib
 import pickletools
 import sys
 from collections.abc import Iterable, Iterator
@@ -47,7 +47,7 @@ class ModuleState:
         self.loaded_names: list[str] = []
         self.reloaded_names: list[str] = []
         self._namespace = namespace
-        self._directory = os.fsencode(directory)
+        self._directory = directory
         self._unrecorded_names: list[str] = []
         self._watch = LibraryWatch()
         self._definitions: dict[str, dict[str, object]] = {}
@@ -99,9 +99,8 @@ class ModuleState:
             self.initial_digests[name] = digest = description.variable.digest
             if not description.variable.error:
                 self._initial_data[name] = pack_values({name: value}, self._namespace)
-                if self._directory in (pickle := bytes(description.pickle)):
-                    digest = _hash_relocated_pickle(pickle, self._directory)
-                portable_digests.append(digest)
+                pickle = bytes(description.pickle)
+                portable_digests.append(_hash_relocated_pickle(pickle, self._directory) or digest)
         self.import_digests[module_name] = hash_parts(*portable_digests)
 
     @contextlib.contextmanager
@@ -180,16 +179,37 @@ class ModuleState:
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
 
 
-def _hash_relocated_pickle(pickle: bytes, directory: bytes) -> bytes:
-    """Return a digest of `pickle` that is the same in a copy of the notebook's `directory`."""
-    escaped_directory = ascii(os.fsdecode(directory))[1:-1]
-    # The lengths of frames, and the opcodes of strings, depend on the length of `directory`.
-    operations = [
-        argument if isinstance(argument, str | bytes) else (opcode.name, argument)
-        for opcode, argument, _ in pickletools.genops(pickle)
-        if opcode.name != "FRAME"
-    ]
-    return hash_parts(ascii(operations).replace(escaped_directory, "\0").encode())
+def _hash_relocated_pickle(pickle: bytes, directory: str) -> bytes:
+    """Return a digest of `pickle` that is the same in a copy of the notebook's `directory`.
+
+    Return b"" if `pickle` has no path in `directory`. A `Path` may be pickled as a tuple of its parts.
+    """
+    parts = pathlib.PurePath(directory).parts
+    if not all(part.encode(errors="surrogatepass") in pickle for part in parts):
+        return b""
+    text = ascii(_list_operations(pickle))
+    relocated_text = text.replace(ascii(directory)[1:-1], "\0").replace(ascii(list(parts))[1:-1], "\1")
+    return hash_parts(relocated_text.encode()) if relocated_text != text else b""
+
+
+def _list_operations(pickle: bytes) -> list[object]:
+    """Return the operations of `pickle` in a form that does not depend on the length or number of strings.
+
+    A reference to a memoized string becomes that string, and other references count only other objects.
+    """
+    operations: list[object] = []
+    memo: list[object] = []
+    object_count = 0
+    for opcode, argument, _ in pickletools.genops(pickle):
+        if opcode.name == "MEMOIZE":
+            is_string = isinstance(operations[-1], str)
+            object_count += not is_string
+            memo.append(operations[-1] if is_string else ("GET", object_count))
+        elif opcode.name.endswith("BINGET") and isinstance(argument, int):
+            operations.append(memo[argument])
+        elif opcode.name != "FRAME":
+            operations.append(argument if isinstance(argument, str | bytes) else (opcode.name, argument))
+    return operations
 
 
 def _list_definitions(module_name: str) -> dict[str, object]:

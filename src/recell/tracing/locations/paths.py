@@ -14,6 +14,8 @@ from recell.tracing.scope import suspend_tracing
 
 NOTEBOOK_ROOT = "."
 HOME_ROOT = "~"
+# The pattern of a listing that was used only to find Python modules. It matches every name.
+MODULE_SEARCH_PATTERN = "***"
 
 _SELECTOR_SEPARATOR = "//"
 

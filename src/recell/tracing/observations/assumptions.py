@@ -13,10 +13,16 @@ from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.files.checks import UNAVAILABLE
 from recell.tracing.files.states import ABSENT, list_directory, select_listed_names
-from recell.tracing.locations.paths import PathMapper, iterate_ancestors, split_listing_subject
+from recell.tracing.locations.paths import (
+    MODULE_SEARCH_PATTERN,
+    PathMapper,
+    iterate_ancestors,
+    split_listing_subject,
+)
 from recell.tracing.scope import suspend_tracing
 
 PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
+_MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
 class AbsentInputError(RecellError):
@@ -119,6 +125,8 @@ class _InputPaths:
         directory, pattern, excluded_names = split_listing_subject(subject)
         directory = self._mapper.to_path(directory) or ""
         names = select_listed_names(self._names.get(directory, ()), pattern, excluded_names)
+        if pattern == MODULE_SEARCH_PATTERN:
+            names = {name for name in names if self._is_module(f"{directory}/{name}")}
         missing = names and names.difference(list_directory(directory))
         return os.path.join(directory, min(missing)) if missing else None
 
@@ -130,6 +138,11 @@ class _InputPaths:
     @functools.cached_property
     def _stores(self) -> set[str | None]:
         return set(map(self._mapper.to_path, find_zarr_directories(self._subjects)))
+
+    def _is_module(self, path: str) -> bool:
+        """Return whether `path` is a module, or a directory that has one at any depth."""
+        names = self._names.get(path, ())
+        return path.endswith(_MODULE_SUFFIXES) or any(self._is_module(f"{path}/{name}") for name in names)
 
     def _is_incomplete_store(self, directory: str) -> bool:
         if directory not in self._stores or directory in self._complete_stores:

@@ -42,7 +42,13 @@ from recell.tracing.files.states import (
 )
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.threads import map_file_operation
-from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, format_subject, split_listing_subject
+from recell.tracing.locations.paths import (
+    MODULE_SEARCH_PATTERN,
+    NOTEBOOK_ROOT,
+    PathMapper,
+    format_subject,
+    split_listing_subject,
+)
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
 from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
@@ -121,6 +127,7 @@ class Validator:
                 return f"{format_subject(subject)} {change if is_present else 'missing'}"
             case ObservationKind.LISTING:
                 directory, pattern, _ = split_listing_subject(subject)
+                pattern = "*" if pattern == MODULE_SEARCH_PATTERN else pattern
                 return f"{format_subject(os.path.join(directory, pattern))} listing"
             case ObservationKind.LINK:
                 return f"{format_subject(subject)} link target"

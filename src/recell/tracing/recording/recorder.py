@@ -17,7 +17,7 @@ from recell.tracing.files.states import (
     get_status,
     read_link,
 )
-from recell.tracing.locations.paths import is_covered, is_utf8
+from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, is_covered, is_utf8
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
@@ -75,6 +75,11 @@ class Recorder:
         self._own_sockets: set[str] = set()
         self._space = DestinationSpace()
 
+    @property
+    def keeps_changes_staged(self) -> bool:
+        """Whether the work is a replay, which must change no real file."""
+        return Note(NoteKind.KEEP_STAGED) in self.log.notes
+
     def record_note(self, note: Note) -> None:
         if note.kind in (NoteKind.IGNORE_READS, NoteKind.RECORD_READS):
             self.inputs.ignore_depth += 1 if note.kind == NoteKind.IGNORE_READS else -1
@@ -101,7 +106,7 @@ class Recorder:
             elif note.kind == NoteKind.LINK:
                 self.record_link_read(path)
             elif note.kind == NoteKind.GLOB:
-                self.record_listing(path, note.detail)
+                self.record_listing(path, "*" if note.detail == MODULE_SEARCH_PATTERN else note.detail)
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
                 self.outputs.change_times[path + "/"] = time.monotonic()
                 self._close_watch.add_tree_removal(self.outputs.resolve_parents(path))
@@ -412,7 +417,7 @@ class Recorder:
 
     def _authorize_materialization(self, directory: str) -> None:
         """`directory` is about to be created for real. If it is empty, every staged change is."""
-        if not directory and Note(NoteKind.KEEP_STAGED) in self.log.notes:
+        if not directory and self.keeps_changes_staged:
             self.log.has_denied_effect = True
             raise AccountError(errno.EACCES, os.strerror(errno.EACCES))
         self._authorize_real_change(directory or self.policy.working_directory, is_creation=True)

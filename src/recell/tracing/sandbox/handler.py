@@ -156,6 +156,8 @@ class SandboxHandler(SyscallHandler):
     def _handle_xattr(self, call: Call) -> int | None:
         return -errno.ENOTSUP if self._read_path(call) else None
 
+    _handle_set_xattr = _handle_xattr
+
     def _handle_mknod(self, call: Call) -> None:
         if path := self._read_path(call):
             self.recorder.refuse_operation(f"created the special file {path}")

@@ -7,8 +7,10 @@ from collections.abc import Callable
 import msgspec
 
 from recell.tracing.environment.programs import POOL_PROCESS
+from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.recording.access_log import Note, NoteKind
+from recell.tracing.recording.module_searches import ModuleSearches
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.recording.tolerance import (
     LIBRARY_CALLERS,
@@ -21,7 +23,7 @@ from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
-from recell.tracing.seccomp.syscalls import AT_REMOVEDIR, RENAME_NOREPLACE
+from recell.tracing.seccomp.syscalls import AT_FDCWD, AT_REMOVEDIR, RENAME_NOREPLACE
 from recell.tracing.seccomp.tentative_opens import TentativeOpens
 from recell.tracing.seccomp.transport import Transport
 
@@ -38,6 +40,7 @@ class SyscallHandler:
         self._is_staging = bool(recorder.overlay.directory)
         self._streams = DirectoryStreams(recorder.overlay, transport)
         self._tentative_opens = TentativeOpens(recorder.inputs)
+        self._module_searches = ModuleSearches()
         self._programs: dict[int, str] = {}
         self._command_callers: dict[int, Caller] = {}
         # The kernel reports a descriptor's physical path; this is the path by which it was opened.
@@ -63,6 +66,9 @@ class SyscallHandler:
         try:
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
+            if call.thread_id in self._module_searches and call.syscall.operation != "list":
+                path = call.read_path(0)[0] if call.syscall.operation in ("open", "probe") else ""
+                self._module_searches.add_call(call.thread_id, call.syscall.operation, path)
             if self._creates_cached_copy_entry(call):
                 return -errno.EROFS
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
@@ -122,7 +128,21 @@ class SyscallHandler:
             self.recorder.record_probe(path)
         return self._redirect_call(call, path)
 
-    _handle_metadata = _handle_probe
+    def _handle_metadata(self, call: Call) -> int | None:
+        if self.recorder.keeps_changes_staged and self._names_real_entry(call):
+            return 0
+        return self._handle_probe(call)
+
+    def _names_real_entry(self, call: Call) -> bool:
+        """Return whether `call` changes the times, owner, mode or attributes of a tracked, unstaged entry.
+
+        A replay skips such a call: the saved execution has made it, and later work may have made another.
+        """
+        raw_path, directory = call.read_path(0)
+        if not raw_path and call.syscall.is_at:  # As for `futimens`.
+            raw_path = call.get_descriptor_path(call.arguments[0])
+        path = self._normalize_path(raw_path, directory)
+        return path is not None and not self._is_staged(path) and os.path.lexists(path)
 
     def _handle_note(self, note: Note) -> None:
         if note.kind != NoteKind.SUBMISSION:
@@ -142,7 +162,14 @@ class SyscallHandler:
         path = self._read_path(call)
         return -errno.ENOTSUP if path and self._is_staged(path) else None
 
+    def _handle_set_xattr(self, call: Call) -> int | None:
+        if self.recorder.keeps_changes_staged and self._names_real_entry(call):
+            return 0
+        return self._handle_xattr(call)
+
     def _handle_chmod(self, call: Call) -> int | None:
+        if self.recorder.keeps_changes_staged and self._names_real_entry(call):
+            return 0
         if path := self._read_path(call):
             self.recorder.record_mode_change(path, call.options[0] & 0o7777)
         return self._redirect_call(call, path)
@@ -161,7 +188,8 @@ class SyscallHandler:
     def _handle_list(self, call: Call) -> int | None:
         path = self._get_listed_directory(call)
         if path and Tolerance.TREE not in self.recorder.inputs.caller.tolerance:
-            self.recorder.record_listing(path)
+            is_search = self._module_searches.is_searching(call.thread_id)
+            self.recorder.record_listing(path, MODULE_SEARCH_PATTERN if is_search else "*")
         return self._list_staged(call, path)
 
     def _handle_getcwd(self, call: Call) -> None:
@@ -180,6 +208,8 @@ class SyscallHandler:
             arguments = call.read_program_arguments()
             self.recorder.record_execution(path, arguments)
             self._command_callers[call.thread_id] = create_command_caller(path, arguments)
+            directory = call.get_descriptor_path(AT_FDCWD)
+            self._module_searches.add_execution(call.thread_id, path, arguments, directory)
             if not POOL_PROCESS.search(" ".join(arguments)):
                 self._programs[call.thread_id] = os.path.basename(path)
 

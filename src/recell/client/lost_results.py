@@ -18,7 +18,6 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
-from recell.formats.task_tree import TaskTable
 
 _CONCURRENT_TREE_COUNT = 256
 
@@ -67,19 +66,40 @@ async def load_task_results(contents: ContentClient, trees: Iterable[Content]) -
 
 
 async def find_unsaved_tasks(client: StoreClient, tasks: TaskResults, namespace: str) -> TaskResults:
-    """Return the `tasks` whose results the index lacks, and protect the entries of the others from GC."""
+    """Return the `tasks` whose calls would not give those results now, and protect the others from GC."""
+    unsaved, remaining = {}, list(tasks)
     for name in dict.fromkeys([namespace, SHARED_NAMESPACE]):
-        entries = await find_entries(client, tasks, name)
-        # A thin bundle's entry answers by digest.
-        saved = {(key, entry.variant) for key, entry in entries if name or not entry.flags & DIGEST_ONLY}
-        if len(saved) == len(tasks):
-            return {}
-        tasks = {
-            (fingerprint, variant): result
-            for (fingerprint, variant), result in tasks.items()
-            if (make_key(EntryKind.TASK, fingerprint, name), variant) not in saved
-        }
-    return tasks
+        if not remaining:
+            break
+        await wait_for_task_entries(client, name)
+        names = [(make_key(EntryKind.TASK, fingerprint, name), variant) for fingerprint, variant in remaining]
+        pairs, remaining = zip(remaining, await lookup_variants(client, names), strict=True), []
+        for task, entry in pairs:
+            # A thin bundle's entry answers by digest.
+            if entry is None or (entry.flags & DIGEST_ONLY and not name):
+                remaining.append(task)
+            elif entry.result != tasks[task]:
+                unsaved[task] = tasks[task]
+    return unsaved | {task: tasks[task] for task in remaining}
+
+
+async def find_outdated_trees(store: BlockingStore, trees: list[Content], namespace: str) -> set[Content]:
+    """Return the task `trees` that are lost, or that list a task which `find_unsaved_tasks` returns."""
+    with contextlib.suppress(ContentMissingError):
+        tables = await load_task_tables(store.contents, trees)
+        rows = {row for table in tables for row in table.iterate_rows()}
+        tasks = {(fingerprint, variant): result for fingerprint, variant, result in rows}
+        # If the trees disagree about a result, one of them is outdated.
+        if len(tasks) == len(rows) and not await find_unsaved_tasks(store.client, tasks, namespace):
+            return set()
+    if len(trees) == 1:
+        return set(trees)
+    outdated: set[Content] = set()
+    for batch in split_by_length(trees, _CONCURRENT_TREE_COUNT):
+        outdated.update(
+            *await run_concurrently(find_outdated_trees(store, [item], namespace) for item in batch)
+        )
+    return outdated
 
 
 async def flag_incomplete_tasks(client: StoreClient, tasks: TaskResults) -> None:
@@ -93,28 +113,12 @@ async def flag_incomplete_tasks(client: StoreClient, tasks: TaskResults) -> None
 async def confirm_task_tree(store: BlockingStore, tree: Content, namespace: str, checks_blobs: bool) -> bool:
     """Return whether the index has the result of each task in `tree`, nested ones included.
 
-    Otherwise the tasks that submitted an unsaved one are discarded, since reusing them would not restore it.
     If it `checks_blobs`, the tasks that lack a blob are flagged first.
     """
-    client, contents = store.client, store.contents
-    with contextlib.suppress(ContentMissingError):
-        tasks = await load_task_results(contents, [tree])
-        if checks_blobs:
-            await flag_incomplete_tasks(client, tasks)
-        if not await find_unsaved_tasks(client, tasks, namespace):
-            return True
-    with contextlib.suppress(ContentMissingError):
-        (tables,) = await contents.load_records([tree], list[TaskTable])
-        parents = {row[:2]: row[2] for table in tables if table.subtrees for row in table.iterate_rows()}
-        for name in {namespace, SHARED_NAMESPACE}:
-            for batch in split_by_length(await find_entries(client, parents, name), _CONCURRENT_TREE_COUNT):
-                are_saved = await run_concurrently(
-                    confirm_task_tree(store, entry.tasks, namespace, checks_blobs=False) for _, entry in batch
-                )
-                await client.discard(
-                    [item for item, is_saved in zip(batch, are_saved, strict=True) if not is_saved]
-                )
-    return False
+    if checks_blobs:
+        with contextlib.suppress(ContentMissingError):
+            await flag_incomplete_tasks(store.client, await load_task_results(store.contents, [tree]))
+    return not await find_outdated_trees(store, [tree], namespace)
 
 
 async def was_result_discarded(client: StoreClient, fingerprint: Digest, namespace: str) -> bool:

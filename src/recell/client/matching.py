@@ -8,12 +8,13 @@ import msgspec
 
 from recell.client.batch import Batch
 from recell.client.history import archive_histories, expand_histories, replace_changes
+from recell.client.lost_results import find_outdated_trees
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.history import has_selectors
 from recell.formats.records import load_available_records
-from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View, compute_variant
 from recell.tracing.locations.paths import is_covered, iterate_ancestors, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
 
@@ -26,7 +27,8 @@ _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 class Selection(msgspec.Struct, kw_only=True):
     """The outcome of checking the entries of one key.
 
-    `lost_entry` is an entry that cannot be used because its observations or written files are missing.
+    `lost_entry` is an entry that cannot be used because its observations or written files are missing, or
+    because one of its nested tasks no longer has the result that it used.
     """
 
     match: Entry | None = None
@@ -34,6 +36,10 @@ class Selection(msgspec.Struct, kw_only=True):
     observations: list[Observation] = []
     changes: list[Observation] = []
     rejected_variants: list[bytes] = []
+
+    def list_unconfirmed_trees(self, entries: list[Entry]) -> list[Content]:
+        """Return the task trees of `entries` whose results must still be saved for a match."""
+        return []
 
 
 class Candidate(Selection):
@@ -54,6 +60,11 @@ class Candidate(Selection):
     absent_input: str = ""  # An assumed input that `match` found absent.
     conflicting_path: str = ""
     has_type_conflict: bool = False
+
+    def list_unconfirmed_trees(self, entries: list[Entry]) -> list[Content]:
+        return (
+            [] if self.is_executed and len(entries) == 1 else [item.tasks for item in entries if item.tasks]
+        )
 
 
 def match_candidates(candidates: list[Candidate], session: "Session") -> None:
@@ -123,6 +134,12 @@ def _fill_selections(
         archive_histories(store, keys, entry_lists)
         entry_lists = expand_histories(store, keys, entry_lists, observe_examples)
         check_new_records()
+    trees = {
+        tree
+        for selection, entries in zip(selections, entry_lists, strict=True)
+        for tree in selection.list_unconfirmed_trees(entries)
+    }
+    outdated_trees = store.run(find_outdated_trees(store, list(trees), view.namespace)) if trees else set()
     for selection, entries in zip(selections, entry_lists, strict=True):
         for entry in entries:
             observations = records.get(entry.observations)
@@ -130,8 +147,15 @@ def _fill_selections(
                 selection.lost_entry = entry
                 break
             if not changed or changed.isdisjoint(observations):
-                selection.match, selection.observations = entry, observations
-                break
+                if entry.tasks not in outdated_trees:
+                    selection.match, selection.observations = entry, observations
+                    break
+                # An entry of another namespace may be right there, and has a variant of its own.
+                if not view.namespace and entry.variant == compute_variant(observations):
+                    selection.lost_entry = entry
+                    break
+                selection.rejected_variants.append(entry.variant)
+                continue
             selection.changes = sorted(changed.intersection(observations))
             selection.rejected_variants.append(entry.variant)
     return records

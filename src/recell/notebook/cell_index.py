@@ -194,12 +194,12 @@ class CellIndex:
         )
         self.discard_entries(item for item in cell.index_entries if item.kind is EntryKind.CELL)
 
-    def discard_entries(self, entries: Iterable[IndexedEntry]) -> None:
+    def discard_entries(self, entries: Iterable[IndexedEntry], namespaces: Sequence[str] = ()) -> None:
         store = self._session.store
         pairs = [
             (make_key(item.kind, item.fingerprint, namespace), item.entry)
             for item in entries
-            for namespace in self._list_namespaces()
+            for namespace in namespaces or self._list_namespaces()
         ]
         store.run(store.client.discard(pairs))
 
@@ -286,7 +286,8 @@ class CellIndex:
                     continue
                 cell = miss.rebase_candidate = self.load_cell(candidate)
             except ContentMissingError:
-                self.discard_entries([candidate.cell])
+                # Under an import, a shared cell may only differ from the import's task results.
+                self.discard_entries([candidate.cell], [self._session.namespace])
                 miss.reason = LOST_RESULTS
                 continue
             return cell if _is_exact(candidate, lookup.read_sets) else miss

@@ -23,7 +23,7 @@ from recell.execution.worker.claims import Claims
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import Blob, decode_blob, encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload, get_digest, is_stored
-from recell.formats.digest import Buffer
+from recell.formats.digest import Buffer, hash_parts
 from recell.formats.entry import Entry
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
@@ -164,8 +164,12 @@ class ResultWriter:
                 Observation(ObservationKind.FILE, item, _CHANGED_STATE) for item in trace.changed_inputs
             ]
             observations = select_preconditions([*trace.observations, *changes], written)
+        variant = compute_variant(observations)
+        if group.view.namespace and details.task_tree:
+            # The key is shared with the cluster's own notebooks, whose nested tasks can have other results.
+            variant = hash_parts(variant, details.task_tree)
         entry = Entry(
-            compute_variant(observations),
+            variant,
             record.result,
             _attach_payload(record, encode_record(observations)) if observations else NO_CONTENT,
             _attach_payload(record, encode_effects(effects)) if effects != Effects() else NO_CONTENT,

@@ -1,13 +1,11 @@
-# A kernel never repeats a commit that failed during an outage, so the notebook's name keeps the old values
+# A kernel never repeated a commit that failed during an outage
 
-**Found by** an independent test of Jupyter under faults. **Open.**
+**Found by** an independent test of Jupyter under faults.
 
-**Trigger.** The user edits and runs a cell, which is saved. The store is killed within the next 0.2 s, and stays down for 130 s. It returns, and the
-kernel later shuts down normally, with no message. `load_checkpoint` gives the value from before the edit. In the control the outage lasts 10 s.
+**Symptom.** After an outage of more than 120 s, the notebook's name kept the values from before the last cell, with no message.
 
-**Cause.** notebook/jupyter/kernel_checkpoints.py. `_start_commit` clears `_postponed_commit` before the outcome is known. Neither
-`_commit_after_saves` nor `close` starts a failed commit again, and `close` suppresses its error.
+**Cause.** Nothing started a failed commit again, and shutdown suppressed its error.
 
-**Fix.** Not attempted.
+**Fix.** The kernel repeats it every 2 s and at shutdown, unless a later run has the name. A last failure goes to the kernel's log.
 
-**Test.** `tests/known_bugs/scripts/jupyter/failed_commit_is_never_retried.py`, an expected failure.
+**Test.** `test_commit_that_failed_in_an_outage_is_repeated` in `tests/notebook/test_kernel_checkpoints.py`.

@@ -1,14 +1,11 @@
-# A cell that an outage kept from being saved is committed without its inputs, so a restore gives another value
+# A cell that an outage kept from being saved was replayed to another value
 
-**Found by** an independent test of Jupyter under faults. **Open.**
+**Found by** an independent test of Jupyter under faults.
 
-**Trigger.** The store is paused while a cell that reads a file ends, and the user interrupts the wait. The store resumes. Later the file is edited,
-and a new kernel runs `%recell restore`. The variable has the new file's value, with no error and no notice about the file. The control does not pause
-the store.
+**Symptom.** After `%recell restore`, the variable had the value of the edited input file, with no error.
 
-**Cause.** `Executor.abandon_cell` keeps each variable's content digest, sets `error` without a `partial_digest`, and returns an entry with no
-observations. The kernel commits it. A replay then has neither inputs nor values to compare.
+**Cause.** `Executor.abandon_cell` marked the values as unsaved without a `partial_digest`, so a replay had nothing to compare.
 
-**Fix.** Not attempted.
+**Fix.** It keeps the digests, and a replay that gives other values is refused.
 
-**Test.** `tests/known_bugs/scripts/jupyter/unsaved_cell_is_replayed_on_changed_input.py`, an expected failure that depends on a race.
+**Test.** `test_cell_that_could_not_be_saved_is_not_replayed_to_other_values` in `tests/notebook/test_kernel_checkpoints.py`.

@@ -90,7 +90,7 @@ def test_commit_refuses_a_missing_reference_without_an_expiry(session):
 
 def test_idle_kernel_keeps_live_refs_and_uncommitted_steps(session, tmp_path, monkeypatch):
     monkeypatch.setattr(kernel_checkpoints, "IDLE_TIMEOUT", 0)
-    monkeypatch.setattr(kernel_checkpoints, "_arrange_steps", lambda *arguments: ([], []))
+    monkeypatch.setattr(kernel_checkpoints, "select_steps", lambda *arguments: ([], []))
     live, dead, outputs = session.store.put([Payload([os.urandom(1000)]) for _ in range(3)])
     refs = [RefList.from_contents([content]) for content in (live, dead)]
     del refs[1]

@@ -1,10 +1,15 @@
 """The names and the cell numbers of checkpoints that a Jupyter kernel commits."""
 
+import contextlib
 import json
 import uuid
 
 import pytest
 
+from recell.client.session import get_session
+from recell.formats.errors import ClusterUnavailableError
+from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
+from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project, build_notebook
 
@@ -65,6 +70,7 @@ def test_out_of_date_cell_is_reported_and_not_restored(project):
             "Cell 3: read y of cell 2",
             "Cell 4: has not run",
         ]
+        save_notebook(project.notebook_path, ["x = 5", *sources[1:]])
     assert get_previews(project, project.name) == {"x": "5", "y": "10"}
     with open_kernel(project.copy_for_colleague()) as kernel:
         failure = kernel.execute_cell(f"%recell restore {project.name} 3", expected_status="error")
@@ -117,3 +123,185 @@ def test_update_refuses_another_notebook_and_names_dropped_variables(project):
         assert "no cell that" in kernel.execute_cell("%recell update", expected_status="error").text
         save_notebook(project.notebook_path, ["x = 1 / 0", "y = 2"])
         assert "no longer has x, y" in kernel.execute_cell("%recell update", expected_status="error").text
+
+
+def list_outdated_cells(kernel):
+    return kernel.execute_cell("%recell outdated").text.splitlines()
+
+
+@pytest.mark.parametrize(
+    ("sources", "later_cells", "query", "expected"),
+    [
+        (["a = [1]", "b = a"], [("b = list(b)", "scratch")], "a is b", "False"),
+        (["a = [1]", "b = [1]"], [("b = a", "scratch")], "a is b", "True"),
+        (
+            [
+                "import pandas as pd",
+                "s = pd.Series([1], ['a'])",
+                "first = s + 1",
+                "s = pd.Series([2], ['b'])",
+                "second = s + 1",
+            ],
+            [("s = pd.Series([3], ['c'])", "id4")],
+            "first.index[0], second.index[0], first.index is second.index",
+            "('a', 'b', False)",
+        ),
+    ],
+)
+def test_checkpoint_has_the_sharing_of_the_kernel(project, sources, later_cells, query, expected):
+    save_notebook(project.notebook_path, sources)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, sources, range(1, len(sources) + 1))
+        for source, cell_id in later_cells:
+            kernel.execute_cell(source, cell_id)
+    with open_kernel(project.copy_for_colleague()) as kernel:
+        kernel.execute_cell(f"%recell restore {project.name}")
+        assert kernel.execute_cell(query).text == expected
+
+
+@pytest.mark.parametrize(
+    ("indexes", "expected"),
+    [([2, 2, 4, 3], [2, 3, 4]), ([1], [2]), ([1, 2], []), ([3, 4], [])],
+)
+def test_outdated_cells_are_those_whose_values_the_kernel_lacks(project, indexes, expected):
+    sources = ["x = 1", "x += 1", "y = x * 10", "z = y + 1"]
+    save_notebook(project.notebook_path, sources)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, sources, [1, 2, 3, 4, *indexes])
+        lines = list_outdated_cells(kernel)
+    assert [int(line[5]) for line in lines if line.startswith("Cell ")] == expected
+
+
+def test_cell_with_an_unsaved_edit_is_current_only_in_the_kernel(project):
+    save_notebook(project.notebook_path, ["x = 1"])
+    with open_kernel(project) as kernel:
+        kernel.execute_cell("x = 2", "id1")
+        assert list_outdated_cells(kernel) == ["Every cell is up to date"]
+    with open_kernel(project.copy_for_colleague()) as kernel:
+        failure = kernel.execute_cell(f"%recell restore {project.name} 1", expected_status="error")
+        assert "has no cell 1" in failure.text and f"{project.name}~1" in failure.text
+
+
+@pytest.mark.parametrize("edited_source", ["x = 2", "# x = 1"])
+def test_cell_that_was_edited_and_saved_is_out_of_date(project, edited_source):
+    sources = ["w = 0", "x = 1", "y = x"]
+    save_notebook(project.notebook_path, sources)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, sources, [1, 2, 3])
+        save_notebook(project.notebook_path, ["w = 0  # A comment is no edit.", edited_source, "y = x"])
+        assert [line[:6] for line in list_outdated_cells(kernel)][-1:] == ["Cell 3"]
+    assert get_previews(project, project.name, "--cell", "1") == {"w": "0"}
+    with open_kernel(project.copy_for_colleague()) as kernel:
+        failure = kernel.execute_cell(f"%recell restore {project.name} 3", expected_status="error")
+        assert "has no cell 3" in failure.text
+
+
+@pytest.mark.parametrize(
+    ("writer", "reader"),
+    [
+        ("Path('a.txt').write_text(str(n));", "result = Path('a.txt').read_text()"),
+        ("Path(f'{n}.csv').touch()", "result = len(list(Path().glob('*.csv')))"),
+        ("Path(f'out/{n}').mkdir(parents=True, exist_ok=True)", "result = len(list(Path('out').iterdir()))"),
+    ],
+)
+def test_reader_of_files_of_another_execution_is_out_of_date(project, writer, reader):
+    sources = ["from pathlib import Path", "n = 1", writer, reader]
+    save_notebook(project.notebook_path, sources)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, sources, [1, 2, 3, 4])
+        for value in (2, 1) if "a.txt" in writer else (2,):
+            assert list_outdated_cells(kernel) == ["Every cell is up to date"]
+            run_cells(kernel, [sources[0], f"n = {value}", writer], [2, 3])
+            assert [line[:6] for line in list_outdated_cells(kernel)] == ["Cell 4"]
+            run_cells(kernel, sources, [4])
+
+
+@pytest.mark.parametrize("command", ["", "%recell status"])
+def test_idle_kernel_does_not_replace_a_later_run(project, command):
+    save_notebook(project.notebook_path, ["x = 1"])
+    with open_kernel(project) as kernel:
+        kernel.execute_cell("x = 1", "id1")
+        kernel.execute_cell("%recell status")
+        project.run(["x = 2"])
+        kernel.execute_cell(command)
+        save_notebook(project.notebook_path, ["x = 2", "# saved"])
+    assert list(get_previews(project, project.name).items()) == [("x", "2")]
+
+
+def test_notebook_that_starts_with_a_restore_is_up_to_date_and_can_be_updated(project):
+    project.run(["x = 1", "x = 2"])
+    colleague, sources = project.copy_for_colleague(), [f"%recell restore {project.name} 1  # Ann's", "y = x"]
+    save_notebook(colleague.notebook_path, sources)
+    with open_kernel(colleague) as kernel:
+        assert list_outdated_cells(kernel)[0] == "Cell 1: has not run"
+        run_cells(kernel, sources, [1, 2])
+        assert list_outdated_cells(kernel) == ["Every cell is up to date"]
+        save_notebook(colleague.notebook_path, [sources[0], "y = x + 10"])
+        kernel.execute_cell("%recell update")
+        assert kernel.execute_cell("x, y").text == "(1, 11)"
+
+
+def test_empty_cell_does_not_count_as_restored(project):
+    sources = ["x = 1", f"y = {project.name!r}", ""]
+    project.run(sources[:1])
+    save_notebook(project.notebook_path, sources)
+    with open_kernel(project) as kernel:
+        kernel.execute_cell("%recell update")
+    project.run(sources[:1])
+    session = get_session()
+    outcomes = session.store.run(session.catalog.get_log(project.name))[1].cell_outcomes
+    assert [status for status, _ in outcomes][1:] == ["executed", "no code"]
+
+
+def test_cell_that_could_not_be_saved_is_not_replayed_to_other_values(project):
+    sources = ["import recell", "level = open('level.txt').read()"]
+    outage = (
+        "def store_cell(cell):\n    raise recell.RecellError('outage')\n"
+        "get_ipython().kernel.get_interactive_engine().engine.store_cell = store_cell\ndel store_cell"
+    )
+    project.write_file("level.txt", "1")
+    with open_kernel(project) as kernel:
+        run_cells(kernel, sources, [1])
+        kernel.client.execute(outage, silent=True)
+        assert "was not saved" in run_cells(kernel, sources, [2]).status_text
+    project.write_file("level.txt", "2")
+    with open_kernel(project) as kernel:
+        kernel.execute_cell(f"%recell restore {project.name}")
+        assert "other values" in kernel.execute_cell("level", expected_status="error").reply["evalue"]
+
+
+def test_update_awaits_cells_and_precedes_the_next_command(project):
+    sources = ["import asyncio", "x = await asyncio.sleep(0, 1)", "y = x + 1"]
+    save_notebook(project.notebook_path, sources)
+    with open_kernel(project) as kernel:
+        assert kernel.execute_cell("%recell update\n%recell outdated").text.endswith("is up to date\n")
+        assert kernel.execute_cell("y").text == "2"
+
+
+def test_restarted_kernel_of_a_moved_notebook_keeps_to_its_file(project):
+    stem = uuid.uuid4().hex
+    old_path, moved_path = project.directory / f"{stem}.ipynb", project.directory / "old" / f"{stem}.ipynb"
+    for path, value in [(old_path, 1), (moved_path, 2)]:
+        save_notebook(path, [f"x = {value}"])
+        environment = project.environment | {"JPY_SESSION_NAME": str(path), "RECELL_NAME": ""}
+        with start_kernel(project.directory, environment) as kernel:
+            kernel.execute_cell("%recell update")
+    assert [get_previews(project, name) for name in (stem, f"old/{stem}")] == [{"x": "1"}, {"x": "2"}]
+
+
+@pytest.mark.parametrize("has_later_run", [False, True])
+def test_commit_that_failed_in_an_outage_is_repeated(project, monkeypatch, has_later_run):
+    async def fail_commit(*arguments):
+        raise ClusterUnavailableError("outage")
+
+    session = get_session()
+    checkpoints = KernelCheckpoints(session, project.name, SavedNotebook(str(project.directory)))
+    with contextlib.closing(checkpoints), checkpoints._lock:
+        with monkeypatch.context() as patch:
+            patch.setattr(session, "commit", fail_commit)
+            checkpoints.commit_steps([], is_idle=False)
+            checkpoints.wait_for_commit()
+        assert checkpoints.get_commit_error()
+        if has_later_run:
+            project.run(["x = 1"])
+    assert get_previews(project, project.name) == ({"x": "1"} if has_later_run else {})

@@ -70,8 +70,10 @@ class StoredCheckpoint:
             detail = f"its checkpoint has {len(cells)} code cells"
             if positions is not None:
                 detail += (
-                    f". Cell {len(cells) + 1} had not run or was out of date in the kernel that committed it;"
-                    " %recell update in that kernel commits all cells"
+                    f". Cell {len(cells) + 1} had not run or was out of date in the kernel that committed it,"
+                    " or had an unsaved edit; saving the notebook and %recell update in that kernel commits"
+                    f" all cells. An earlier checkpoint, such as {self.run.name}~1, may have the cell; see"
+                    f" `recell log {self.run.name}`"
                 )
             raise InvalidInputError(f"{self.run.name} has no cell {last_index}; {detail}")
         return cells[:last_index]

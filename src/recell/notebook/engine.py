@@ -36,6 +36,7 @@ from recell.tracing.outputs.errors import OutputConflictError
 
 if TYPE_CHECKING:
     from recell.client.import_prefetch import ImportPrefetcher
+    from recell.notebook.document import Document
 
 INLINE_BACKEND = "module://matplotlib_inline.backend_inline"
 
@@ -54,6 +55,7 @@ class Step:
     cell_id: str = ""
     guarded_files: Sequence[GuardedFile] = ()
     is_unchecked: bool = False  # It was taken from a checkpoint, whatever had changed.
+    document: "Document | None" = None  # In a Jupyter kernel, the saved notebook when the cell started.
     task_reuse: str = ""  # Says how many of the tasks of an executed cell were reused.
 
 

@@ -254,6 +254,7 @@ class Executor:
         for group in capture.record.groups:
             group.content = NO_CONTENT
             for variable in group.variables.values():
+                variable.partial_digest = variable.get_content_digest()  # A replay must reproduce it.
                 variable.error = "its cell could not be saved"
         capture.record.outputs = NO_CONTENT
         return create_unindexed_cell(capture.record)

@@ -133,10 +133,6 @@ class TrackedShell(InteractiveShell):
                 inline.flush_figures()
         self.flush_outputs()
 
-    @property
-    def is_tracking_cell(self) -> bool:
-        return self._observer is not None
-
     def transform_cell(self, raw_cell: str) -> str:
         """Translate IPython syntax. A variable that is not loaded still shadows the magic of its name."""
         if (match := _SINGLE_LINE.fullmatch(raw_cell)) and self.is_bound(match[1]):

@@ -14,6 +14,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.continuation import Continuation
+from recell.notebook.document import Document
 from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.interrupts import defer_first_interrupt, ignore_first_interrupt
@@ -23,6 +24,7 @@ from recell.notebook.jupyter.execution_order import describe_order_hazards, desc
 from recell.notebook.jupyter.idle_imports import import_during_checks
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
+from recell.notebook.jupyter.notebook_order import NotebookOrder
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.status_line import StatusLine
@@ -51,6 +53,7 @@ class CellRequest:
     step: Step | None = None
     running: RunningCell | None = None
     early_reads: EarlyReads | None = None
+    document: Document | None = None
     start_time: float = field(default_factory=time.monotonic)
 
 
@@ -76,6 +79,7 @@ class InteractiveEngine:
             f"Cell [{replay.cell_index}] {replay.describe()}"
         )
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
+        self.order = NotebookOrder(session.store, notebook)
         self.continuation: Continuation | None = None
         self.background_cells: list[RunningCell] = []
         self._guarded_files = GuardedFiles(self.engine)
@@ -91,6 +95,7 @@ class InteractiveEngine:
     def begin_request(self, request: CellRequest) -> CellExecution | None:
         """Restore the cell and return None, or start observing its execution."""
         engine, report, self._request = self.engine, request.report, request
+        request.document = self.notebook.load_document()
         engine.session.files.begin_period()
         request.status_line.start_progress(engine.session.store.loop, lambda: self._notices)
         self._retire_classes(request.source)
@@ -140,10 +145,10 @@ class InteractiveEngine:
                     f"Saved results of cell [{index}] were lost. Run it again, or use %recell update."
                 )
             if request.step is not None:
-                request.step.cell_id = request.cell_id
+                request.step.document, request.step.cell_id = request.document, request.cell_id
                 self._notices += self._guarded_files.check_step(request.step)
                 self._notices += describe_order_hazards(self.engine.steps, self.notebook.get_cell_indices())
-                self._notices += describe_outdated_inputs(self.engine.steps, self.checkpoints.order)
+                self._notices += describe_outdated_inputs(self.engine.steps, self.order)
         except BaseException:
             if request.running is not None and request.step is None:
                 self._discard_execution(request.running)

@@ -50,7 +50,8 @@ class RecellKernel(IPythonKernel):
         self._supervisor = Supervisor.start_if_supported()
         self._pending_session = PendingSession(os.getcwd())
         self._interactive: InteractiveEngine | None = None
-        self.shell.register_magic_function(RecellMagic(self).run_command, "line", "recell")
+        self._magic = RecellMagic(self)
+        self.shell.register_magic_function(self._magic.run_command, "line", "recell")
         self.shell.Completer.custom_matchers.append(self._match_unloaded_names)
 
     def start(self) -> None:
@@ -66,7 +67,7 @@ class RecellKernel(IPythonKernel):
         return self._interactive
 
     @contextlib.contextmanager
-    def track_cell(
+    def _track_cell(
         self, source: CellSource, index: int, cell_id: str, shows_status: bool
     ) -> Iterator[CellReport]:
         """Restore or record the cell that the shell runs inside this context."""
@@ -85,33 +86,57 @@ class RecellKernel(IPythonKernel):
             if has_begun and self._interactive is not None:
                 self._interactive.finish_request(request, shell.cell_error)
 
+    async def execute_cell(
+        self, source: CellSource, index: int, cell_id: str, shows_status: bool, **options: Any
+    ) -> tuple[dict[str, Any], CellReport]:
+        """Restore or execute `source`, and return its reply. `options` are those of `do_execute`."""
+        with self._track_cell(source, index, cell_id, shows_status) as report:
+            reply = await super().do_execute(  # type: ignore[no-untyped-call]
+                source.text, False, cell_id=cell_id or None, **options
+            )
+            if reply["payload"]:
+                mark_volatile("sent a request to the front end")
+        # A cell can also fail after its last statement.
+        if report.status == "failed" and reply["status"] == "ok" and self.shell.cell_error:
+            reply = _build_error_reply(self.shell.cell_error, index)
+        return reply, report
+
     async def do_execute(
         self,
         code: str,
         silent: bool,
         store_history: bool = True,
-        *arguments: Any,
+        user_expressions: dict[str, str] | None = None,
+        allow_stdin: bool = False,
+        *,
         cell_id: str | None = None,
         **options: Any,
     ) -> Any:
-        source = CellSource(code)
-        is_tracked = not (silent or source.is_empty or is_magic_cell(code))
-        index = self.shell.execution_count
-        tracking = self.track_cell(source, index, cell_id or "", self.shows_status)
+        source, index = CellSource(code), self.shell.execution_count
+        options |= {
+            "store_history": store_history,
+            "user_expressions": user_expressions,
+            "allow_stdin": allow_stdin,
+        }
         try:
-            with tracking if is_tracked else contextlib.nullcontext() as report:
+            if not (silent or source.is_empty or is_magic_cell(code)):
+                return (await self.execute_cell(source, index, cell_id or "", self.shows_status, **options))[
+                    0
+                ]
+            magic_lines: list[str] = []
+            self._magic.pending_lines = magic_lines if is_magic_cell(code) else None
+            try:
                 reply = await super().do_execute(  # type: ignore[no-untyped-call]
-                    source.text, silent, store_history, *arguments, cell_id=cell_id, **options
+                    source.text, silent, cell_id=cell_id, **options
                 )
-                if reply["payload"]:
-                    mark_volatile("sent a request to the front end")
+            finally:
+                self._magic.pending_lines = None
+            for line in magic_lines:
+                await self._magic.execute_line(line, allow_stdin)
+            return reply
         except (Exception, KeyboardInterrupt) as error:  # ipykernel would send no reply.
             self.shell.showtraceback()
             return _build_error_reply(error, index)
-        # A cell can also fail after its last statement.
-        if report and report.status == "failed" and reply["status"] == "ok" and self.shell.cell_error:
-            return _build_error_reply(self.shell.cell_error, index)
-        return reply
 
     def do_complete(self, code: str, cursor_pos: int) -> Any:
         self._load_named_variables(code[:cursor_pos].rpartition("\n")[2])

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
-import itertools
+import operator
 import os
+import sys
 import threading
 import time
 from collections.abc import Sequence
@@ -15,29 +16,30 @@ from recell.cluster.catalog_messages import PinKind
 from recell.formats.checkpoint import Checkpoint, encode_checkpoint
 from recell.formats.content import Content
 from recell.formats.entry import Entry
-from recell.formats.errors import RecellError
+from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError, StorageFullError
 from recell.formats.records import encode_record
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
 from recell.notebook.jupyter.checkpoint_names import choose_name, hash_location
-from recell.notebook.jupyter.notebook_order import NotebookOrder, OrderedCell
+from recell.notebook.jupyter.notebook_order import NotebookOrder
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
-from recell.notebook.records import Group
+from recell.notebook.jupyter.step_selection import select_steps
 from recell.notebook.saving.checkpoint_writer import COMMIT_DELAY, CheckpointWriter
 from recell.notebook.saving.commit_pacing import is_commit_due
-from recell.notebook.state import Origin
 from recell.tracing.scope import suspend_thread
 
 # After this many seconds without a cell, the kernel holds GC back by only a pin on what it can still use.
 IDLE_TIMEOUT = 30.0
 SAVE_POLL_INTERVAL = 2.0
 
+_TRANSIENT_ERRORS = (ClusterUnavailableError, SessionExpiredError, StorageFullError)
+
 
 class KernelCheckpoints:
     """Commits under `name`, and under a new default name once the notebook's file is renamed."""
 
     def __init__(self, session: Session, name: str, notebook: SavedNotebook) -> None:
-        self.order = NotebookOrder(session.store, notebook)
+        self._order = NotebookOrder(session.store, notebook, is_for_checkpoint=True)
         self._session = session
         self._notebook = notebook
         self._named_path = notebook.path
@@ -73,16 +75,22 @@ class KernelCheckpoints:
         with self._lock:
             if self._postponed_commit is None:
                 return
-            (steps, is_idle), self._postponed_commit = self._postponed_commit, None
-            self._commit_time = time.monotonic()
-            self._steps, self._document = steps, self._notebook.load_document()
+            steps, is_idle = self._postponed_commit
+            self._commit_time, self._document = time.monotonic(), self._notebook.load_document()
             if (path := self._notebook.path) != self._named_path:
                 self._writer = CheckpointWriter(self._session, choose_name(self._session, path))
-                self._named_path = path
-            steps, positions = _arrange_steps(steps, self.order.list_cells(steps))
-            document = self._document or Document.from_sources(step.origin.source for step in steps)
+                self._named_path, self._commit = path, None
+            selected, positions = select_steps(steps, self._order.list_cells(steps))
+            document = self._document or Document.from_sources(step.origin.source for step in selected)
+            is_repeated = self._commit is not None and _is_same_sequence(steps, self._steps)
+            self._steps, self._postponed_commit = steps, None
             self._commit = self._writer.commit_steps(
-                steps, os.path.basename(path), document.encode(), positions, hash_location(path)
+                selected,
+                os.path.basename(path),
+                document.encode(),
+                positions,
+                hash_location(path),
+                is_repeated,
             )
             if is_idle:
                 self._idle_commit = self._commit
@@ -104,32 +112,44 @@ class KernelCheckpoints:
     def close(self) -> None:
         """Finish the last commit and remove the pin."""
         self._is_closed.set()
-        self._commit_if_saved()
-        self._start_commit()
-        with self._lock, contextlib.suppress(RecellError):
-            self._idle_commit = None
-            self._writer.stop_delaying()
+        with self._lock:
+            try:
+                self._repeat_commit_if_due()
+                self._start_commit()
+                self._idle_commit = None
+                self._writer.stop_delaying()
+                if self._commit is not None:
+                    self._commit.result()
+            except RecellError as error:
+                print(f"recell: the last checkpoint was not committed: {error}", file=sys.__stderr__)
+                return
             if self._commit is not None:
-                self._commit.result()
-                self._session.store.run(self._session.catalog.unpin(self._pin_id))
+                with contextlib.suppress(RecellError):
+                    self._session.store.run(self._session.catalog.unpin(self._pin_id))
 
     def _commit_after_saves(self) -> None:
         suspend_thread()
         while not self._is_closed.wait(SAVE_POLL_INTERVAL):
-            self._commit_if_saved()
-            if time.monotonic() - self._request_time > COMMIT_DELAY:
-                with contextlib.suppress(RecellError):
+            with contextlib.suppress(RecellError):
+                self._repeat_commit_if_due()
+                if time.monotonic() - self._request_time > COMMIT_DELAY:
                     self._start_commit()
 
-    def _commit_if_saved(self) -> None:
-        """Commit the same steps again if the file changed, since it numbers the cells."""
-        with self._lock, contextlib.suppress(RecellError):
-            if self._idle_commit and (
+    def _repeat_commit_if_due(self) -> None:
+        """Commit the same steps again if that failed, or if the file changed, since it numbers the cells."""
+        with self._lock:
+            error, is_idle = self.get_commit_error(), self._idle_commit is not None
+            has_failed = isinstance(error, _TRANSIENT_ERRORS) and self._postponed_commit is None
+            is_saved = is_idle and (
                 self._notebook.load_document() is not self._document
                 or self._notebook.path != self._named_path
-            ):
+            )
+            if is_saved:
                 self._session.resume()
-                self.commit_steps(self._steps, is_idle=True)
+            if is_saved or has_failed:
+                self.commit_steps(
+                    self._postponed_commit[0] if self._postponed_commit else self._steps, is_idle
+                )
 
     def _restart_idle_timer(self, commit: Future[Content]) -> None:
         if self._idle_timer is not None:
@@ -158,36 +178,5 @@ class KernelCheckpoints:
         return store.put([encode_checkpoint(Checkpoint(entries, index_entries))])[0]
 
 
-def _arrange_steps(steps: Sequence[Step], cells: list[OrderedCell]) -> tuple[list[Step], list[int]]:
-    """Return the steps to commit, and the positions among them of the notebook's current cells."""
-    if not steps:
-        return [], []
-    cells = list(itertools.takewhile(lambda cell: cell.is_saved and not cell.problem, cells))
-    ordered_steps = [cell.step for cell in cells if cell.step]
-    states = [steps[-1].state, *(cell.state for cell in cells[-1:])]
-    kernel_state, *notebook_state = ((state.get_variables(), state.settings) for state in states)
-    if notebook_state == [kernel_state]:
-        return ordered_steps, list(range(len(cells)))
-    required_origins = {step.origin for step in ordered_steps}
-    committed = {
-        step.origin: step for step in (*_drop_superseded_steps(steps, required_origins), *ordered_steps)
-    }
-    positions = {origin: position for position, origin in enumerate(committed)}
-    return list(committed.values()), [positions[step.origin] for step in ordered_steps]
-
-
-def _drop_superseded_steps(steps: Sequence[Step], required_origins: set[Origin]) -> list[Step]:
-    """Return the latest execution of each cell, and earlier ones that the final state or a replay needs."""
-    latest = {step.cell_id or step.origin.source: step for step in steps}
-    origins = required_origins.union(binding.origin for binding in steps[-1].state.bindings.values())
-    for step in reversed(steps):
-        successor, record = latest[step.cell_id or step.origin.source], step.cell.record
-        has_lasting_changes = (
-            record.deleted_names or record.settings or record.imports != successor.cell.record.imports
-        )
-        if step is successor or has_lasting_changes:
-            origins.add(step.origin)
-        if step.origin in origins and (record.settings or any(map(Group.has_errors, record.groups))):
-            inputs = (step.origin.state.bindings.get(item.read.name) for item in record.dependencies)
-            origins.update(binding.origin for binding in inputs if binding)
-    return [step for step in steps if step.origin in origins]
+def _is_same_sequence(first: Sequence[object], second: Sequence[object]) -> bool:
+    return len(first) == len(second) and all(map(operator.is_, first, second))

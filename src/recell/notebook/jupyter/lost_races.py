@@ -46,7 +46,8 @@ class LostRaces:
             engine.state.bindings.get(name) is step.state.bindings.get(name) for name in names
         )
         if is_current:
-            engine.adopt_cell(origin.index, origin.source, winner).cell_id = step.cell_id
+            adopted = engine.adopt_cell(origin.index, origin.source, winner)
+            adopted.document, adopted.cell_id = step.document, step.cell_id
         engine.on_notice(
             f"Another kernel saved a different result of cell [{origin.index}] first. "
             f"{'It replaces the one of this kernel. ' * is_current}%recell update applies it to all cells."

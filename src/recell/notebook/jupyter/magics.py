@@ -1,7 +1,6 @@
 """The `%recell` magic. `%%recell force` is part of a cell's source; see cell_source.py."""
 
 import inspect
-import shlex
 import time
 from typing import TYPE_CHECKING
 
@@ -15,7 +14,7 @@ from recell.notebook.continuation import Continuation
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_document
 from recell.notebook.jupyter.interactive_engine import InteractiveEngine
-from recell.notebook.jupyter.magic_cells import is_magic_cell
+from recell.notebook.jupyter.magic_cells import find_restore_arguments, is_magic_cell, split_arguments
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.report import format_duration
 from recell.notebook.reporting.cell_description import describe_cell
@@ -26,7 +25,13 @@ if TYPE_CHECKING:
 
 
 class RecellMagic:
+    """The shell only collects `pending_lines`, because it cannot await cells in a magic.
+
+    That list is None unless the running cell has only `%recell` lines.
+    """
+
     def __init__(self, kernel: "RecellKernel") -> None:
+        self.pending_lines: list[str] | None = None
         self._kernel = kernel
 
     def run_command(self, line: str) -> None:
@@ -42,14 +47,20 @@ class RecellMagic:
         %recell status on|off     Show or hide the line under each cell.
         %%recell force            As a cell's first line: discard its saved results and execute it.
         """
-        if self._kernel.shell.is_tracking_cell:
+        if self.pending_lines is None:
             raise UsageError("%recell must be in a cell of its own")
+        self.pending_lines.append(line)
+
+    async def execute_line(self, line: str, allows_input: bool) -> None:
         interactive = self._kernel.get_interactive_engine()
         status_line = StatusLine(self._kernel.shell, is_enabled=False)
         status_line.start_progress(interactive.engine.session.store.loop)
         try:
             interactive.leave_idle_state()
-            self._dispatch_command(interactive, shlex.split(line))
+            if (words := split_arguments(line)) == ["update"]:
+                await self._run_saved_notebook(interactive, allows_input)
+            else:
+                self._dispatch_command(interactive, words)
         except InvalidInputError as error:
             raise UsageError(str(error)) from None
         finally:
@@ -60,10 +71,10 @@ class RecellMagic:
         match words:
             case ["restore", name]:
                 _restore_checkpoint(interactive, name, None)
+                interactive.order.restore_arguments = words
             case ["restore", name, index] | ["restore", name, "--cell", index] if index.isdecimal():
                 _restore_checkpoint(interactive, name, int(index))
-            case ["update"]:
-                self._run_saved_notebook(interactive)
+                interactive.order.restore_arguments = words
             case ["outdated"]:
                 _print_outdated_cells(interactive)
             case ["undo"]:
@@ -82,26 +93,28 @@ class RecellMagic:
             case _:
                 raise UsageError(inspect.getdoc(self.run_command))
 
-    def _run_saved_notebook(self, interactive: InteractiveEngine) -> None:
+    async def _run_saved_notebook(self, interactive: InteractiveEngine, allows_input: bool) -> None:
         shell, notebook = self._kernel.shell, interactive.notebook
         cells = (notebook.load_document() or read_document(notebook.path)).code_cells
-        ordered_cells = interactive.checkpoints.order.list_cells(interactive.engine.steps)
+        ordered_cells = interactive.order.list_cells(interactive.engine.steps)
         if {cell.is_saved for cell in ordered_cells if cell.step and cell.step.cell_id} == {False}:
             raise UsageError(
                 f"{notebook.path} has no cell that this kernel has run. Save the notebook first."
             )
         previous_names = interactive.engine.state.list_names()
+        restorations = [find_restore_arguments(cell["source"]) for cell in cells]
         interactive.clear_steps()
         for index, cell in enumerate(cells, 1):
+            if arguments := restorations[index - 1]:
+                self._dispatch_command(interactive, arguments)
             source = CellSource(cell["source"])
             if source.is_empty or is_magic_cell(source.text):
                 continue
-            with (
-                shell.hide_outputs(source.text),
-                self._kernel.track_cell(source, index, cell.get("id", ""), False) as report,
-            ):
-                result = shell.run_cell(source.text)  # type: ignore[no-untyped-call]
-            if not result.success:
+            with shell.hide_outputs(source.text):
+                reply, report = await self._kernel.execute_cell(
+                    source, index, cell.get("id", ""), False, store_history=False, allow_stdin=allows_input
+                )
+            if reply["status"] != "ok":
                 names = [name for name in previous_names if name not in interactive.engine.state.bindings]
                 loss = f", so the kernel no longer has {join_phrases(names, limit=20)}"
                 raise UsageError(f"Code cell {index} of the saved notebook failed{loss if names else ''}")
@@ -121,8 +134,8 @@ def _restore_checkpoint(interactive: InteractiveEngine, name: str, last_index: i
 
 
 def _print_outdated_cells(interactive: InteractiveEngine) -> None:
-    cells = interactive.checkpoints.order.list_cells(interactive.engine.steps)
-    lines = [f"Cell {index}: {cell.problem}" for index, cell in enumerate(cells, 1) if cell.problem]
+    problems = interactive.order.list_problems(interactive.engine.steps)
+    lines = [f"Cell {index}: {problem}" for index, problem in problems.items()]
     print("\n".join(lines) or "Every cell is up to date")
 
 

@@ -5,11 +5,12 @@ top-to-bottom run gives. This module walks the notebook from the top with an emp
 takes the newest execution whose recorded reads hold in that state, and applies its record. A cell with no
 such execution is out of date, and so is each cell that reads what such a cell wrote.
 
-The kernel learns the order of cells only from the saved file, which lags behind the editor. So the source of
-a cell is the one that last ran. A cell that first ran after the last save is assumed to follow the cell that
-ran before it; that assumption serves notices, and never a checkpoint.
+The kernel learns the order of cells only from the saved file, which lags behind the editor. So for notices,
+the source of a cell is the one that last ran, unless the file was saved afterwards, and a cell that first ran
+after the last save follows the cell that ran before it. A checkpoint makes neither assumption.
 """
 
+import contextlib
 import functools
 import itertools
 import threading
@@ -19,16 +20,16 @@ from typing import NamedTuple
 
 from recell.formats.content import ContentStore
 from recell.formats.digest import Digest
-from recell.formats.records import load_record
-from recell.formats.trace import Effects, Observation
+from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_index import create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
-from recell.notebook.jupyter.magic_cells import is_magic_cell
+from recell.notebook.jupyter.magic_cells import find_restore_arguments, is_magic_cell
+from recell.notebook.jupyter.rewritten_files import list_rewritten_inputs
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
-from recell.notebook.records import RAISED_EXCEPTION, CellRecord, ReadKind
+from recell.notebook.records import CONTINUED_CHECKPOINT, RAISED_EXCEPTION, CellRecord, ReadKind
 from recell.notebook.state import Origin, State
 from recell.tracing.locations.paths import format_subject
 
@@ -51,7 +52,7 @@ class _CodeCell:
 
     key: str | Digest
     index: int
-    source: str = ""
+    source: str | None = None  # As in the saved file.
     code: Digest | None = None
     is_saved: bool = True
 
@@ -81,11 +82,12 @@ class _Executions:
     def can_extend(self, document: Document | None, steps: Sequence[Step]) -> bool:
         """Return whether `steps` continue the present ones. A step gets its id after it is appended."""
         count = len(self.steps)
-        if document is not self._document or count > len(steps):
+        if document is not self._document or not 0 < count <= len(steps):
             return False
-        return not count or (
-            steps[count - 1] is self.steps[-1] and self.steps[-1].cell_id == self._last_cell_id
-        )
+        return steps[count - 1] is self.steps[-1] and self.steps[-1].cell_id == self._last_cell_id
+
+    def is_saved_after(self, step: Step) -> bool:
+        return step.document is not None and step.document is not self._document
 
     def reassigns_steps(self, step: Step) -> bool:
         """Return whether adding `step` would move earlier steps to another cell."""
@@ -141,11 +143,18 @@ class _Executions:
 
 
 class NotebookOrder:
-    """Keeps the walk up to the first cell with a new execution, and continues it only as far as needed."""
+    """Keeps the walk up to the first cell with a new execution, and continues it only as far as needed.
 
-    def __init__(self, store: ContentStore, notebook: SavedNotebook) -> None:
+    If `is_for_checkpoint`, any earlier execution can stand for its cell. Otherwise the walk describes the
+    kernel's present values, so it must have given those of the last one. `restore_arguments` are those of the
+    `%recell restore` from which the kernel's steps start.
+    """
+
+    def __init__(self, store: ContentStore, notebook: SavedNotebook, is_for_checkpoint: bool = False) -> None:
+        self.restore_arguments: list[str] = []
         self._store = store
         self._notebook = notebook
+        self._is_for_checkpoint = is_for_checkpoint
         self._first_documents: dict[str, Document] = {}
         self._executions = _Executions(None, self._first_documents)
         self._cells: list[OrderedCell] = []
@@ -159,6 +168,21 @@ class NotebookOrder:
             self._update_executions(steps)
             self._extend_walk(len(self._executions.cells))
             return list(self._cells)
+
+    def list_problems(self, steps: Sequence[Step]) -> dict[int, str]:
+        """Return, by cell number, why each cell is out of date or the kernel no longer has its results."""
+        cells = self.list_cells(steps)
+        problems = {index: cell.problem for index, cell in enumerate(cells, 1) if cell.problem}
+        if cells and (saved_steps := _take_saved_steps(steps)):
+            writers = {
+                name: index
+                for index, cell in enumerate(cells, 1)
+                for name in (cell.step.cell.record.list_written_names() if cell.step else ())
+            }
+            for name, index in writers.items():
+                if _get_digest(cells[-1].state, name) not in (b"", _get_digest(saved_steps[-1].state, name)):
+                    problems.setdefault(index, f"{name.replace(':', '.')} has changed since it ran")
+        return dict(sorted(problems.items()))
 
     def find_problems(self, steps: Sequence[Step], writers: Iterable[Step]) -> dict[int, str]:
         """Return, by cell number, the problem of each out-of-date cell that one of `writers` stands for."""
@@ -206,23 +230,50 @@ class NotebookOrder:
     def _select_execution(
         self, code_cell: _CodeCell, cells_above: list[OrderedCell], file_writers: list[Step]
     ) -> OrderedCell:
-        index, state = len(cells_above) + 1, cells_above[-1].state if cells_above else State()
-        executions, source = self._executions.list_steps(code_cell), code_cell.source
-        if not (executions or code_cell.code):
-            cell = create_unindexed_cell(CellRecord(CellSource(source).digest))
-            return OrderedCell(Step(Origin(index, source, state), cell, state, []), state)
+        index, state = len(cells_above) + 1, cells_above[-1].state if cells_above else self._create_state()
+        executions, source = self._executions.list_steps(code_cell), code_cell.source or ""
+        is_edited = bool(executions) and self._is_edited(code_cell, executions[-1])
+        if not code_cell.code and (is_edited or not executions):
+            return self._pass_unrecorded_cell(index, source, state)
         if not executions:
             return OrderedCell(None, state, "has not run")
-        code = executions[-1].cell.record.code
+        last = executions[-1]
         outcomes = (
             (step, self._describe_problem(step, state, cells_above, file_writers))
             for step in reversed(executions)
-            if step.cell.record.code == code
+            if step.cell.record.code == last.cell.record.code
+            and (step is last or self._is_for_checkpoint or _list_results(step) == _list_results(last))
         )
         newest = next(outcomes)
         step, problem = next((item for item in itertools.chain([newest], outcomes) if not item[1]), newest)
         origin = Origin(index, step.origin.source, state)
-        return OrderedCell(step, state.apply_record(step.cell.record, origin), problem)
+        state = state.apply_record(step.cell.record, origin)
+        return OrderedCell(step, state, "was edited since it ran" if is_edited else problem)
+
+    def _create_state(self) -> State:
+        """Return the state before the first cell of a top-to-bottom run in this kernel."""
+        settings = self._executions.steps[0].origin.state.settings if self._executions.steps else {}
+        return State(settings={name: settings[name] for name in settings.keys() - {CONTINUED_CHECKPOINT}})
+
+    def _is_edited(self, cell: _CodeCell, step: Step) -> bool:
+        """Return whether the saved source of `cell` counts, and is not the one that `step` ran."""
+        return (
+            cell.source is not None
+            and cell.code != step.cell.record.code
+            and (self._is_for_checkpoint or self._executions.is_saved_after(step))
+            and CellSource(cell.source).digest != CellSource(step.origin.source).digest
+        )
+
+    def _pass_unrecorded_cell(self, index: int, source: str, state: State) -> OrderedCell:
+        """Walk past an empty or a `%recell` cell. As in `recell run`, a checkpoint ignores the magic."""
+        with contextlib.suppress(InvalidInputError):
+            if not self._is_for_checkpoint and (arguments := find_restore_arguments(source)):
+                steps = [step for step in self._executions.steps if step.is_unchecked]
+                if steps and arguments == self.restore_arguments:
+                    return OrderedCell(None, steps[-1].state)
+                return OrderedCell(None, state, "has not run")
+        cell = create_unindexed_cell(CellRecord(CellSource(source).digest))
+        return OrderedCell(Step(Origin(index, source, state), cell, state, []), state)
 
     def _describe_problem(
         self, step: Step, state: State, cells_above: list[OrderedCell], file_writers: list[Step]
@@ -242,7 +293,7 @@ class NotebookOrder:
             or [
                 f"read {name} of cell {index}"
                 for name, index in writers.items()
-                if cells_above[index - 1].problem
+                if _has_problem(state.bindings[name].origin, cells_above)
             ]
             or self._describe_rewritten_files(step, cells_above, file_writers)
         )
@@ -250,22 +301,30 @@ class NotebookOrder:
     def _describe_rewritten_files(
         self, step: Step, cells_above: list[OrderedCell], file_writers: list[Step]
     ) -> list[str]:
-        """Name the inputs of `step` that a cell above it has written differently since `step` ran."""
-        earlier_steps = [other for other in file_writers if other.origin.position < step.origin.position]
-        if len(earlier_steps) == len(file_writers):
+        """Name the inputs of `step` that the cells above it leave otherwise than `step` found them."""
+        if not file_writers:
             return []
-        effects = {cell.step.cell.entry.effects for cell in cells_above if cell.step}
-        paths = {
-            item.path
-            for content in effects.difference(other.cell.entry.effects for other in earlier_steps)
-            for item in load_record(self._store, content, Effects).files
-        }
-        observations = (
-            load_record(self._store, step.cell.entry.observations, list[Observation]) if paths else []
-        )
-        return sorted(
-            {f"{format_subject(item.subject)} changed" for item in observations if item.subject in paths}
-        )
+        steps_above = (cell.step for cell in cells_above if cell.step)
+        earlier_steps = (other for other in file_writers if other.origin.position < step.origin.position)
+        subjects = list_rewritten_inputs(self._store, step, steps_above, earlier_steps)
+        return [f"{format_subject(subject)} changed" for subject in subjects]
+
+
+def _has_problem(writer: Origin, cells: list[OrderedCell]) -> bool:
+    """The cells of a restored checkpoint are not among `cells`."""
+    return any(
+        cell.problem and cell.state.last_origin is writer for cell in cells[writer.index - 1 : writer.index]
+    )
+
+
+def _get_digest(state: State, name: str) -> bytes:
+    variable = state.get_variable(name)
+    return variable.digest if variable else b""
+
+
+def _list_results(step: Step) -> list[object]:
+    digests = [_get_digest(step.state, name) for name in step.cell.record.list_written_names()]
+    return [step.cell.record.list_written_names(), digests, step.cell.entry.effects]
 
 
 def _get_key(step: Step) -> str | Digest:

@@ -1,7 +1,8 @@
 """The file of the notebook that this kernel serves, as its front end last saved it.
 
-Jupyter Server names the file once, in JPY_SESSION_NAME, and starts the kernel in its directory. It does not
-tell a running kernel of a rename, after which the next new notebook takes the name Untitled.ipynb again.
+Jupyter Server names the file in JPY_SESSION_NAME, and starts the kernel in its directory. A restart keeps the
+working directory, even if the file has moved. The server does not tell a running kernel of a rename, after
+which the next new notebook takes the name Untitled.ipynb again.
 The server saves a notebook in place and renames it with rename(2), so the inode identifies it. This module
 keeps a descriptor of that inode, and asks /proc for its present path.
 """
@@ -18,7 +19,9 @@ class SavedNotebook:
     """`path` is where `load_document` last found the file."""
 
     def __init__(self, directory: str) -> None:
-        file_name = os.path.basename(os.environ.get("JPY_SESSION_NAME", ""))
+        session_directory, file_name = os.path.split(session_name := os.environ.get("JPY_SESSION_NAME", ""))
+        if os.path.isabs(session_name) and os.path.isfile(session_name):
+            directory = os.path.realpath(session_directory)
         self.path = os.path.join(directory, file_name if file_name.endswith(".ipynb") else "untitled.ipynb")
         self._document: Document | None = None
         self._cell_indices: dict[str, int] = {}

@@ -2,8 +2,10 @@
 
 import os
 import threading
+import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
 
 from recell.client.session import Session
 from recell.formats.checkpoint import Checkpoint, encode_checkpoint
@@ -21,6 +23,15 @@ MAX_REASON_LENGTH = 200
 COMMIT_DELAY = 0.2
 
 
+@dataclass
+class _Change:
+    """One version of the run's values, which was first passed to the writer at `request_time`."""
+
+    request_time: float = field(default_factory=time.time)
+    is_attempted: bool = False
+    is_committed: bool = False
+
+
 class CheckpointWriter:
     """Commits the checkpoints of one run in order. One that has not started is superseded by the next."""
 
@@ -31,6 +42,7 @@ class CheckpointWriter:
         self._run_id = os.urandom(16).hex()
         self._executor = ThreadPoolExecutor(1, "recell-commit", suspend_thread)
         self._latest: Future[Content] | None = None
+        self._change = _Change()
         self._is_urgent = threading.Event()
         # This runs before the session's own exit handler disconnects.
         threading._register_atexit(self.finish_commits)  # type: ignore[attr-defined]
@@ -42,8 +54,12 @@ class CheckpointWriter:
         notebook: bytes,
         cell_positions: list[int] | None = None,
         location: bytes = b"",
+        is_repeated: bool = False,
     ) -> Future[Content]:
-        """Start committing `steps`, with the `notebook` file and the local modules that they imported."""
+        """Start committing `steps`, with the `notebook` file and the local modules that they imported.
+
+        If `is_repeated`, they have the values of the last call, and do not replace a later run of the name.
+        """
         cells = [step.cell for step in steps]
         modules = _collect_local_modules(cells, self._session.directory)
         source = NotebookSource(
@@ -59,7 +75,9 @@ class CheckpointWriter:
         outcomes = tuple(map(_describe_outcome, steps))
         if self._latest is None or not self._latest.cancel():
             self._executor.submit(self._is_urgent.wait, COMMIT_DELAY)
-        self._latest = self._executor.submit(self._commit_checkpoint, cells, source, outcomes)
+        if not is_repeated:
+            self._change = _Change()
+        self._latest = self._executor.submit(self._commit_checkpoint, cells, source, outcomes, self._change)
         return self._latest
 
     def stop_delaying(self) -> None:
@@ -71,8 +89,13 @@ class CheckpointWriter:
         self._executor.shutdown()
 
     def _commit_checkpoint(
-        self, cells: list[SavedCell], source: NotebookSource, outcomes: tuple[tuple[str, str], ...]
+        self,
+        cells: list[SavedCell],
+        source: NotebookSource,
+        outcomes: tuple[tuple[str, str], ...],
+        change: _Change,
     ) -> Content:
+        is_repeated, change.is_attempted = change.is_attempted, True
         source_tree = build_tree(encode_record(source))
         index_entries = list(dict.fromkeys(item for cell in cells for item in cell.index_entries))
         checkpoint = Checkpoint([cell.entry for cell in cells], index_entries, source_tree.content)
@@ -80,11 +103,24 @@ class CheckpointWriter:
         self._session.store.put_trees(
             [*(item for cell in cells for item in cell.unsaved_trees), source_tree, tree]
         )
-        self._session.store.run(self._session.commit(self.name, tree.content, self._run_id, outcomes))
+        if not (is_repeated and self._is_superseded(change)):
+            self._session.store.run(self._session.commit(self.name, tree.content, self._run_id, outcomes))
+            change.is_committed = True
         return tree.content
+
+    def _is_superseded(self, change: _Change) -> bool:
+        """Return whether another run was committed under the name, or the name deleted, after `change`."""
+        head = self._session.store.run(self._session.catalog.get_head(self.name))
+        if head is None:
+            return change.is_committed
+        return head.run_id != self._run_id and (
+            change.is_committed or head.committed_at > change.request_time
+        )
 
 
 def _describe_outcome(step: Step) -> tuple[str, str]:
+    if not (step.reason or step.cell.entry.observations or step.cell.record.groups):
+        return "no code", ""
     details = "; ".join(filter(None, [step.task_reuse, step.reason[:MAX_REASON_LENGTH]]))
     return "executed" if step.reason else "restored", details
 

@@ -1,6 +1,6 @@
 # With Zarr 2, a group from `load_checkpoint` is silently empty if its directory is absent
 
-**Found by** an independent test with the oldest supported libraries. **Open.**
+**Found by** an independent test with the oldest supported libraries.
 
 Needs Zarr 2.
 
@@ -10,6 +10,6 @@ error. The control leaves the directory in place.
 **Cause.** `BoundDirectoryStore` in fingerprint/adapters/zarr_2.py checks only `__contains__` and `__getitem__`, and inherits `listdir`, which returns
 no names for an absent directory.
 
-**Fix.** Not attempted.
+**Fix.** Listing a bound store checks that its directory exists, also with Zarr 3.
 
-**Test.** `tests/known_bugs/scripts/dask/zarr_2_absent_group_lists_no_arrays.py`, an expected failure.
+**Test.** `tests/known_bugs/scripts/dask/zarr_2_absent_group_lists_no_arrays.py`.

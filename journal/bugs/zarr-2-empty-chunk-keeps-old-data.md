@@ -1,6 +1,6 @@
 # With Zarr 2, a reused write of fill values leaves another run's chunks in the store
 
-**Found by** an independent test with the oldest supported libraries. **Open.**
+**Found by** an independent test with the oldest supported libraries.
 
 Needs Zarr 2.
 
@@ -11,6 +11,6 @@ The third run is restored, but the chunks that the first threshold masks entirel
 **Cause.** Zarr 2's `DirectoryStore.__delitem__` tests for the chunk, and deletes nothing if it is absent. `write_chunks` in client/dask/writes.py
 hides that test with `ignore_reads`, so the task has neither an input nor a deletion.
 
-**Fix.** Not attempted.
+**Fix.** The task deletes each of its chunks that is absent after the write, as Zarr 3 does, so the deletion is recorded.
 
-**Test.** `tests/known_bugs/scripts/dask/zarr_2_empty_chunk_keeps_old_data.py`, an expected failure.
+**Test.** `tests/known_bugs/scripts/dask/zarr_2_empty_chunk_keeps_old_data.py`.

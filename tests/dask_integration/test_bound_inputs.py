@@ -121,3 +121,56 @@ tas = xr.open_dataset({path!r}).tas
         project.run([IMPORTS, guard, "print(float(tas[0]))"])
     partner = import_for_partner(project, create_cluster)
     assert partner.run([IMPORTS, guard, "print(float(tas[3]))"]).texts[2] == "3.0\n"
+
+
+def test_computed_array_needs_no_file_of_the_dataset_that_shares_its_coordinate(project, create_cluster):
+    source = "import xarray as xr; xr.Dataset({{'pr': ('x', [1, {0}])}}, {{'level': 850}}).to_netcdf('pr.nc')"
+    project.run_python("-c", source.format(2))
+    cells = [IMPORTS, "dataset = xr.open_dataset('pr.nc')\ntotal = dataset.pr.sum().load()"]
+    project.run([*cells, "print(int(total))"])
+    partner = import_for_partner(project, create_cluster)
+    result = partner.run([*cells, "print(int(total) + 1)"])
+    assert (result.executed, result.texts[2]) == ([3], "4\n")
+    assert "pr.nc" in partner.run([*cells, "print(repr(dataset.pr))"], exit_code=1).process.stderr
+    project.run_python("-c", source.format(5))
+    assert evaluate_in_checkpoint(project, "int(state['total'])") == "3"
+    assert "pr.nc" in evaluate_in_checkpoint(project, "state['total'], state['dataset']", exit_code=1)
+
+
+def test_only_values_that_read_by_path_are_refused_after_a_file_changes(project):
+    project.write_file("counts.csv", "count\n1\n2\n")
+    cell = """
+import dask, dask.array as da, dask.dataframe as dd
+def create_array(offset):
+    block = dask.delayed(np.loadtxt)('counts.csv', skiprows=offset)
+    return da.from_delayed(block, (3 - offset,), float)
+tables = [dd.read_csv('counts.csv')]
+persisted, saved, unsaved = dd.read_csv('counts.csv').persist(), create_array(1), create_array(2)
+"""
+    project.run([IMPORTS, cell, "print(saved.sum().compute())"])
+    project.write_file("counts.csv", "count\n7\n8\n")
+    assert evaluate_in_checkpoint(project, "state['persisted']['count'].sum().compute()") == "3"
+    assert "counts.csv" in evaluate_in_checkpoint(project, "state['tables']", exit_code=1)
+    for scheduler in ("'sync'", "recell.dask_get"):
+        assert evaluate_in_checkpoint(project, f"state['saved'].compute(scheduler={scheduler})") == "[1. 2.]"
+        expression = f"state['unsaved'].compute(scheduler={scheduler})"
+        assert "counts.csv" in evaluate_in_checkpoint(project, expression, exit_code=1)
+
+
+def test_graphs_of_two_checkpoints_keep_their_own_blocks(project):
+    cell = """
+import dask, dask.array as da
+array = xr.open_zarr('saved').tas.data
+(optimized,) = dask.optimize(array[::-1] + 0)
+overlapped = array.rechunk(3).map_overlap(np.negative, depth=1, boundary=0)
+norms = da.linalg.svd(array.reshape(4, 1))[1]
+rebuilt = da.from_delayed((array + 0).to_delayed()[0], (2,), array.dtype)
+"""
+    for value in (1, 2):
+        write = f"xr.Dataset({{'tas': ('x', [{value}.0] * 4)}}).chunk(x=2).to_zarr('saved', mode='w');"
+        project.run([IMPORTS, write, cell])
+    earlier = f"recell.load_checkpoint({project.name + '~1'!r})"
+    for scheduler in ("'sync'", "recell.dask_get"):
+        difference = f"round((state[name] - {earlier}[name]).mean().compute(scheduler={scheduler}))"
+        expression = f"[{difference} for name in ('array', 'optimized', 'overlapped', 'norms', 'rebuilt')]"
+        assert evaluate_in_checkpoint(project, expression) == "[1, 1, -1, 2, 1]"

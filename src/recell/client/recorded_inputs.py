@@ -20,7 +20,7 @@ from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.files import get_file_states
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_digest
-from recell.formats.digest import Digest
+from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import Entry
 from recell.formats.errors import InputChangedError
 from recell.formats.file_content import hash_file
@@ -111,13 +111,18 @@ class CheckpointInputs:
         """The result of each task of the checkpoint, by fingerprint and variant."""
         return {row[:2]: row[2] for table in self.task_tables for row in table.iterate_rows()}
 
+    def is_outdated(self, observation: Observation) -> bool:
+        """Return whether a task of the run that made `observation` saw another version of its file."""
+        versions = _list_versions([observation], self._mapper).items()
+        return any(self._versions.get(path, version).state != version.state for path, version in versions)
+
     def locate_file(self, path: str) -> str:
         version = self._versions.get(path) or self._versions.get(os.path.realpath(path))
         if version is None or get_file_states([path]) == [version.state]:
             return path  # Only an ignored path can be open without having been observed.
         if not version.content:
             # An error now would leave the holder of the path half built, and its `__del__` would fail.
-            get_decoding_context().finalizers.append(functools.partial(_refuse_file, path))
+            get_decoding_context().finalizers.append(functools.partial(refuse_file, path))
             return path
         return copy_saved_file(os.path.basename(path), version.content)
 
@@ -177,6 +182,37 @@ class CheckpointInputs:
             self._complete_directories.add(path)
 
 
+class LoadedInputs(CheckpointInputs):
+    """The binding of `load_checkpoint`. Its `name_suffix` is unique to the versions that it stands for."""
+
+    def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
+        super().__init__(session, run, cells)
+        digest = hash_parts(run.checkpoint, b"%d" % len(cells), os.fsencode(session.get_view().directory))
+        self.name_suffix = f"-{digest[:8].hex()}"
+
+    def list_changed_files(self) -> list[str]:
+        """Return the files that cells read while they used Dask, and that are not as recorded.
+
+        An import is expected to lack files, whose readers then fail by themselves.
+        """
+        with suspend_tracing():
+            pairs = zip(self._dask_inputs, get_file_states(self._dask_inputs), strict=True)
+            paths = [path for path, state in pairs if state != self._versions[path].state]
+            return list(filter(os.path.exists, paths)) if self.namespace else paths
+
+    @functools.cached_property
+    def _dask_inputs(self) -> list[str]:
+        paths: set[str] = set()
+        for cell in self._cells:
+            observations = load_record(self._store, cell.observations, list[Observation])
+            if any(
+                (item.kind, item.subject) == (ObservationKind.DISTRIBUTION, "dask") for item in observations
+            ):
+                files = [item for item in observations if item.kind is ObservationKind.FILE]
+                paths.update(_list_versions(files, self._mapper))
+        return sorted(paths)
+
+
 class AssumedInputs:
     """Restricts a directory to its recorded files if the site lacks one that an import assumes."""
 
@@ -204,7 +240,7 @@ class AssumedInputs:
         return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
 
 
-def _refuse_file(path: str) -> None:
+def refuse_file(path: str) -> None:
     raise InputChangedError(path)
 
 

@@ -1,5 +1,6 @@
 """Paths inside file-backed values, encoded as root-relative paths and content digests."""
 
+import contextvars
 import os
 from collections.abc import Sequence
 from typing import Any, Protocol
@@ -48,6 +49,8 @@ class _AbsolutePathResolver:
         return b""
 
 
+# Whoever turns this off must not use the values that hold a changed file.
+checks_file_states = contextvars.ContextVar("checks_file_states", default=True)
 _resolver: FileResolver = _AbsolutePathResolver()
 
 
@@ -88,7 +91,19 @@ def restore_path(logical_path: str, is_retained: bool = True) -> str:
 
 def restore_file(logical_path: str, expected_state: bytes | None) -> str:
     path = restore_path(logical_path)
-    if expected_state is not None and get_file_states([path])[0] != expected_state:
+    if (
+        expected_state is not None
+        and checks_file_states.get()
+        and get_file_states([path])[0] != expected_state
+    ):
         raise SerializationError(f"Cannot load a value backed by {path}: the file changed or is missing")
     binding = get_binding() if expected_state is None else None
     return binding.locate_file(path) if binding else path
+
+
+def bind_relative_path(path: str) -> str:
+    """Return `path`, or the file with its recorded content if a binding is active."""
+    if not (binding := get_binding()):
+        return path
+    located = binding.locate_file(absolute_path := os.path.abspath(path))
+    return path if located == absolute_path else located

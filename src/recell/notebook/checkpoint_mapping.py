@@ -5,19 +5,23 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 from recell.client.dask.persisted_blocks import has_modifications
-from recell.client.recorded_inputs import CheckpointInputs
+from recell.client.recorded_inputs import LoadedInputs
 from recell.client.session import Session, get_session
+from recell.fingerprint.files import checks_file_states
 from recell.fingerprint.input_binding import bind_inputs
 from recell.fingerprint.library_objects import copy_selector, get_holding_module
+from recell.fingerprint.modules import is_local_module
 from recell.formats.context_variables import use_value
-from recell.formats.errors import SerializationError
+from recell.formats.errors import InputChangedError, SerializationError
 from recell.formats.module_names import get_package
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.libraries.held_objects import get_holder_setting
-from recell.notebook.records import Group
+from recell.notebook.libraries.local_modules import find_import_closure, find_source_path, hash_local_module
+from recell.notebook.records import Group, ReadKind
 from recell.notebook.state import Binding, Origin
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
+from recell.notebook.variables.value_description import hash_live_values, search_references
 from recell.tracing.scope import mark_volatile
 
 
@@ -29,10 +33,10 @@ class CheckpointMapping(Mapping[str, Any]):
         self._state = checkpoint.build_state(last_index)
         self._variables = self._state.get_variables()
         self._store = session.store
-        self._inputs = CheckpointInputs(
-            session, checkpoint.run, [cell.entry for _, cell in checkpoint.list_cells(last_index)]
-        )
+        self._cells = [cell for _, cell in checkpoint.list_cells(last_index)]
+        self._inputs = LoadedInputs(session, checkpoint.run, [cell.entry for cell in self._cells])
         self._loaded_bindings: set[Binding] = set()
+        self._errors: dict[str, SerializationError] = {}
         self._library_objects: dict[str, Any] = {}
         self._namespace: dict[str, Any] = {"__name__": "__main__", "__builtins__": builtins}
 
@@ -49,13 +53,34 @@ class CheckpointMapping(Mapping[str, Any]):
             try:
                 self._prepare_variable(binding, required_name)
                 self._load_group(binding)
+                if required_name in self._errors:
+                    raise self._errors[required_name]
             except SerializationError as error:
                 user = "" if required_name == name else f", which {name!r} uses,"
                 raise SerializationError(
                     f"The variable {required_name!r} of cell {binding.origin.index}{user} "
                     f"cannot be loaded: {error}"
                 ) from error
+        if "dask" in map(get_package, modules):
+            self._check_graphs([self._namespace[item] for item in names], modules)
         return self._namespace[name]
+
+    def _check_graphs(self, values: list[Any], module_names: set[str]) -> None:
+        """Raise InputChangedError if the graphs in `values` may run edited code or read a changed file."""
+        from recell.client.dask.unbound_reads import check_collection
+
+        digests = {
+            item.read.name.partition(" ")[0]: item.state
+            for cell in self._cells
+            for item in cell.record.dependencies
+            if item.read.kind is ReadKind.LOCAL_MODULE
+        }
+        for name in sorted(find_import_closure(filter(is_local_module, module_names)) & digests.keys()):
+            if (path := find_source_path(name)) and hash_local_module(name) != digests[name]:
+                raise InputChangedError(path)
+        if paths := self._inputs.list_changed_files():
+            for value in search_references(values)[0].values():
+                check_collection(value, paths)
 
     def _prepare_variable(self, binding: Binding, name: str) -> None:
         """Load the objects of libraries that `name` holds and that later cells changed."""
@@ -87,9 +112,25 @@ class CheckpointMapping(Mapping[str, Any]):
         with bind_inputs(self._inputs), use_value(copy_selector, self._library_objects.get):
             return deserialize_group(group, self._store.get([group.content])[0], self._namespace)
 
+    def _decode_intact_members(self, group: Group) -> dict[str, Any]:
+        """Return the members of `group` that hold no changed file. A digest covers the content of those."""
+        if len(group.variables) == 1:
+            return {}
+        with use_value(checks_file_states, False):
+            values = self._decode_group(group)
+        digests = hash_live_values(values, self._namespace)
+        return {
+            name: value for name, value in values.items() if digests[name] == group.variables[name].digest
+        }
+
     def _load_group(self, binding: Binding) -> None:
         if binding not in self._loaded_bindings and binding.group.content:
-            values = self._decode_group(binding.group)
+            try:
+                values = self._decode_group(binding.group)
+            except SerializationError as error:
+                if not (values := self._decode_intact_members(binding.group)):
+                    raise
+                self._errors |= dict.fromkeys(set(self._state.list_members(binding)) - values.keys(), error)
             members = {name: values[name] for name in self._state.list_members(binding) if name in values}
             self._namespace |= install_external_values(members)
             self._loaded_bindings.add(binding)

@@ -47,7 +47,7 @@ from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.bytecode import find_code_names
-from recell.notebook.variables.lazy_arrays import LazyArrayMonitor, fill_cache
+from recell.notebook.variables.lazy_arrays import LazyArrayMonitor, fill_cache, is_filled
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 from recell.notebook.variables.value_description import search_references
 from recell.tracing.environment.variables import is_session_variable
@@ -187,8 +187,15 @@ class Runtime:
         with suspend_tracing(), contextlib.suppress(OSError, RuntimeError, LookupError, SerializationError):
             if fill_cache(cache) == expected_digest:
                 return
-        self.replayer.failure = ReplayError("the file of a dataset has changed since it ran", [origin])
-        raise self.replayer.failure
+
+        def refuse_use() -> None:
+            self.replayer.failure = ReplayError("the file of a dataset has changed since it ran", [origin])
+            raise self.replayer.failure
+
+        if is_filled(cache):
+            refuse_use()
+        # The cell may need only another member of the group, such as an array with the same coordinate.
+        self.lazy_arrays.guard_cache(cache, refuse_use)
 
     def create_variables(self) -> LiveVariables:
         shell = self.shell

@@ -94,6 +94,11 @@ def write_chunks(target: Any, index: tuple[slice, ...], block: Any) -> None:
     """Replace whole chunks of `target`. Their new content does not depend on what Zarr reads meanwhile."""
     with ignore_reads():
         target[index] = block
+        # Zarr 2 deletes an empty chunk only if it exists, but reusing this task must delete a later one too.
+        if not (hasattr(target, "metadata") or target.write_empty_chunks):
+            for name in _list_chunk_names(target, index):
+                if not os.path.lexists(path := Path(target.chunk_store.path, target.path, name)):
+                    path.unlink(missing_ok=True)
 
 
 def _decode_write(node: Node) -> tuple[Any, Any]:
@@ -121,22 +126,27 @@ def _decode_write(node: Node) -> tuple[Any, Any]:
 
 def _creates_whole_chunks(write: Write, list_names: Callable[[str], Container[str]]) -> bool:
     """A task does not replace a chunk, because installing its file would first back the old one up."""
-    target, index = write.target, write.index
-    if not is_local_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
+    if not (keys := _list_chunk_names(write.target, write.index)):
         return False
+    names = list_names(str(write.path))  # A new array has few, which spares a request for each chunk.
+    return not any(key.partition("/")[0] in names and os.path.lexists(f"{write.path}/{key}") for key in keys)
+
+
+def _list_chunk_names(target: Any, index: Any) -> list[str]:
+    """Return the files of `target[index]`, or none unless it consists of whole chunks of a local array."""
+    if not is_local_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
+        return []
     try:
         chunk_shape = getattr(target, "shards", None) or target.chunks
     except NotImplementedError:  # The chunk grid is not regular.
-        return False
+        return []
     positions = []
     for item, length, chunk_length in zip(index, target.shape, chunk_shape, strict=True):
         start, stop, step = item.indices(length) if type(item) is slice else (0, 0, 0)
         if step != 1 or start >= stop or start % chunk_length or (stop < length and stop % chunk_length):
-            return False
+            return []
         positions.append(range(start // chunk_length, -(-stop // chunk_length)))
-    keys = (_get_chunk_name(target, position) for position in itertools.product(*positions))
-    names = list_names(str(write.path))  # A new array has few, which spares a request for each chunk.
-    return not any(key.partition("/")[0] in names and os.path.lexists(f"{write.path}/{key}") for key in keys)
+    return [_get_chunk_name(target, position) for position in itertools.product(*positions)]
 
 
 def _get_chunk_name(array: Any, position: tuple[int, ...]) -> str:

@@ -15,7 +15,7 @@ import recell.fingerprint.adapters.xarray_cache  # noqa: F401  (registers a redu
 from recell.fingerprint.atoms import ATOM_ENCODERS, is_flat
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.files import reduce_file, reduce_path
+from recell.fingerprint.files import bind_relative_path, reduce_file, reduce_path
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -187,6 +187,8 @@ def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
         if not is_read_only and encoder.context.namespace is not None:
             raise TypeError(f"restoring it would open {path} with mode {mode!r}")
         arguments = (reduce_file(path, encoder) if is_read_only else reduce_path(path), *arguments[1:])
+    elif arguments and type(arguments[0]) is str and _is_read_only(mode):
+        arguments = (make_call(bind_relative_path, arguments[0]), *arguments[1:])
     # A manager id of None makes the restored manager draw a new one, so it never gets a cached handle.
     state = (opener, arguments, mode, dict(keyword_arguments), lock, None, *other_state)
     return reduce_with_state(manager, state, Sharing.PRESERVED)

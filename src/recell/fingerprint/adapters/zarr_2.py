@@ -9,16 +9,35 @@ import zarr.storage
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.input_binding import RecordedDirectory, get_binding
-from recell.fingerprint.registry import Reduction, Sharing, reduce_with_state, register_reducer
+from recell.fingerprint.registry import (
+    Reduction,
+    Reference,
+    Sharing,
+    reduce_by_protocol,
+    reduce_with_state,
+    register_reducer,
+)
 from recell.formats.errors import InputChangedError
 
 DirectoryStore: Any = vars(zarr.storage)["DirectoryStore"]
+FSStore: Any = vars(zarr.storage)["FSStore"]
 
 
-class BoundDirectoryStore(DirectoryStore):  # type: ignore[misc]
+class _CheckedStore(zarr.storage.Store):  # type: ignore[name-defined,misc]
     """Read-only. Each read is checked against `recorded`, or else against the existence of `path`."""
 
     recorded: RecordedDirectory | None = None
+
+    @property
+    def root(self) -> str:
+        return str(self.path)
+
+    def listdir(self, path: str | None = None) -> Any:
+        self._check_root()
+        return super().listdir(path)
+
+    def getitems(self, keys: Any, **options: Any) -> dict[str, Any]:
+        return {key: self[key] for key in keys if key in self}
 
     def __contains__(self, key: str) -> bool:
         data = self._find_saved_content(key)
@@ -32,14 +51,28 @@ class BoundDirectoryStore(DirectoryStore):  # type: ignore[misc]
     def _find_saved_content(self, key: str) -> bytes | None:
         if self.recorded and (data := self.recorded.get_replacement(self.path, key)) is not None:
             return data
+        self._check_root()
+        return None
+
+    def _check_root(self) -> None:
         if not os.path.isdir(self.path):
             raise InputChangedError(self.path)
-        return None
 
     def _refuse_change(self, *arguments: Any) -> None:
         raise PermissionError(f"Cannot write to {self.path} through a saved value; open the store again")
 
-    __setitem__ = __delitem__ = clear = rename = rmdir = _refuse_change
+    __setitem__ = __delitem__ = clear = rename = rmdir = setitems = delitems = _refuse_change
+
+
+class BoundDirectoryStore(_CheckedStore, DirectoryStore):  # type: ignore[misc]
+    pass
+
+
+class BoundFSStore(_CheckedStore, FSStore):  # type: ignore[misc]
+    """`da.from_zarr` and `file://` URLs open a local directory through fsspec."""
+
+    def _find_saved_content(self, key: str) -> bytes | None:
+        return super()._find_saved_content(self._normalize_key(key))
 
 
 @register_reducer(DirectoryStore, BoundDirectoryStore)
@@ -63,13 +96,38 @@ def restore_directory_store(
     has_existed: bool,
     recorded: RecordedDirectory | None,
 ) -> Any:
+    state = {
+        "path": os.path.abspath(path),
+        "normalize_keys": normalize_keys,
+        "_dimension_separator": separator,
+    }
+    return _create_store(DirectoryStore, BoundDirectoryStore, state, has_existed, recorded)
+
+
+@register_reducer(FSStore, BoundFSStore)
+def _reduce_fsspec_store(store: Any, encoder: Encoder) -> Reduction | Reference:
+    if type(store.fs).__name__ != "LocalFileSystem":
+        return reduce_by_protocol(store)
+    fields = tuple(item for item in sorted(vars(store).items()) if item[0] != "recorded")
+    recorded = None if encoder.context.is_digest_only else vars(store).get("recorded")
+    has_existed = type(store) is BoundFSStore or os.path.isdir(store.path)
+    return Reduction(restore_fsspec_store, (fields, has_existed, recorded), sharing=Sharing.PRESERVED)
+
+
+def restore_fsspec_store(
+    fields: tuple[tuple[str, Any], ...], has_existed: bool, recorded: RecordedDirectory | None
+) -> Any:
+    return _create_store(FSStore, BoundFSStore, dict(fields), has_existed, recorded)
+
+
+def _create_store(
+    cls: type, bound_cls: type, state: dict[str, Any], has_existed: bool, recorded: RecordedDirectory | None
+) -> Any:
     if recorded is None and (binding := get_binding()):
-        recorded = binding.find_directory(path)
-    is_bound = recorded or (has_existed and not os.path.isdir(path))
-    store: Any = object.__new__(BoundDirectoryStore if is_bound else DirectoryStore)
-    vars(store).update(
-        path=os.path.abspath(path), normalize_keys=normalize_keys, _dimension_separator=separator
-    )
+        recorded = binding.find_directory(state["path"])
+    is_bound = recorded or (has_existed and not os.path.isdir(state["path"]))
+    store: Any = object.__new__(bound_cls if is_bound else cls)
+    vars(store).update(state)
     if recorded:
         store.recorded = recorded
     return store

@@ -13,6 +13,7 @@ from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
+from recell.libraries.packages import is_audited
 from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.objects import LibraryObjects, is_literal, list_path
@@ -41,6 +42,7 @@ class LibraryChanges:
         self._epoch = os.urandom(8)
         self._initial_items: dict[Node, Items] = {}
         self._patched_nodes: list[Node] = []
+        self._packages_before_import: dict[str, set[str]] = {}
 
     def commit_changes(self, packages: Iterable[str] | None = None) -> None:
         changes = self._objects.watch.find_changes(packages)
@@ -55,6 +57,7 @@ class LibraryChanges:
             identity = hash_parts(hash_local_module(module_name), *sorted(contents.values()))
         else:
             self.imports.append(Import(module_name))
+            self._packages_before_import[module_name] = self.list_packages()
             identity = repr((module_name, get_environment([module_name]))).encode()
         self.add_patch((change.node.package for change in changes), identity)
         self._patched_nodes += [change.node for change in changes]
@@ -71,6 +74,14 @@ class LibraryChanges:
     def list_packages(self) -> set[str]:
         """Return the packages with a committed change so far."""
         return {node.package for node in self._initial_items}
+
+    def list_earlier_packages(self, module_name: str) -> set[str]:
+        """Return the packages whose committed changes may have preceded the import of `module_name`.
+
+        The changes to an audited package stay uncommitted during an import that a library makes.
+        """
+        packages = self.list_packages()
+        return self._packages_before_import.get(module_name, packages).union(filter(is_audited, packages))
 
     def list_changed_nodes(self) -> list[Node]:
         """Return the objects that existed before the cell, and that it or its imports changed."""

@@ -48,7 +48,7 @@ class CellImports:
             item.module == module_name for item in self._state.imports
         ):
             return False
-        changed_libraries = set(map(get_library, self._changes.list_packages())).union(
+        changed_libraries = set(map(get_library, self._changes.list_earlier_packages(module_name))).union(
             get_setting_library(setting)
             for origin in self._state.library_origins
             if not origin.record.is_setup

@@ -57,6 +57,8 @@ class LazyArrayMonitor:
 
     def __init__(self, has_earlier_caches: Callable[[], bool]) -> None:
         self._has_earlier_caches = has_earlier_caches
+        # By id. Each entry holds its cache, so that the id is not reused.
+        self._guards: dict[int, tuple[Any, Callable[[], None]]] = {}
         self.begin_cell()
         call_after_import("xarray", self._instrument_xarray)
         for kind in ("dataset", "dataarray"):
@@ -70,6 +72,14 @@ class LazyArrayMonitor:
         self._unverified_arrays: list[tuple[Any, bytes, int]] = []
         # The ids of a memory owner, of the cache that has all of it or 0, and of their backend.
         self._provided_memory = weakref.WeakValueDictionary[tuple[int, int, int], Any]()
+
+    def guard_cache(self, cache: Any, refuse_use: Callable[[], None]) -> None:
+        """Call `refuse_use` before each use of `cache` while it is empty, because it should be filled."""
+        self._guards[id(cache)] = cache, refuse_use
+
+    def _check_guard(self, cache: Any) -> None:
+        if id(cache) in self._guards and not is_filled(cache):
+            self._guards[id(cache)][1]()
 
     def is_requested(self, cache: Any) -> bool:
         """Return whether the cell asked for all data of the filled `cache`."""
@@ -164,6 +174,7 @@ class LazyArrayMonitor:
 
         def is_in_memory(variable: Any, original: Any = xarray.Variable._in_memory.fget) -> Any:
             if type(variable._data) is cache_type:
+                self._check_guard(variable._data)
                 self._inspected_backends.add(identify_backend(variable._data))
             return original(variable)
 
@@ -171,8 +182,16 @@ class LazyArrayMonitor:
         wrappers |= dict.fromkeys(("__getitem__", "_oindex_get", "_vindex_get"), select_part)
         wrappers["get_duck_array"] = self._read_data
         for name in wrappers.keys() & vars(cache_type).keys():
-            setattr(cache_type, name, _wrap_method(getattr(cache_type, name), wrappers[name]))
+            setattr(cache_type, name, self._wrap_method(getattr(cache_type, name), wrappers[name]))
         xarray.Variable._in_memory = property(is_in_memory)
+
+    def _wrap_method(self, original: Callable[..., Any], wrapper: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(original)
+        def call_method(cache: Any, *arguments: Any) -> Any:
+            self._check_guard(cache)
+            return wrapper(original, cache, *arguments)
+
+        return call_method
 
 
 def _load_without_cache(kind: str, original: Function, /, *arguments: Any, **options: Any) -> Any:
@@ -186,7 +205,3 @@ def _load_without_cache(kind: str, original: Function, /, *arguments: Any, **opt
 def _is_unreferenced(array: Any) -> bool:
     """Return whether only the monitor can still reach the memory of `array`, which it holds in a tuple."""
     return sys.getrefcount(array) <= 3 and (array.base is None or sys.getrefcount(array.base) <= 2)
-
-
-def _wrap_method(original: Callable[..., Any], wrapper: Callable[..., Any]) -> Callable[..., Any]:
-    return functools.wraps(original)(lambda *arguments: wrapper(original, *arguments))

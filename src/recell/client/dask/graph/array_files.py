@@ -60,6 +60,8 @@ def locate_store(store: Any) -> Path | None:
         return _resolve_path(os.path.expanduser(path)) if protocol in (None, "file", "local") else None
     if directory := get_store_directory(store):
         return _resolve_path(directory)
+    if hasattr(store, "recorded"):  # A store that checks its reads (fingerprint/adapters/zarr.py).
+        return _resolve_path(store.root)
     file_system = getattr(store, "fs", None)
     if isinstance(getattr(file_system, "sync_fs", file_system), LocalFileSystem):
         return locate_store(store.root if hasattr(store, "root") else store.path)
@@ -73,6 +75,12 @@ def locate_source(value: Any) -> Path | None:
         return locate_array(array)
     directory = locate_store(_get_chunk_store(array))
     return directory and _resolve_path(directory / array.path)
+
+
+def locate_container(value: Any) -> Path | None:
+    """Return the netCDF file or the whole local Zarr store that the array `value` reads, if any."""
+    array = _unwrap_array(value)
+    return locate_store(_get_chunk_store(array)) if _is_zarr_array(array) else locate_array(array)
 
 
 def is_in_process_zarr_array(value: Any) -> bool:

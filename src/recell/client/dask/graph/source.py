@@ -41,7 +41,7 @@ from recell.client.dask.graph.nodes import Constant, Grid, Node, Operation
 from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
 from recell.client.dask.internals import DaskKey, PersistedTask
 from recell.client.dask.layers.packing import find_packed_layer, load_for_translation
-from recell.client.dask.layers.segments import InnerLayers, SavedLayer
+from recell.client.dask.layers.segments import InnerLayers, SavedLayer, Segment
 from recell.client.dask.layers.writer import get_key_name
 
 # An operation and the keys of its operands. An alias has no operation and one key.
@@ -170,6 +170,7 @@ class GraphSource:
         self.high_level_graphs: list[HighLevelGraph] = []
         self._unread_layers: dict[Any, Any] = {}
         self._inner_layers: dict[str, InnerLayers] = {}
+        self._changed_paths: dict[Segment, str] = {}
         self.is_threaded = True
         self.grids: dict[Any, Grid] = {}
         self.containers: dict[DaskKey, Any] = {}
@@ -221,10 +222,11 @@ class GraphSource:
         layer = self._unread_layers.pop(name)
         packed = find_packed_layer(layer)
         assert packed is not None
-        self._add_layer(name, load_for_translation(layer))
-        if not all(item in self._unread_layers or item in self._block_sizes for item in packed.dependencies):
+        dependencies = layer.record.dependencies if type(layer) is SavedLayer else packed.dependencies
+        self._add_layer(name, load_for_translation(layer, self._changed_paths))
+        if not all(item in self._unread_layers or item in self._block_sizes for item in dependencies):
             self._list_inner_layers()
-        for dependency in packed.dependencies if packed.has_foreign_keys else ():
+        for dependency in dependencies if packed.has_foreign_keys else ():
             if dependency in self._unread_layers:
                 self._read_layer(dependency)
 

@@ -20,7 +20,7 @@ from recell.client.dask.layers.segments import (
 )
 from recell.client.dask.layers.writer import UnsupportedGraphError
 from recell.client.dask.summaries.other_schedulers import substitute_saved_blocks
-from recell.client.recorded_inputs import CheckpointInputs
+from recell.client.recorded_inputs import CheckpointInputs, LoadedInputs
 from recell.client.session import Session, find_session, get_session
 from recell.fingerprint.atoms import MAX_REPEATED_SIZE, encode_bytes
 from recell.fingerprint.context import Findings, get_decoding_context
@@ -129,10 +129,14 @@ def restore_array(
     array_type: Any,
     arguments: tuple[Any, ...],
 ) -> Any:
-    objects = dict(zip(manifest.object_layers, exposed_objects, strict=True))
+    suffix = binding.name_suffix if isinstance(binding := get_binding(), LoadedInputs) else ""
+    objects = {
+        name + suffix: item for name, item in zip(manifest.object_layers, exposed_objects, strict=True)
+    }
     segments: dict[Digest, Segment] = {}
     for digest in manifest.digests:
         index = get_decoding_context().segments[digest]
+        index = index.rename_layers(suffix) if suffix else index
         own_objects = {name: objects[name] for name in index.exposing_layers}
         parents = [segments[parent] for parent in index.parents]
         segment = segments[digest] = Segment(index, parents, own_objects, manifest.is_stored)

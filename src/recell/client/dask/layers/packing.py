@@ -69,9 +69,14 @@ def find_packed_layer(layer: Any) -> PackedLayer | None:
     return packing.packed if packing else None
 
 
-def load_for_translation(layer: Any) -> Any:
-    """Return the packed `layer` with UnloadedArrays, which need not be serialized again."""
+def load_for_translation(layer: Any, changed_paths: dict[Segment, str]) -> Any:
+    """Return the packed `layer` with UnloadedArrays, which need not be serialized again.
+
+    `changed_paths` is the cache of `Segment.check_layer`.
+    """
     if type(layer) is SavedLayer:
+        if layer.segment.check_layer:
+            layer.segment.check_layer(layer, changed_paths)
         return layer.load_layer(loads_arrays=layer.segment.binding is not None)
     packing = _packings[id(layer)]
     if not any(item and item.is_lazy_array for item in packing.packed.objects):
@@ -173,6 +178,8 @@ class GraphPacker:
             return packing
         if type(layer) is SavedLayer:
             segment = layer.segment
+            if segment.index.name_suffix:  # Its pack has other names.
+                raise UnsupportedGraphError
             return _add_packing(layer, segment.load_packed_layer(layer.record), segment.objects.get(name))
         # The attribute and the argument are two references. With a third, the user may change the tasks.
         if layer is None or (type(layer) is MaterializedLayer and sys.getrefcount(layer.mapping) > 2):

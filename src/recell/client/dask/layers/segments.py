@@ -21,6 +21,7 @@ import msgspec
 from dask.highlevelgraph import HighLevelGraph, Layer, MaterializedLayer
 
 from recell.client.dask.layers.packed_layer import PackedLayer, unpack_layer
+from recell.client.dask.layers.renaming import rename_keys, rename_records
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.input_binding import bind_inputs, get_binding
 from recell.formats.content import NO_CONTENT, Content, is_stored
@@ -79,7 +80,22 @@ class SegmentIndex(msgspec.Struct, array_like=True, dict=True):
             if self.inner_records
             else []
         )
-        return {record.name: record for record in (*inner, *self.records)}
+        return {record.name: record for record in (*rename_records(inner, self.name_suffix), *self.records)}
+
+    @functools.cached_property
+    def name_suffix(self) -> str:
+        """What follows each name of this index, but not those in its packs."""
+        return ""
+
+    def rename_layers(self, suffix: str) -> "SegmentIndex":
+        index = msgspec.structs.replace(
+            self,
+            output=self.output + suffix,
+            records=rename_records(self.records, suffix),
+            exposing_layers=[name + suffix for name in self.exposing_layers],
+        )
+        index.name_suffix = suffix
+        return index
 
     @functools.cached_property
     def loaded_packs(self) -> dict[int, list[PackedLayer]]:
@@ -101,7 +117,8 @@ class Segment:
 
     Unless `is_stored`, the packs are inline, as in a task's result. `trees` are blobs to upload.
     `binding` says which versions of its input files the segment may read, if only the recorded ones.
-    `substitute_tasks` then adapts each layer, given with its name, for schedulers that know no summaries.
+    `substitute_tasks` then adapts the tasks of each layer for schedulers that know no summaries, and
+    `check_layer` raises if those tasks may not run.
     """
 
     def __init__(
@@ -115,7 +132,8 @@ class Segment:
         self.ancestors = list_closure(parents)
         self.trees: list[ContentTree] = []
         self.binding = get_binding()
-        self.substitute_tasks: Callable[[str, Any], Any] | None = None
+        self.substitute_tasks: Callable[[SavedLayer, Any], Any] | None = None
+        self.check_layer: Callable[[SavedLayer, dict[Segment, str]], None] | None = None
 
     def load_packed_layer(self, record: LayerRecord) -> PackedLayer:
         if record.pack_index not in self.index.loaded_packs:
@@ -205,16 +223,23 @@ class SavedLayer(DeferredLayer):
     def loaded_layer(self) -> Any:
         if self.segment.substitute_tasks is None:
             return self.load_layer()
-        return self.segment.substitute_tasks(self.record.name, self.load_layer(loads_arrays=False))
+        return self.segment.substitute_tasks(self, self.load_layer(loads_arrays=False))
 
     def load_layer(self, loads_arrays: bool = True) -> Any:
         segment = self.segment
         with suspend_tracing(), bind_inputs(segment.binding):
-            return unpack_layer(
-                segment.load_packed_layer(self.record),
-                segment.get_exposed_values(self.record.name),
-                loads_arrays,
-            )
+            packed = segment.load_packed_layer(self.record)
+            layer = unpack_layer(packed, segment.get_exposed_values(self.record.name), loads_arrays)
+            suffix = segment.index.name_suffix
+            return rename_keys(layer, self._list_used_names(packed), suffix) if suffix else layer
+
+    def _list_used_names(self, packed: PackedLayer) -> set[str]:
+        names = set(packed.names[packed.own_name_count :])
+        for member in (*self.segment.ancestors, self.segment) if packed.has_foreign_keys else ():
+            for record in filter(None, map(member.index.all_records.get, self.record.dependencies)):
+                dependency = member.load_packed_layer(record)
+                names.update(dependency.names[: dependency.own_name_count])
+        return names
 
 
 class InnerLayers(DeferredLayer):

@@ -165,7 +165,9 @@ def _hash_exposed_objects(segment: Segment, context: EncodingContext) -> Digest 
         if not values:
             return b""
         with suspend_tracing(), forbid_waiting():
-            encoder = encode_value([(name, item.values) for name, item in segment.objects.items()], context)
+            suffix = segment.index.name_suffix
+            pairs = [(name.removesuffix(suffix), item.values) for name, item in segment.objects.items()]
+            encoder = encode_value(pairs, context)
         check_library_state(get_packages(encoder.findings.modules))
     except SerializationError:
         return None

@@ -6,20 +6,23 @@ from dask.highlevelgraph import MaterializedLayer
 
 from recell.client.dask.futures import Future, load_persisted_block
 from recell.client.dask.internals import PersistedTask
-from recell.client.dask.layers.segments import Segment, list_closure
+from recell.client.dask.layers.segments import SavedLayer, Segment, list_closure
 from recell.client.dask.summaries.index import load_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks
+from recell.client.dask.unbound_reads import check_layer, guard_tasks
 
 
 def substitute_saved_blocks(segment: Segment) -> None:
     """Make the layers of `segment` load each saved block instead of computing it."""
     providers: list[SavedBlocks] = []
+    changed_paths: dict[Segment, str] = {}
 
-    def substitute_tasks(name: str, layer: Any) -> Any:
+    def substitute_tasks(saved_layer: SavedLayer, layer: Any) -> Any:
+        layer = guard_tasks(saved_layer, layer, changed_paths)
         if not providers:
             summaries = load_summaries(list_closure([segment]), emulates_threads=False)
             providers.append(SavedBlocks([item for item in summaries if item.segment is segment], None))
-        if name not in providers[0].layers:
+        if saved_layer.record.name not in providers[0].layers:
             return layer
         tasks = {
             key: PersistedTask(key, load_persisted_block, Future(ref, key))
@@ -27,4 +30,4 @@ def substitute_saved_blocks(segment: Segment) -> None:
         }
         return MaterializedLayer({**layer, **tasks}, collection_annotations=layer.collection_annotations)
 
-    segment.substitute_tasks = substitute_tasks
+    segment.substitute_tasks, segment.check_layer = substitute_tasks, check_layer

@@ -93,7 +93,8 @@ class RowSet(msgspec.Struct):
 def find_invalid_tasks(row_sets: list[RowSet], unchanged: set[Observation]) -> set[SavedTask]:
     """Return the tasks of `row_sets` that have no entry with their result, or whose inputs have changed.
 
-    The variable of a checkpoint uses exactly the tasks of that checkpoint, whatever has changed since.
+    The variable of a checkpoint uses the tasks of that checkpoint that saw its versions of files, whatever
+    has changed since.
     `unchanged` collects the observations that hold, which are not checked again.
     """
     unbound = [item for item in row_sets if item.reader.checkpoint is None]
@@ -124,6 +125,9 @@ def _find_lost_tasks(row_sets: list[RowSet]) -> Iterator[SavedTask]:
         if checkpoint := item.reader.checkpoint:
             expected = map(checkpoint.task_results.get, list_column(item.rows, "fingerprint", "variant"))
             yield from item.select_tasks(map(operator.ne, results, expected))
+            pairs = enumerate(item.page.observations)
+            indices = {index for index, observation in pairs if checkpoint.is_outdated(observation)}
+            yield from item.select_tasks(not indices.isdisjoint(row.observations) for row in item.rows)
 
 
 def _find_outdated_tasks(row_sets: list[RowSet], unchanged: set[Observation]) -> Iterator[SavedTask]:

@@ -1,0 +1,23 @@
+# A lazy value from `load_checkpoint` read changed files and edited code
+
+**Found by** the independent test of Dask.
+
+**Trigger.** A dataframe, bag, delayed call, raster or `da.from_zarr` array was computed after its file or local module
+had changed. It gave the new values without an error. An absent store behind fsspec gave fill values, also to a
+partner's edit.
+
+**Cause.** Only netCDF and HDF5 handles with absolute paths and Zarr's `LocalStore` were bound to the checkpoint's
+inputs.
+
+**Fix.** Relative file handles and local fsspec stores are bound too. A step that may open any path runs only while the
+files that the checkpoint's Dask cells read are unchanged, apart from those that the value checks itself. An array is
+checked when it needs such a block, and other collections when they load. A value with a graph is refused if one of its
+local modules was edited.
+
+**Test.** `tests/dask_integration/test_bound_inputs.py`, and the N7 scripts in `tests/known_bugs/fixed.txt`.
+
+**Cost.** A change to an unrelated file that a Dask cell read also refuses a dataframe, or an unsaved block of a user
+function.
+
+**Left.** A file that appears in a directory which a user function lists is not noticed, nor is a change after a
+dataframe has been loaded.

@@ -1,0 +1,91 @@
+"""Keeps a graph from `load_checkpoint` from reading a changed file by its path.
+
+A netCDF variable and a Zarr store check their own reads (fingerprint/input_binding.py). A dataframe's reader
+or a user function does not, and nothing shows which files it will open. It may therefore run only while the
+other files that the checkpoint's Dask cells read are as recorded.
+"""
+
+import os
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from dask._task_spec import Task
+from dask.base import DaskMethodsMixin
+from dask.highlevelgraph import MaterializedLayer
+
+from recell.client.dask.graph.array_files import locate_container
+from recell.client.dask.graph.costs import estimate_profile, get_defining_package, is_opaque_function
+from recell.client.dask.graph.translation import list_constants
+from recell.client.dask.layers.packed_layer import load_object
+from recell.client.dask.layers.segments import LayerRecord, SavedLayer, Segment
+from recell.client.recorded_inputs import LoadedInputs, refuse_file
+from recell.fingerprint.input_binding import bind_inputs
+from recell.formats.errors import InputChangedError
+from recell.tracing.locations.paths import is_covered
+from recell.tracing.scope import suspend_tracing
+
+
+def check_collection(value: Any, paths: list[str]) -> None:
+    """Raise InputChangedError if `value` is a collection that may read one of the changed `paths`.
+
+    An array that is saved by layer is checked only when it needs a block that is not saved.
+    """
+    if not issubclass(type(value), DaskMethodsMixin):
+        return
+    layers = getattr(value.dask, "layers", {}) if type(value).__name__ == "Array" else {}
+    if not any(type(layer) is SavedLayer for layer in layers.values()):
+        try:
+            constants = list_constants(value)
+        except OSError:  # A dataframe inspects its files to build its graph.
+            raise InputChangedError(paths[0]) from None
+        if any(map(_may_read_files, constants)) and (path := _find_unbound_path(paths, constants)):
+            raise InputChangedError(path)
+
+
+def check_layer(layer: SavedLayer, changed_paths: dict[Segment, str]) -> None:
+    """Raise InputChangedError if the tasks of `layer` may read a changed file.
+
+    `changed_paths` keeps the outcome for each segment during one computation.
+    """
+    segment, inputs = layer.segment, layer.segment.binding
+    if isinstance(inputs, LoadedInputs) and any(
+        map(_may_read_files, _iterate_objects(segment, layer.record))
+    ):
+        if segment not in changed_paths:
+            members = (*segment.ancestors, segment)
+            pairs = ((member, record) for member in members for record in member.index.all_records.values())
+            objects = (item for pair in pairs for item in _iterate_objects(*pair))
+            changed_paths[segment] = _find_unbound_path(inputs.list_changed_files(), objects)
+        if changed_paths[segment]:
+            raise InputChangedError(changed_paths[segment])
+
+
+def guard_tasks(layer: SavedLayer, tasks: Any, changed_paths: dict[Segment, str]) -> Any:
+    """Return the `tasks` of `layer`, or failing ones. Dask's schedulers also load the layers they skip."""
+    try:
+        check_layer(layer, changed_paths)
+    except InputChangedError as error:
+        return MaterializedLayer({key: Task(key, refuse_file, *error.args) for key in tasks})
+    return tasks
+
+
+def _iterate_objects(segment: Segment, record: LayerRecord) -> Iterator[Any]:
+    yield from segment.get_exposed_values(record.name)
+    for stored in filter(None, segment.load_packed_layer(record).objects):
+        with suspend_tracing(), bind_inputs(None):
+            value = load_object(stored)
+        yield value
+
+
+def _may_read_files(value: Any) -> bool:
+    if callable(value):
+        return is_opaque_function(value) or estimate_profile([value]).is_reader
+    is_lazy = hasattr(type(value), "shape") and get_defining_package(type(value)) not in ("numpy", "pandas")
+    return is_lazy and locate_container(value) is None
+
+
+def _find_unbound_path(paths: list[str], objects: Iterable[Any]) -> str:
+    """Return the first of `paths` that none of `objects` checks by itself, or ""."""
+    bound_paths = set(map(str, filter(None, map(locate_container, objects if paths else ()))))
+    with suspend_tracing():
+        return next((path for path in paths if not is_covered(os.path.realpath(path), bound_paths)), "")
